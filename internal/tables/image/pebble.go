@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	pebblefs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fanlight/fanlight/internal/base/vfs"
 )
@@ -93,7 +92,7 @@ func openPebble(dir vfs.Dir, prefix string, options *pebble.Options) (Image, err
 
 func (d *database) configure() {
 	o := d.options
-	d.outgoing = &outgoing{files: d.files, memory: pebblefs.NewMem()}
+	d.outgoing = newOutgoing(d.files)
 	o.FS, o.Logger = d.outgoing, logger{d.files}
 	o.FormatMajorVersion = pebble.FormatTableFormatV6 // Raise the replica's format with it.
 	o.DisableWAL, o.MemTableSize, o.CacheSize = true, 256<<10, max(o.CacheSize, minCacheBytes)

@@ -37,7 +37,7 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 		// All that is derived from the time takes it to go forward.
 		commit.Reshaped = reshaped(before, tx.schema, func(id catalog.TableID) bool { return setBack || slices.Contains(tx.sliced, id) })
 	}
-	if tx.schema.catalog != before.catalog && tx.schema.lacksTableOf(before) {
+	if tx.schema != before && tx.schema.lacksTableOf(before) {
 		s.removal.Store(uint64(e.Position))
 	}
 	s.followDrafts()
@@ -46,6 +46,8 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 		v := s.write(d)
 		if _, found := slices.BinarySearch(commit.Reshaped, d.table); !found && v.definition.Queried() {
 			commit.Changes = d.appendChanges(commit.Changes)
+		} else {
+			commit.UnlistedBytes += d.supersededBytes() + int(d.arrivedBytes(v))
 		}
 	}
 	tx.schema.partitioned().Complete(&commit, before.partitioned(), tx.schema.isEmpty)
@@ -56,7 +58,7 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 	commit.Changes = slices.Clip(commit.Changes)
 	s.nowMicros.Store(commit.NowMicros)
 	s.head.Store(uint64(e.Position))
-	s.vacuum(e, max(tx.ops, tx.supersededBytes/opBytes))
+	s.vacuum(e, max(tx.ops, (tx.supersededBytes+int(tx.arrivedBytes))/opBytes))
 	commit.ElapsedMicros, commit.Floor = s.history.elapsed, s.history.floor
 	return commit, nil
 }
@@ -88,7 +90,7 @@ func (s *Store) write(d *draft) *view {
 		v.pastTallies = append(v.pastTallies, pastTally{tx.position, v.tally})
 	}
 	if v.partial.Load() != nil || s.residence.crowded && v.divisible() {
-		tx.insertedBytes += d.insertedBytes(v)
+		tx.arrivedBytes += d.arrivedBytes(v)
 	}
 	v.tally = d.tally
 	return v
@@ -101,7 +103,8 @@ func (s *Store) publish(since lsn.Position) {
 		tx.schema.older.Store(tx.before)
 		s.schema.Store(tx.schema)
 		for _, old := range tx.before.views {
-			if old.partial.Load() != nil && !s.isCurrent(old) {
+			if !s.isCurrent(old) {
+				old.gone = true
 				for _, ix := range old.indexList() {
 					ix.disk.settle()
 				}
@@ -122,7 +125,7 @@ type transaction struct {
 	sliced               []catalog.TableID
 	ops, supersededBytes int
 	sharedBytes          int   // the part of supersededBytes that takes no memory
-	insertedBytes        int64 // of rows that may leave memory once the history has passed them
+	arrivedBytes         int64 // of rows that may leave memory once the history has passed them
 	fetching             fetching
 	drafts               []draft
 	scratch              batch
@@ -148,7 +151,7 @@ type draft struct {
 
 func (tx *transaction) begin(before *schema, position lsn.Position) {
 	tx.before, tx.base, tx.schema, tx.position = before, before, before, position
-	tx.sliced, tx.ops, tx.supersededBytes, tx.sharedBytes, tx.insertedBytes = nil, 0, 0, 0, 0
+	tx.sliced, tx.ops, tx.supersededBytes, tx.sharedBytes, tx.arrivedBytes = nil, 0, 0, 0, 0
 }
 
 func (tx *transaction) end() {
@@ -369,13 +372,15 @@ func (d *draft) supersededBytes() (bytes int) {
 	return bytes
 }
 
-func (d *draft) insertedBytes(v *view) (bytes int64) {
+// arrivedBytes is the memory of the rows that are new, or that came from the disk and had not changed since.
+func (d *draft) arrivedBytes(v *view) int64 {
+	partial, rows, bytes := v.partial.Load() != nil, 0, 0
 	for i := range d.changes {
-		if c := &d.changes[i]; c.old == "" {
-			bytes += v.memoryFor(1, len(c.new))
+		if c := &d.changes[i]; c.old == "" || partial && v.versions.at(c.oldVersion).begin() == 0 {
+			rows, bytes = rows+1, bytes+len(c.new)
 		}
 	}
-	return bytes
+	return v.memoryFor(rows, bytes)
 }
 
 func (d *draft) appendChanges(dst []entry.TableChange) []entry.TableChange {

@@ -72,6 +72,9 @@ func (t *table) indexOn(columns []value.Order) *index {
 func (t *table) hasIndex(columns []value.Order) bool { return t.indexOn(columns) != nil }
 
 func (t *table) addIndex(ix *index) {
+	if t.gone {
+		ix.disk.settle()
+	}
 	if !t.hasIndex(ix.columns) {
 		indexes := append(slices.Clone(t.indexList()), ix)
 		t.indexes.Store(&indexes)

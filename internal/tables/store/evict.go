@@ -21,6 +21,9 @@ func (s *Store) evict() {
 	for _, definition := range s.tx.schema.catalog.Tables {
 		v := s.tx.schema.views[definition.ID]
 		p := v.partial.Load()
+		if p != nil { // The history may have been cut short meanwhile.
+			p.restUntil = min(p.restUntil, s.history.elapsed+s.history.lengthMicros()/maxLaps)
+		}
 		// A build could not tell the order of an eviction and an install at one position.
 		if p != nil && v.building == nil && s.history.elapsed >= p.restUntil {
 			leaving := s.moveHand(v, 1+r.steps*min(v.residentRows, r.partialRows)/max(r.partialRows, 1))
@@ -42,7 +45,7 @@ func (s *Store) moveHand(v *view, steps int) (leaving []change) {
 		slot, found := cursor.Next()
 		if !found {
 			p.endLap(v)
-			p.restUntil = max(s.history.elapsed, p.restUntil+s.history.retainMicros/maxLaps)
+			p.restUntil = max(s.history.elapsed, p.restUntil+s.history.lengthMicros()/maxLaps)
 			return leaving
 		}
 		number := v.slots.at(slot).Load()
@@ -113,5 +116,5 @@ func (s *Store) evictRows(v *view, leaving []change) {
 	s.writeIndexes(v, leaving, s.horizon)
 	freed := v.memoryFor(-rows, -bytes)
 	s.residence.leaving.push(endedKeys{s.tx.position, freed})
-	s.residence.leavingBytes += freed
+	s.residence.leavingBytes.Add(freed)
 }

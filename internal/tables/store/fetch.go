@@ -73,7 +73,7 @@ func (f *fetching) read(d *disk, maxBytes int) error {
 }
 
 // Fetch brings the rows that entries will change from the disk into memory. Their reads overlap, and no lock is held meanwhile.
-// Apply needs no Fetch: it reads what is still missing by itself, and reports a failure.
+// It brings only as many as there is room for. Apply needs no Fetch: it reads what is still missing by itself, and reports a failure.
 func (s *Store) Fetch(entries []*entry.Entry) {
 	if s.disk.inUse.Load() {
 		s.fetch(len(entries), func(i int) []entry.Op { return entries[i].Ops })
@@ -128,7 +128,9 @@ func (s *Store) fetch(runs int, run func(i int) []entry.Op) {
 		}
 	}
 	for _, f := range tables {
-		if f.read(&s.disk, math.MaxInt) != nil {
+		room := int(s.residence.fetchableBytes.Load())
+		f.rows = f.rows[:min(len(f.rows), max(room, 0)/(1+f.view.meanRowBytes()))]
+		if f.read(&s.disk, room) != nil {
 			return
 		}
 		for rows := range slices.Chunk(f.rows, installRows) {

@@ -2,11 +2,14 @@ package store
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"iter"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/tables/image"
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
 
@@ -33,6 +36,9 @@ func (s Snapshot) planFlush(save *tableSave, p *partial, pace *pace) error {
 	save.changes = make([]rowChange, 0, len(save.keys))
 	for _, key := range save.keys {
 		c := rowChange{key, v.storedAt(key, savedAt), v.storedAt(key, s.position)}
+		if c.old == "" {
+			save.newKeys = append(save.newKeys, key)
+		}
 		if c.old != c.new {
 			save.changes = append(save.changes, c)
 			save.record.Rows += int64(min(len(c.new), 1) - min(len(c.old), 1))
@@ -45,6 +51,27 @@ func (s Snapshot) planFlush(save *tableSave, p *partial, pace *pace) error {
 	for _, ix := range save.headIndexes {
 		if ix.disk.number != 0 {
 			save.indexes = append(save.indexes, &indexSave{index: ix, number: ix.disk.number, edits: ix.editsFor(save.changes)})
+		}
+	}
+	return nil
+}
+
+// ErrKeyTaken says that the log has inserted a row where the image had one, so the two do not belong together.
+var ErrKeyTaken = errors.New("a row was inserted with the key of one on disk")
+
+// checkNewKeys makes sure that the keys which Apply took to be free are so in the image.
+func (save *tableSave) checkNewKeys(in image.Image, pace *pace) error {
+	prefix, keys, taken := string(save.record.Number.rowPrefix()), []string(nil), false
+	for some := range slices.Chunk(save.newKeys, maxPageRows) {
+		keys = keys[:0]
+		for _, key := range some {
+			keys = append(keys, prefix+key)
+		}
+		if err := cmp.Or(in.Get(keys, func(int, []byte) { taken = true }), pace.report()); err != nil {
+			return err
+		}
+		if taken {
+			return fmt.Errorf("table %s: %w", save.view.definition.Name, ErrKeyTaken)
 		}
 	}
 	return nil

@@ -31,6 +31,9 @@ type index struct {
 	rowBytes int64
 	weight   weight
 
+	// expectedKeyBytes is for the rows that a Loader has yet to index.
+	expectedKeyBytes int
+
 	// view is the one that it was made for, which has all its columns.
 	view *view
 	disk filedIndex

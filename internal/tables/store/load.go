@@ -35,21 +35,9 @@ func Load(from image.Image, options Options, progress func(bytes int) error) (*S
 	if l.err != nil {
 		return nil, damaged(l.err)
 	}
-	views := l.schema.ordered()
-	large := oversized(views, options.MaxBytes, func(v *view) int64 {
-		table := record.Tables[v.definition.ID]
-		return v.memoryFor(int(table.Rows), int(table.RowBytes))
-	})
-	large = slices.DeleteFunc(large, func(v *view) bool { return !record.Tables[v.definition.ID].Divisible })
-	for _, v := range views {
-		table := record.Tables[v.definition.ID]
-		err := v.follow(table)
-		if err == nil && !slices.Contains(large, v) {
-			err = l.addSaved(from, v, &pace{progress: progress})
-		}
-		if err != nil {
-			return nil, err
-		}
+	large, err := l.addFitting(from, record, progress)
+	if err != nil {
+		return nil, err
 	}
 	s, err := l.Finish()
 	if err != nil {
@@ -74,6 +62,53 @@ func Load(from image.Image, options Options, progress func(bytes int) error) (*S
 	}
 	s.weigh(l.schema, 0)
 	return s, nil
+}
+
+var errNoRoom = errors.New("the table does not fit in memory")
+
+// addFitting adds the rows of the tables that can be whole, and gives the others. The record knows nothing of a table's
+// keys, and may be wrong about its rows. So a table also stays on the disk once what was read of it is too much.
+func (l *Loader) addFitting(from image.Image, record Record, progress func(bytes int) error) (large []*view, err error) {
+	recorded := func(v *view) int64 {
+		table := record.Tables[v.definition.ID]
+		return v.memoryFor(int(table.Rows), int(table.RowBytes))
+	}
+	mayStay := func(v *view) bool {
+		return l.options.MaxBytes > 0 && v.divisible() && record.Tables[v.definition.ID].Divisible
+	}
+	share := wholeShare{maxBytes: l.options.MaxBytes}
+	for _, v := range inOrderOfClaim(l.schema.ordered(), mayStay, recorded) {
+		table := record.Tables[v.definition.ID]
+		if err := v.follow(table); err != nil {
+			return nil, err
+		}
+		check := func(bytes int64) error {
+			if mayStay(v) && bytes > share.left() {
+				return errNoRoom
+			}
+			return nil
+		}
+		err := check(recorded(v))
+		if err == nil {
+			err = l.addSaved(from, v, &pace{progress: func(bytes int) error { return cmp.Or(progress(bytes), check(l.memoryOf(v))) }})
+		}
+		switch err = cmp.Or(err, check(v.memory())); {
+		case err == nil:
+			share.take(v.memory(), mayStay(v))
+		case errors.Is(err, errNoRoom):
+			v.withoutRows().filing.number = table.Number
+			large = append(large, v)
+		default:
+			return nil, err
+		}
+	}
+	return large, nil
+}
+
+func (l *Loader) memoryOf(v *view) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return v.memory()
 }
 
 // fileFirstIndexes is for partial tables that were saved as whole ones.

@@ -114,7 +114,9 @@ func (s *Store) install(t *table, rows []savedRow) {
 	}
 	// The versions begin at 0. One that began later could be taken for a freed one that another's far still names.
 	_, bytes, _ := t.placeVersions(changes, 0, s.horizon)
-	s.residence.spareBytes.Add(-t.memoryFor(len(changes), bytes))
+	taken := t.memoryFor(len(changes), bytes)
+	s.residence.spareBytes.Add(-taken)
+	s.residence.fetchableBytes.Add(-taken)
 	for i := range changes {
 		t.partial.Load().touch(changes[i].slot)
 	}

@@ -9,8 +9,8 @@ import (
 const (
 	// none is the number of no item.
 	none = math.MaxUint32
-	// Pools and queues grow by a chunk at a time, so a large one is never copied.
-	chunkItems = 1024
+	// Pools and queues grow by a chunk at a time, so a large one is never copied. Each table with a row has several.
+	chunkItems = 256
 )
 
 // pool holds numbered items that never move. Only at may be called beside the writer.

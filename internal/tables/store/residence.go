@@ -10,14 +10,20 @@ import (
 )
 
 const (
-	// A row in memory takes about rowOverheadBytes for its header, slot and version, and indexedBytes in each index.
+	// A row in memory takes about rowOverheadBytes for its header, slot and version, and in each index its
+	// key, or indexedBytes if that is more.
 	rowOverheadBytes, indexedBytes = 38, 20
-	// A table of less than one part in smallShare of the budget always stays whole.
-	smallShare = 256
+	// The smallest tables have one part in smallShare of the budget, whatever those take that must be whole.
+	smallShare = 16
 	// However many rows change, queries may bring in one part in readShare of the room for each length of the history.
 	readShare = 4
 	// A save is due once it would free one part in unsavedShare of the budget, and at least minUnsavedBytes.
 	unsavedShare, minUnsavedBytes = 16, 1 << 20
+	// The log waits for it once that is one part in overdueShare, and at least minOverdueBytes.
+	overdueShare, minOverdueBytes = 4, 16 << 20
+	// A row that the log brings into a partial table stays for two lengths of the history: one until it may be evicted, and
+	// one until its memory is free. It counts double that, since the wait for each of those saves is in no other count.
+	arrivalWeight = 4
 )
 
 // residence keeps what the tables hold in memory within Options.MaxBytes. The smallest tables are whole, in up to three
@@ -28,13 +34,18 @@ type residence struct {
 	maxBytes int64
 	// spareBytes is what reads may still bring in.
 	spareBytes atomic.Int64
+	// fetchableBytes is what may still be brought in ahead of the commits that need it.
+	fetchableBytes atomic.Int64
+	// leavingBytes is what evicted rows still take.
+	leavingBytes atomic.Int64
 
 	// The others belong to the writer. crowded is set if the whole tables have more than their share.
 	crowded bool
 	// The next commit has the hands look at steps rows, of partialRows in all.
 	steps, partialRows int
 	leaving            queue[endedKeys]
-	leavingBytes       int64
+	// overdue is set while much waits for a Save.
+	overdue bool
 	// deletes is room for the hand's list.
 	deletes []change
 	// readBytes is what queries have brought in during this length of the history.
@@ -43,8 +54,13 @@ type residence struct {
 
 func threeQuarters(bytes int64) int64 { return bytes - bytes/4 }
 
+// memoryFor is about what some rows take, if their keys are like those of the rows in memory.
 func (t *table) memoryFor(rows, rowBytes int) int64 {
-	return int64(rowBytes + rows*(rowOverheadBytes+indexedBytes*len(t.indexList())))
+	each := rowOverheadBytes
+	for _, ix := range t.indexList() {
+		each += max(indexedBytes, (ix.tree.KeyBytes()+ix.expectedKeyBytes)/max(t.residentRows, 1))
+	}
+	return int64(rowBytes + rows*each)
 }
 
 // memory is about what a table's current rows take. The writer's lock is held.
@@ -75,35 +91,63 @@ func (s *Store) weigh(current *schema, ops int) {
 		if !found {
 			break
 		}
-		r.leavingBytes -= left.bytes
+		r.leavingBytes.Add(-left.bytes)
 	}
 	room := max((r.maxBytes-whole)/2, r.maxBytes/4)
 	if period := s.history.elapsed / max(s.history.retainMicros, time.Second.Microseconds()); period != r.period {
 		r.period, r.readBytes = period, 0
 	}
-	r.spareBytes.Store(max(room-divided-r.leavingBytes, room/readShare-r.readBytes))
+	r.spareBytes.Store(max(room-divided-r.leavingBytes.Load(), room/readShare-r.readBytes))
+	r.fetchableBytes.Store(max(room, minOverdueBytes) - max(divided-s.history.maxBytes/arrivalWeight-room, 0))
+	overdueBytes := max(r.maxBytes/overdueShare, minOverdueBytes)
+	r.overdue = s.history.bytesBetween(s.nextHorizon, s.Retained()) > overdueBytes ||
+		whole > threeQuarters(r.maxBytes)+overdueBytes && len(s.outgrown(current.at(s.oldest))) > 0
 	r.crowded = r.maxBytes > 0 && whole > threeQuarters(r.maxBytes)
 	if excess := divided - threeQuarters(room); excess > 0 {
 		r.steps = min(roundMargin*ops, 16+int(2*float64(r.partialRows)*float64(excess)/float64(divided)))
 	}
 }
 
-// oversized picks the tables that must be partial, by what each would take whole.
-func oversized(views []*view, maxBytes int64, memory func(*view) int64) (picked []*view) {
+// wholeShare hands out the part of the budget that is for whole tables.
+type wholeShare struct{ maxBytes, indivisible, divisible int64 }
+
+// left is what the next table that could be partial may take.
+func (s *wholeShare) left() int64 {
+	return max(threeQuarters(s.maxBytes)-s.indivisible, s.maxBytes/smallShare) - s.divisible
+}
+
+func (s *wholeShare) take(bytes int64, divisible bool) {
+	if divisible {
+		s.divisible += bytes
+	} else {
+		s.indivisible += bytes
+	}
+}
+
+// inOrderOfClaim sorts tables for a wholeShare: first those that must be whole, and then the smallest.
+func inOrderOfClaim(views []*view, divisible func(*view) bool, memory func(*view) int64) []*view {
+	claim := func(v *view) int64 {
+		if divisible(v) {
+			return memory(v)
+		}
+		return -1
+	}
+	slices.SortStableFunc(views, func(a, b *view) int { return cmp.Compare(claim(a), claim(b)) })
+	return views
+}
+
+// oversized picks the whole tables that must become partial.
+func oversized(whole []*view, maxBytes int64) (picked []*view) {
 	if maxBytes == 0 {
 		return nil
 	}
-	left := threeQuarters(maxBytes)
-	for _, v := range views {
-		if v.divisible() && memory(v) > maxBytes/smallShare {
+	share := wholeShare{maxBytes: maxBytes}
+	for _, v := range inOrderOfClaim(whole, (*view).divisible, func(v *view) int64 { return v.memory() }) {
+		if v.divisible() && v.memory() > share.left() {
 			picked = append(picked, v)
 		} else {
-			left -= memory(v)
+			share.take(v.memory(), v.divisible())
 		}
-	}
-	slices.SortStableFunc(picked, func(a, b *view) int { return cmp.Compare(memory(a), memory(b)) })
-	for len(picked) > 0 && memory(picked[0]) <= left {
-		left, picked = left-memory(picked[0]), picked[1:]
 	}
 	return picked
 }
@@ -114,7 +158,7 @@ func (s *Store) outgrown(earlier *schema) (tables []catalog.TableID) {
 		return nil
 	}
 	whole := slices.DeleteFunc(s.schema.Load().ordered(), func(v *view) bool { return v.partial.Load() != nil })
-	for _, v := range oversized(whole, s.residence.maxBytes, func(v *view) int64 { return v.memory() }) {
+	for _, v := range oversized(whole, s.residence.maxBytes) {
 		if old := earlier.views[v.definition.ID]; old != nil && old.table == v.table {
 			tables = append(tables, v.definition.ID)
 		}
@@ -133,9 +177,40 @@ func (s *Store) WantsSave() bool {
 	if savedAt >= s.oldest {
 		return false
 	}
-	held := s.history.at(s.oldest).bytes - s.history.at(savedAt).bytes
-	if _, found := r.leaving.last(func(rows endedKeys) bool { return rows.at <= s.oldest }); found && r.spareBytes.Load() <= 0 {
-		return s.history.at(s.oldest).elapsed-s.history.at(savedAt).elapsed >= s.history.retainMicros/unsavedShare
+	enough := max(r.maxBytes/unsavedShare, minUnsavedBytes)
+	if s.history.bytesBetween(savedAt, s.oldest) >= enough {
+		return true
 	}
-	return held >= max(r.maxBytes/unsavedShare, minUnsavedBytes)
+	// An evicted row is freed only by a Save past its eviction, even if no row has changed.
+	_, evicted := r.leaving.last(func(rows endedKeys) bool { return rows.at <= s.oldest })
+	return evicted && (r.spareBytes.Load() <= 0 || r.leavingBytes.Load() >= enough) &&
+		s.history.at(s.oldest).elapsed-s.history.at(savedAt).elapsed >= s.history.lengthMicros()/unsavedShare
+}
+
+// Strain says whether commits bring rows into memory faster than they can leave.
+type Strain struct {
+	// Unsaved is set if much waits for a Save. That frees nothing by itself: only later commits do.
+	Unsaved bool
+	// Pinned is set if much waits for a reader that is before the history.
+	Pinned bool
+	// Bytes adds up about what all commits so far have left for the history.
+	Bytes int64
+}
+
+// Strain is for whoever applies commits, who should slow down while there is any.
+func (s *Store) Strain() Strain {
+	s.writer.Lock()
+	defer s.writer.Unlock()
+	s.pinning.Lock()
+	defer s.pinning.Unlock()
+	h := &s.history
+	strain := Strain{Unsaved: s.residence.overdue, Bytes: h.bytes}
+	if h.floor > s.horizon {
+		pinned := h.floor
+		for pin := range s.pins {
+			pinned = min(pinned, pin.Position())
+		}
+		strain.Pinned = h.bytesBetween(pinned, h.floor) > h.maxBytes/2
+	}
+	return strain
 }

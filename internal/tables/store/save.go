@@ -45,6 +45,8 @@ type tableSave struct {
 	whole   bool
 	keys    []string
 	changes []rowChange
+	// newKeys are those of a partial table at which the image should have no row.
+	newKeys []string
 	indexes []*indexSave
 	saved   unsavedPlace
 }
@@ -76,6 +78,9 @@ func (s Snapshot) Save(to image.Image, note json.RawMessage, progress func(bytes
 	pace := &pace{progress: progress}
 	for _, save := range saves {
 		if err := s.planSave(save, before.Tables[save.view.definition.ID], &record, pace); err != nil {
+			return err
+		}
+		if err := save.checkNewKeys(to, pace); err != nil {
 			return err
 		}
 	}
@@ -195,7 +200,7 @@ func (s Snapshot) writeRows(w *rowWriter, save *tableSave) (err error) {
 		for i := 0; i < len(save.keys) && err == nil; i++ {
 			row := v.storedAt(save.keys[i], s.position)
 			if row != "" {
-				row = v.fit(row)
+				row = v.scrubbed(row)
 			}
 			err = w.put(save.keys[i], row)
 		}
@@ -206,7 +211,7 @@ func (s Snapshot) writeRows(w *rowWriter, save *tableSave) (err error) {
 func (s Snapshot) writeAllRows(w *rowWriter, v *view) error {
 	var scratch batch
 	for slot := range v.primary.slots(s.position) {
-		row := v.row(slot, s.position)
+		row := v.scrubbed(v.stored(v.version(slot, s.position)))
 		scratch.text = scratch.text[:0]
 		if err := w.put(v.primary.key(&scratch, v, row, slot), row); err != nil {
 			return err

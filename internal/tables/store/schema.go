@@ -214,6 +214,25 @@ func (v *view) fit(row value.Row) value.Row {
 	return value.NewRow(values...)
 }
 
+// scrubbed gives a stored row without the values of dropped columns. One that lacks newer columns stays short,
+// since their defaults could make a table many times as large.
+func (v *view) scrubbed(row value.Row) value.Row {
+	if !v.holdsDropped(row) {
+		return row
+	}
+	cells := make([]string, row.Len())
+	for i := range cells {
+		if !slices.Contains(v.dropped, i) {
+			cells[i] = row.Cell(i)
+		}
+	}
+	return value.JoinCells(cells)
+}
+
+func (v *view) holdsDropped(row value.Row) bool {
+	return slices.ContainsFunc(v.dropped, func(column int) bool { return column < row.Len() && row.Cell(column) != "" })
+}
+
 // row is the row in a slot at a position at which an index shows it.
 func (v *view) row(slot uint32, at lsn.Position) value.Row {
 	return v.fit(v.stored(v.version(slot, at)))

@@ -21,6 +21,7 @@ import (
 
 const (
 	// wholeBytes is the working memory up to which an entry is netted whole: nearly a million narrow rows.
+	// It is less on a node with little memory.
 	wholeBytes = 256 << 20
 	// Each slice after the first takes one part in sliceShare of that.
 	sliceShare = 4

@@ -15,13 +15,19 @@ import (
 // maxRunWriters is how many runs a loader sorts and writes at once.
 const maxRunWriters = 3
 
+// A loader weighs its tables so many times while they fill the budget.
+const weighings = 256
+
 var errLargeClash = errors.New("it has keys that are equal under their type, so it must fit in memory: raise --max-tables-mib")
 
 // spilling is the part of a Loader that sends tables which do not fit in memory straight to the image.
 type spilling struct {
 	// record has all numbers that were used as spare ones.
-	record     Record
-	tables     []*spilled
+	record Record
+	tables []*spilled
+	byView map[*view]*spilled
+	// openBytes adds up the open runs.
+	openBytes  int
 	writers    errgroup.Group
 	finishBulk func() error
 	// unweighedBytes have been added to whole tables since those were last looked at.
@@ -34,28 +40,21 @@ type spilled struct {
 	mayClash bool
 }
 
-func (l *Loader) spilledAs(v *view) *spilled {
-	for _, t := range l.spilling.tables {
-		if t.view == v {
-			return t
-		}
-	}
-	return nil
-}
-
 // spill takes inserts into a table that has left memory. All tables together have one run's worth open.
 func (l *Loader) spill(t *spilled, inserts []change) {
+	l.spilling.openBytes -= t.open.bytes
 	for i := range inserts {
 		row := inserts[i].new
 		t.open.add(row)
 		t.view.rowBytes.Add(int64(len(row)))
 	}
 	t.view.rows.Add(int64(len(inserts)))
-	total := 0
-	for _, other := range l.spilling.tables {
-		total += other.open.bytes
-	}
-	if total >= l.runBytes {
+	l.countOpen(t.open.bytes)
+}
+
+// countOpen adds to the open runs, and writes the largest while they are too much.
+func (l *Loader) countOpen(bytes int) {
+	for l.spilling.openBytes += bytes; l.spilling.openBytes >= l.runBytes; {
 		l.writeRun(slices.MaxFunc(l.spilling.tables, func(a, b *spilled) int { return cmp.Compare(a.open.bytes, b.open.bytes) }))
 	}
 }
@@ -63,7 +62,7 @@ func (l *Loader) spill(t *spilled, inserts []change) {
 // writeRun waits while enough others are being written, which holds the copy back.
 func (l *Loader) writeRun(t *spilled) {
 	r, v := t.open, t.view
-	t.open = new(run)
+	t.open, l.spilling.openBytes = new(run), l.spilling.openBytes-r.bytes
 	t.mayClash = t.mayClash || len(r.rows) > 0 && v.mayClash(r.rows[0].row)
 	l.spilling.writers.Go(func() error {
 		r.findKeys(v.primary)
@@ -83,12 +82,12 @@ func (l *Loader) writeRun(t *spilled) {
 // makeRoom moves the largest tables to the image, once the whole ones have more than their share of memory.
 func (l *Loader) makeRoom(addedBytes int64) {
 	l.spilling.unweighedBytes += addedBytes
-	if l.options.Image == nil || l.spilling.unweighedBytes < l.options.MaxBytes/smallShare {
+	if l.options.Image == nil || l.spilling.unweighedBytes < l.options.MaxBytes/weighings {
 		return
 	}
 	l.spilling.unweighedBytes = 0
-	whole := slices.DeleteFunc(l.schema.ordered(), func(v *view) bool { return l.spilledAs(v) != nil })
-	for _, v := range oversized(whole, l.options.MaxBytes, func(v *view) int64 { return v.memory() }) {
+	whole := slices.DeleteFunc(l.schema.ordered(), func(v *view) bool { return l.spilling.byView[v] != nil })
+	for _, v := range oversized(whole, l.options.MaxBytes) {
 		l.moveOut(v)
 	}
 }
@@ -96,7 +95,7 @@ func (l *Loader) makeRoom(addedBytes int64) {
 func (l *Loader) moveOut(v *view) {
 	sp, held := &l.spilling, v.table
 	if sp.finishBulk == nil {
-		sp.finishBulk = l.options.Image.Bulk()
+		sp.finishBulk, sp.byView = l.options.Image.Bulk(), map[*view]*spilled{}
 		sp.writers.SetLimit(maxRunWriters)
 	}
 	v.table = newTable(v)
@@ -107,12 +106,11 @@ func (l *Loader) moveOut(v *view) {
 		ix.disk.begin(sp.record.spareNumber())
 	}
 	t := &spilled{view: v, open: new(run)}
-	sp.tables = append(sp.tables, t)
+	sp.tables, sp.byView[v] = append(sp.tables, t), t
 	for slot := range uint32(held.residentRows) {
+		before := t.open.bytes
 		t.open.hold(held.stored(held.version(slot, l.schema.since)))
-		if t.open.bytes >= l.runBytes {
-			l.writeRun(t)
-		}
+		l.countOpen(t.open.bytes - before)
 	}
 }
 

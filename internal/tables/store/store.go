@@ -102,6 +102,9 @@ func newStore(first *schema, nowMicros int64, options Options) *Store {
 		history:    history{retainMicros: options.Retain.Microseconds(), maxBytes: options.MaxPastBytes, base: mark{position: first.since, nowMicros: nowMicros}},
 	}
 	s.tx.store, s.tx.shareCatalogs, s.residence.maxBytes = s, options.ShareCatalogs, options.MaxBytes
+	if options.MaxPastBytes > 0 {
+		s.wholeBytes = int(min(wholeBytes, options.MaxPastBytes/leastCommits))
+	}
 	s.schema.Store(first)
 	s.nowMicros.Store(nowMicros)
 	s.head.Store(uint64(first.since))
@@ -136,7 +139,7 @@ func (s *Store) Oldest() lsn.Position {
 
 // Stats describes the tables at about the head.
 type Stats struct {
-	// These add up those of TableStats.
+	// These add up those of TableStats. MemoryBytes also has the evicted rows that are not yet freed.
 	Rows, RowBytes, MemoryBytes int64
 	// Indexes counts all indexes, and AutomaticIndexes those that the catalog does not ask for.
 	Indexes, AutomaticIndexes int
@@ -171,6 +174,7 @@ func (s *Store) Stats() (stats Stats) {
 		stats.Indexes += len(v.indexList())
 		stats.AutomaticIndexes += len(v.automatic())
 	}
+	stats.MemoryBytes += s.residence.leavingBytes.Load()
 	stats.DiskReads, stats.DiskTime = s.disk.reads.Load(), time.Duration(s.disk.readNanos.Load())
 	return stats
 }

@@ -170,10 +170,6 @@ func (p *pass) scan(in image.Image, number tableNumber, maxBytes int, pace *pace
 	return seen, next, err
 }
 
-func (v *view) holdsDropped(row value.Row) bool {
-	return slices.ContainsFunc(v.dropped, func(column int) bool { return column < row.Len() && row.Cell(column) != "" })
-}
-
 func (p *pass) write(in image.Image, v *view, seen *run, pace *pace) error {
 	seen.findKeys(v.primary)
 	sampled := make([][]indexEdit, len(p.indexes))
@@ -181,7 +177,7 @@ func (p *pass) write(in image.Image, v *view, seen *run, pace *pace) error {
 		w := &rowWriter{Writer: to, pace: pace, prefix: v.partial.Load().number.rowPrefix()}
 		for _, saved := range seen.rows {
 			if err == nil && p.scrub != nil && p.scrub.view.holdsDropped(saved.row) {
-				err = w.put(saved.key, p.scrub.view.fit(saved.row))
+				err = w.put(saved.key, p.scrub.view.scrubbed(saved.row))
 			}
 		}
 		for i := 0; i < len(p.indexes) && err == nil; i++ {

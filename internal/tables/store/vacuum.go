@@ -94,6 +94,17 @@ func (h *history) retained() lsn.Position {
 	return first.position
 }
 
+// bytesBetween is what the commits after one position have left for the history, up to another.
+func (h *history) bytesBetween(from, to lsn.Position) int64 { return h.at(to).bytes - h.at(from).bytes }
+
+// lengthMicros is retainMicros, or less while memory is short.
+func (h *history) lengthMicros() int64 {
+	if h.floor == 0 || h.floor < h.base.position {
+		return h.retainMicros
+	}
+	return min(h.retainMicros, h.since(h.at(h.floor)).Microseconds())
+}
+
 // since is the time from a mark to the last commit, as far as the clock has run.
 func (h *history) since(m mark) time.Duration {
 	return time.Duration(h.elapsed-max(m.elapsed, h.began)) * time.Microsecond
@@ -139,7 +150,8 @@ func (h *history) round() (ops int) {
 
 // vacuum moves the horizon after a commit, and frees a bounded part of what lies behind it.
 func (s *Store) vacuum(e *entry.Entry, commitOps int) {
-	s.history.record(e, s.NowMicros(), commitOps, int64(s.tx.supersededBytes-s.tx.sharedBytes+s.tx.ops*pastOpBytes)+s.tx.insertedBytes)
+	s.history.bytes += min(arrivalWeight*s.tx.arrivedBytes, 2*s.history.maxBytes/leastCommits)
+	s.history.record(e, s.NowMicros(), commitOps, int64(s.tx.supersededBytes-s.tx.sharedBytes+s.tx.ops*pastOpBytes))
 	ops := s.history.round()
 	if ops == 0 {
 		return

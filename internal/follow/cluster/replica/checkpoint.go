@@ -24,6 +24,8 @@ type note struct {
 	Mark    chain.Mark
 	// Purged is the position up to which the log is not kept, because it has rows of a table that is gone.
 	Purged lsn.Position
+	// Removed is the last commit at which a table went. If it is past Purged, a purge is still to come.
+	Removed lsn.Position `json:",omitzero"`
 }
 
 func readNote(from image.Image) (n note, catalog []byte, err error) {
@@ -137,10 +139,12 @@ func (r *Replica) Maintain(tables *store.Store, progress Progress) (wrote bool, 
 	target, due := r.nextBase(tables)
 	purged := r.purgeThrough(tables)
 	if purged > r.purged {
-		target, due = max(target, purged), true
+		target, due = max(target, purged, r.base), true
 	}
 	if due {
-		if wrote, err = r.checkpoint(tables, target, purged, progress); err != nil {
+		if wrote, err = r.checkpoint(tables, target, purged, progress); errors.Is(err, store.ErrKeyTaken) {
+			return false, fmt.Errorf("%w: %w", ErrDiverged, err)
+		} else if err != nil {
 			return false, asCorrupt(err)
 		}
 	}
@@ -176,8 +180,8 @@ func (r *Replica) nextBase(tables *store.Store) (target lsn.Position, due bool) 
 // from there. Such a table may have been left out to keep it off the disks. The
 // log is cut for one at a time, so a run of migrations costs at most one checkpoint for each history's length.
 func (r *Replica) purgeThrough(tables *store.Store) lsn.Position {
-	if r.purging <= r.purged {
-		r.purging = tables.LastRemoval()
+	if r.removed = max(r.removed, tables.LastRemoval()); r.purging <= r.purged {
+		r.purging = r.removed
 	}
 	if r.purging > r.purged {
 		if end, cut := r.log.Cut(r.purging); cut && end <= tables.Retained() {
@@ -185,6 +189,21 @@ func (r *Replica) purgeThrough(tables *store.Store) lsn.Position {
 		}
 	}
 	return r.purged
+}
+
+// endOfBatch takes a position from the base on. The base's own batch may have been trimmed.
+func (r *Replica) endOfBatch(position lsn.Position) (chain.Mark, error) {
+	if position == r.base {
+		n, _, err := readNote(r.image)
+		return n.Mark, err
+	}
+	reader := r.log.Read(position - 1)
+	defer reader.Close()
+	batch, err := r.readBatch(reader)
+	if err != nil {
+		return chain.Mark{}, err
+	}
+	return batch.Last, nil
 }
 
 // checkpoint saves the tables as of the end of the batch that holds target. If they have moved on
@@ -198,14 +217,11 @@ func (r *Replica) checkpoint(tables *store.Store, target, purged lsn.Position, p
 		return false, err
 	}
 	defer pin.Release()
-	reader := r.log.Read(target - 1)
-	defer reader.Close()
-	batch, err := r.readBatch(reader)
-	if err != nil || batch.Last.Position > tables.Head() {
+	mark, err := r.endOfBatch(target)
+	if err != nil || mark.Position > tables.Head() {
 		return false, err
 	}
-	mark := batch.Last
-	if err := (note{History: r.history, Mark: mark, Purged: purged}).save(pin.At(mark.Position), r.image, progress); err != nil {
+	if err := (note{History: r.history, Mark: mark, Purged: purged, Removed: max(r.removed, tables.LastRemoval())}).save(pin.At(mark.Position), r.image, progress); err != nil {
 		return false, err
 	}
 	r.mu.Lock()

@@ -57,8 +57,8 @@ type Replica struct {
 	large  atomic.Pointer[chain.Batch]
 	demand demand
 
-	// These belong to Maintain. purged is as in the note, and purging is the removal that is next to be purged.
-	purged, purging lsn.Position
+	// These belong to Maintain. purged and removed are as in the note, and purging is the removal that is next to be purged.
+	purged, removed, purging lsn.Position
 	// shelved belongs to Sync. It is the last batch in the tail that keeps a spool, and the syncs since it came.
 	shelved struct {
 		position lsn.Position
@@ -115,7 +115,7 @@ func openWith(dir vfs.Dir, options Options, opened image.Image) (*Replica, error
 	}
 	r := &Replica{
 		dir: dir, options: options, history: note.History, image: opened, log: log,
-		head: note.Mark, catalog: catalog, base: base, purged: note.Purged, grown: make(chan struct{}),
+		head: note.Mark, catalog: catalog, base: base, purged: note.Purged, removed: note.Removed, grown: make(chan struct{}),
 	}
 	if err := r.recover(); err != nil {
 		log.Close()
