@@ -125,6 +125,7 @@ func (c *Cluster) useTables(h *holding, tables *store.Store, workers *sync.WaitG
 func (c *Cluster) apply(h *holding, tables *store.Store) error {
 	cursor := h.Cursor(tables.Head())
 	defer cursor.Close()
+	defer context.AfterFunc(h.ctx, tables.Abandon)()
 	advance := func(commits []entry.Commit) {
 		c.metrics.delays.NoteCommits(stages.Applied, time.Now(), commits)
 		c.consumer.Advance(commits)

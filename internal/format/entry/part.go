@@ -120,6 +120,14 @@ func (p *Part) take() ([]Op, error) {
 	return p.decode()
 }
 
+// Peek gives the ops, and leaves the part as it is.
+func (p *Part) Peek() ([]Op, error) {
+	if ops := p.ops.Load(); ops != nil {
+		return *ops, nil
+	}
+	return p.decode()
+}
+
 // Ops unpacks the part, unless that has been done.
 func (p *Part) Ops() ([]Op, error) {
 	if ops := p.ops.Load(); ops != nil {

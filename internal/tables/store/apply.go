@@ -19,6 +19,16 @@ import (
 func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 	s.writer.Lock()
 	defer s.writer.Unlock()
+	commit, err := s.apply(e)
+	if errors.Is(err, errClashOnDisk) {
+		s.tx.rewriting.givenUp = true
+		commit, err = s.apply(e)
+		s.tx.rewriting.givenUp = false
+	}
+	return commit, err
+}
+
+func (s *Store) apply(e *entry.Entry) (entry.Commit, error) {
 	before, tx := s.schema.Load(), &s.tx
 	tx.begin(before, e.Position)
 	defer tx.end()
@@ -26,8 +36,10 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 		defer func() { tx.stage = stage{} }()
 	}
 	if err := s.prepare(e); err != nil {
+		tx.endRewriting(before)
 		return entry.Commit{}, fmt.Errorf("applying the commit at %s: %w", e.Position, errors.Join(err, s.takeBack()))
 	}
+	tx.endRewriting(tx.schema)
 	commit := entry.Commit{Position: e.Position, CommitMicros: e.CommitMicros, Catalog: tx.schema.catalog}
 	commit.Changes = tx.roomForChanges()
 	if commit.NowMicros = s.NowMicros(); movesClock(e, commit.NowMicros) {
@@ -45,6 +57,7 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 		d := &tx.drafts[i]
 		v := s.write(d)
 		if _, found := slices.BinarySearch(commit.Reshaped, d.table); !found && v.definition.Queried() {
+			v.hideSerials(d.changes)
 			commit.Changes = d.appendChanges(commit.Changes)
 		} else {
 			commit.UnlistedBytes += d.supersededBytes() + int(d.arrivedBytes(v))
@@ -127,6 +140,7 @@ type transaction struct {
 	sharedBytes          int   // the part of supersededBytes that takes no memory
 	arrivedBytes         int64 // of rows that may leave memory once the history has passed them
 	fetching             fetching
+	rewriting            rewriting
 	drafts               []draft
 	scratch              batch
 	sides                []uint32              // the change that each row of each op belongs to
@@ -141,6 +155,10 @@ type transaction struct {
 type draft struct {
 	table catalog.TableID
 	ops   []*entry.Op
+	// pending has those before ops, if the table is to be rewritten.
+	pending pendingOps
+	// outgrown has it rewritten even without ops.
+	outgrown bool
 	// bytes is about the memory that the ops will take.
 	bytes int
 	// changes is zero beyond its length, as netting grows into that memory without clearing it.
@@ -158,6 +176,7 @@ func (tx *transaction) end() {
 	for i := range tx.drafts {
 		d := &tx.drafts[i]
 		d.ops, d.changes, d.bytes = recycle(d.ops), recycle(d.changes), 0
+		d.pending, d.outgrown = pendingOps{}, false
 	}
 	if cap(tx.scratch.entries) > 2*recycledItems || cap(tx.scratch.text) > recycledItems*longKeyBytes {
 		tx.scratch = batch{}
@@ -187,6 +206,8 @@ func (s *Store) prepare(e *entry.Entry) error {
 		return fmt.Errorf("the tables are already at %s", head)
 	}
 	tx, staged := &s.tx, e.Parts
+	tx.draftOutgrown()
+	tx.rewriting.tables = append(tx.rewriting.tables, s.overflowing(e)...)
 	for ops, err := range e.Runs() {
 		if e.Packed() && err == nil {
 			staged, err = nil, s.makeRoom()
@@ -212,7 +233,14 @@ func (s *Store) prepare(e *entry.Entry) error {
 }
 
 // settle gives a draft its changes and its tally. Its ops are those of the staged parts, if there are any.
-func (tx *transaction) settle(d *draft, staged []*entry.Part) error {
+func (tx *transaction) settle(d *draft, staged []*entry.Part) (err error) {
+	if tx.rewrites(d) {
+		if len(d.ops) > 0 || d.pending.number != 0 || d.outgrown {
+			err = tx.rewrite(d)
+		}
+		d.tally = tx.schema.views[d.table].tally
+		return err
+	}
 	if tx.schema != tx.before || !tx.stage.net(tx.schema, d, staged) {
 		if err := tx.net(d); err != nil {
 			return err
@@ -232,7 +260,7 @@ func (tx *transaction) add(op *entry.Op) error {
 	d := tx.draft(op.Table)
 	if op.Kind == entry.Truncate {
 		tx.replace(v.emptied())
-		d.ops, d.bytes = nil, 0
+		d.ops, d.bytes, d.pending = nil, 0, pendingOps{}
 		return nil
 	}
 	if err := v.check(op); err != nil {
@@ -293,7 +321,7 @@ func (tx *transaction) setCatalog(c *catalog.Catalog) error {
 		}
 		v, err := newView(definition, old)
 		if err == nil && old != nil && v.table != old.table {
-			err = tx.reinsert(tx.draft(definition.ID))
+			err = tx.rekey(v, tx.draft(definition.ID))
 		}
 		if err != nil {
 			return err
@@ -319,6 +347,7 @@ func (tx *transaction) insertAll(d *draft) error {
 	d.ops = nil
 	insert := func(row value.Row) { d.ops = append(d.ops, &entry.Op{Kind: entry.Insert, New: row}) }
 	replaced := map[value.Row]int{}
+	tx.schema.views[d.table].hideSerials(d.changes)
 	for _, c := range d.changes {
 		if replaced[c.old]++; c.new != "" {
 			insert(c.new)

@@ -46,7 +46,7 @@ func (r *reading) startCold(s *stream) {
 }
 
 func (r *reading) isPoint(s *stream) bool {
-	return s.path.index == r.view.primary && s.path.pinned == len(s.path.index.columns)
+	return s.path.index == r.view.primary && !s.path.index.keyless && s.path.pinned == len(s.path.index.columns)
 }
 
 func (w *coldWalk) end(backward bool) string {
@@ -56,13 +56,13 @@ func (w *coldWalk) end(backward bool) string {
 	return w.high
 }
 
-// nextCold is called when the cursor has ended. It starts the cursor on what follows, and may give a row that comes first.
+// nextCold is called when the cursor has ended. It starts the cursor on what follows, and may give a stored row that comes first.
 func (r *reading) nextCold(s *stream) (row value.Row, more bool) {
 	w := &s.cold
 	before, after := w.edge, w.edge
 	if len(w.rows) > 0 {
 		first := &w.rows[0]
-		row, before, after, w.rows = r.view.fit(first.row), first.indexKey(), first.successor, w.rows[1:]
+		row, before, after, w.rows = first.row, first.indexKey(), first.successor, w.rows[1:]
 	}
 	if s.path.backward {
 		w.high = before

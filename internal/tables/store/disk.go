@@ -36,11 +36,14 @@ type disk struct {
 	fetchingAhead sync.Mutex
 
 	reads, readNanos atomic.Int64
+	numbers          numbering
 
 	// These belong to Save and Tend. A number that was readable lingers after its table or index is gone, until no reader
 	// is left at the position given.
 	readable  map[tableNumber]bool
 	lingering map[tableNumber]lsn.Position
+	// unrecorded lists the rewritten tables that no Save has reached.
+	unrecorded []rewritten
 	// spilled describes what a Loader has put in an image that has no record yet.
 	spilled Record
 }
@@ -57,6 +60,11 @@ func (d *disk) read(use func(image.Image) error) error {
 	err := use(*d.image.Load())
 	d.reads.Add(1)
 	d.readNanos.Add(int64(time.Since(began)))
+	return unavailable(err)
+}
+
+// unavailable marks an error as the disk's.
+func unavailable(err error) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", access.ErrUnavailable, err)
 	}

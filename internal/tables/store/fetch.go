@@ -117,7 +117,7 @@ func (s *Store) fetch(runs int, run func(i int) []entry.Op) {
 		ops := run(i)
 		for j := range ops {
 			v := current.views[ops[j].Table]
-			if v == nil || v.partial.Load() == nil {
+			if v == nil || v.partial.Load() == nil || v.numbered {
 				continue
 			}
 			at := slices.IndexFunc(tables, func(f *fetching) bool { return f.view == v })

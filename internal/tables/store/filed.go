@@ -38,6 +38,10 @@ func (f *filedIndex) settle() { f.settling.Do(func() { close(f.settled) }) }
 
 func (s *Store) completeIndex(ix *index) {
 	s.disk.readable[ix.disk.number] = true
+	s.markComplete(ix)
+}
+
+func (s *Store) markComplete(ix *index) {
 	ix.disk.complete.Store(true)
 	ix.usedAt.Store(max(ix.usedAt.Load(), s.seconds.Load()))
 	ix.disk.settle()

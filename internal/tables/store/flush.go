@@ -116,7 +116,7 @@ func (s Snapshot) planDivision(save *tableSave, record *Record) {
 	save.record.Rows, save.record.RowBytes = rows, rows*(save.record.RowBytes/max(save.record.Rows, 1))
 	for _, ix := range save.headIndexes {
 		if !ix.isSketch() {
-			save.indexes = append(save.indexes, &indexSave{index: ix, number: record.nextNumber(), edits: v.entriesOf(ix, s.position)})
+			save.indexes = append(save.indexes, &indexSave{index: ix, number: record.nextNumber(&s.store.disk.numbers), edits: v.entriesOf(ix, s.position)})
 		}
 	}
 }
@@ -151,9 +151,7 @@ func (s *Store) noteFlushed(save *tableSave, at lsn.Position) {
 	switch p := v.partial.Load(); {
 	case p != nil:
 		p.savedAt.Store(uint64(at))
-		if p.scrub == nil && len(v.dropped) > save.record.Dropped {
-			p.scrub = &scrub{view: v, since: at}
-		}
+		p.planScrub(v, save.record, at)
 	case save.divides && v.unlistedAt <= at && s.isCurrent(v): // Otherwise the next Save clears these indexes.
 		for _, saved := range save.indexes {
 			s.completeIndex(saved.index)
@@ -162,13 +160,20 @@ func (s *Store) noteFlushed(save *tableSave, at lsn.Position) {
 	}
 }
 
-// retire sorts out the numbers of an earlier record that a new one has no use for.
+// retire sorts out the numbers of an earlier record, and of rewritten tables, that a new one has no use for.
 func (s *Store) retire(before Record, record *Record) {
+	for _, r := range s.disk.unrecorded {
+		before.Spare = append(slices.Clip(before.Spare), r.numbers...)
+		if r.at > record.Position {
+			record.Spare = append(record.Spare, r.table.numbers()...)
+		}
+	}
 	inUse := map[tableNumber]bool{}
 	for _, number := range record.numbers() {
 		inUse[number] = true
 	}
 	for _, number := range before.numbers() {
+		record.LastNumber = max(record.LastNumber, number)
 		if inUse[number] {
 			continue
 		}

@@ -11,6 +11,8 @@ type candidate struct {
 	row    value.Row
 	stream *stream
 	slot   uint32
+	// serial is set if the table is numbered.
+	serial int64
 }
 
 const candidateBytes = int(unsafe.Sizeof(candidate{}))

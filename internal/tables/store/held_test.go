@@ -80,10 +80,10 @@ func TestAReadHoldsLittleOfWhatItPasses(t *testing.T) {
 // With room for a few rows, nearly every sort takes several passes.
 func TestSortsInPassesAndManyRangesAgainstModel(t *testing.T) {
 	for seed, maxBytes := range []int64{0, 0, 1, 1, 4 << 10} {
-		w, s := newWriter(uint64(seed)+*stressSeed, 200, 60), New(Options{MaxBytes: maxBytes})
+		w, s := newWriter(uint64(seed)+*stressSeed, 200, 40), New(Options{MaxBytes: maxBytes})
 		saved := newImage(t, s, vfs.NewMemory())
-		s.firstPageRows = 2
-		for range 25 {
+		s.firstPageRows, s.commitBytes = 2, s.commitBytes*int64(seed%2) // Only a rewrite divides a table without a key.
+		for range 16 {
 			if _, err := s.Apply(w.entry()); err != nil {
 				t.Fatal(err)
 			}

@@ -291,9 +291,7 @@ func (r *reading) next(s *stream) candidate {
 		case !found && r.partial != nil:
 			row, found = r.nextCold(s)
 		case found && !r.passesOver(s, slot):
-			if row = r.view.stored(r.view.version(slot, r.snapshot.position)); !r.view.fits(row) {
-				row, r.fitted = r.view.fit(row), true
-			}
+			row = r.view.stored(r.view.version(slot, r.snapshot.position))
 		}
 		if !found {
 			break
@@ -302,13 +300,26 @@ func (r *reading) next(s *stream) candidate {
 			continue
 		}
 		r.count(s)
-		row = r.request.Derived.Extend(row)
-		wanted := (s.path.exact || s.asked.Contains(row)) && (len(after) == 0 || value.CompareToKey(order, row, after) > 0)
-		if wanted && !r.overlaps.before(r.request.Ranges, s.number, row) {
-			return candidate{row: row, slot: slot, stream: s}
+		c := r.candidate(s, row, slot)
+		wanted := (s.path.exact || s.asked.Contains(c.row)) && (len(after) == 0 || value.CompareToKey(order, c.row, after) > 0)
+		if wanted && !r.overlaps.before(r.request.Ranges, s.number, c.row) {
+			return c
 		}
 	}
 	return candidate{}
+}
+
+// candidate gives a stored row as the request wants it.
+func (r *reading) candidate(s *stream, stored value.Row, slot uint32) candidate {
+	c, v := candidate{row: stored, stream: s, slot: slot}, r.view
+	if v.numbered {
+		c.serial = serialOf(stored)
+	}
+	if v.numbered || !v.fits(stored) {
+		c.row, r.fitted = v.shown(stored), true
+	}
+	c.row = r.request.Derived.Extend(c.row)
+	return c
 }
 
 func (r *reading) count(s *stream) {
@@ -383,8 +394,13 @@ func (r *reading) nameOf(c candidate) rowName {
 	if r.partial == nil {
 		return rowName{slot: c.slot}
 	}
-	r.key = r.view.primary.appendColumns(r.key[:0], r.view, c.row)
-	return rowName{key: tree.Borrow(r.key)}
+	if r.view.numbered {
+		c.row = withSerial(c.row, c.serial)
+	}
+	b := batch{text: r.key[:0]}
+	name := rowName{key: r.view.primary.key(&b, r.view, c.row, none)}
+	r.key = b.text
+	return name
 }
 
 func (n rowName) clone() rowName { return rowName{strings.Clone(n.key), n.slot} }

@@ -46,6 +46,11 @@ type residence struct {
 	leaving            queue[endedKeys]
 	// overdue is set while much waits for a Save.
 	overdue bool
+	// wholeBytes is what the whole tables take, and widestRowBytes the most that any table's rows take on average.
+	wholeBytes     int64
+	widestRowBytes int
+	// outgrownKeyless lists the tables that the next commit is to make partial. No Save can, since their rows need serials.
+	outgrownKeyless []catalog.TableID
 	// deletes is room for the hand's list.
 	deletes []change
 	// readBytes is what queries have brought in during this length of the history.
@@ -76,10 +81,11 @@ func (t *table) memory() int64 {
 func (s *Store) weigh(current *schema, ops int) {
 	r := &s.residence
 	var whole, divided int64
-	r.partialRows = 0
+	r.partialRows, r.widestRowBytes = 0, 0
 	for _, v := range current.views {
 		bytes := v.memory()
 		v.memoryBytes.Store(bytes)
+		r.widestRowBytes = max(r.widestRowBytes, v.fittedRowBytes())
 		if v.partial.Load() == nil {
 			whole += bytes
 		} else {
@@ -103,6 +109,7 @@ func (s *Store) weigh(current *schema, ops int) {
 	r.overdue = s.history.bytesBetween(s.nextHorizon, s.Retained()) > overdueBytes ||
 		whole > threeQuarters(r.maxBytes)+overdueBytes && len(s.outgrown(current.at(s.oldest))) > 0
 	r.crowded = r.maxBytes > 0 && whole > threeQuarters(r.maxBytes)
+	r.wholeBytes, r.outgrownKeyless = whole, s.outgrownKeyless(current)
 	if excess := divided - threeQuarters(room); excess > 0 {
 		r.steps = min(roundMargin*ops, 16+int(2*float64(r.partialRows)*float64(excess)/float64(divided)))
 	}
@@ -152,16 +159,34 @@ func oversized(whole []*view, maxBytes int64) (picked []*view) {
 	return picked
 }
 
-// outgrown lists the whole tables of the head that must become partial, as far as an earlier schema has them. The writer's lock is held.
-func (s *Store) outgrown(earlier *schema) (tables []catalog.TableID) {
+// crowding lists the whole tables that must become partial.
+func (s *Store) crowding(current *schema) []*view {
 	if !s.residence.crowded {
 		return nil
 	}
-	whole := slices.DeleteFunc(s.schema.Load().ordered(), func(v *view) bool { return v.partial.Load() != nil })
-	for _, v := range oversized(whole, s.residence.maxBytes) {
-		if old := earlier.views[v.definition.ID]; old != nil && old.table == v.table {
+	return oversized(slices.DeleteFunc(current.ordered(), func(v *view) bool { return v.partial.Load() != nil }), s.residence.maxBytes)
+}
+
+// outgrown lists those of the head that a Save can divide, as far as an earlier schema has them. The writer's lock is held.
+func (s *Store) outgrown(earlier *schema) (tables []catalog.TableID) {
+	for _, v := range s.crowding(s.schema.Load()) {
+		if old := earlier.views[v.definition.ID]; old != nil && old.table == v.table && !v.primary.keyless {
 			tables = append(tables, v.definition.ID)
 		}
+	}
+	return tables
+}
+
+// outgrownKeyless lists the others, once they take more memory than their rewrite would.
+func (s *Store) outgrownKeyless(current *schema) (tables []catalog.TableID) {
+	var bytes int64
+	for _, v := range s.crowding(current) {
+		if v.primary.keyless {
+			tables, bytes = append(tables, v.definition.ID), bytes+v.memory()
+		}
+	}
+	if bytes <= s.commitBytes {
+		return nil
 	}
 	return tables
 }

@@ -59,17 +59,19 @@ type Store struct {
 	residence residence
 
 	// writer is held for a whole Apply, and briefly by the builder of an index.
-	writer     sync.Mutex
-	history    history
-	tx         transaction
-	prefetcher prefetcher
-	wasteBytes int   // a field so that tests can move rows all the time
-	wholeBytes int   // and write small entries in slices
-	indexBytes int64 // and crowd automatic indexes
+	writer      sync.Mutex
+	history     history
+	tx          transaction
+	prefetcher  prefetcher
+	wasteBytes  int   // a field so that tests can move rows all the time
+	wholeBytes  int   // and write small entries in slices
+	indexBytes  int64 // and crowd automatic indexes
+	commitBytes int64 // and rewrite small tables
 	// These are fields so that tests need few rows.
 	firstPageRows, runBytes, sortBytes int
 	// broken is why no entry can be applied any more.
-	broken error
+	broken    error
+	abandoned atomic.Bool
 	// hasImage is set once tables list their unsaved changes, whose keys are made in unsavedKey.
 	hasImage   bool
 	unsavedKey batch
@@ -96,10 +98,11 @@ func newStore(first *schema, nowMicros int64, options Options) *Store {
 			pageHelpers: make(chan struct{}, maxPageReads), logHelpers: make(chan struct{}, maxFetchers),
 			readable: map[tableNumber]bool{}, lingering: map[tableNumber]lsn.Position{},
 		},
-		wasteBytes: wasteBytes,
-		wholeBytes: wholeBytes,
-		indexBytes: budgetBytes,
-		history:    history{retainMicros: options.Retain.Microseconds(), maxBytes: options.MaxPastBytes, base: mark{position: first.since, nowMicros: nowMicros}},
+		wasteBytes:  wasteBytes,
+		wholeBytes:  wholeBytes,
+		indexBytes:  budgetBytes,
+		commitBytes: commitBytesFor(options),
+		history:     history{retainMicros: options.Retain.Microseconds(), maxBytes: options.MaxPastBytes, base: mark{position: first.since, nowMicros: nowMicros}},
 	}
 	s.tx.store, s.tx.shareCatalogs, s.residence.maxBytes = s, options.ShareCatalogs, options.MaxBytes
 	if options.MaxPastBytes > 0 {

@@ -33,6 +33,7 @@ type table struct {
 	// unlistedAt is the last commit whose keys unsaved lacks.
 	unlistedAt   lsn.Position
 	residentRows int
+	lastSerial   int64
 	// gone is set once the head no longer has the table, so that nobody will file its indexes.
 	gone bool
 

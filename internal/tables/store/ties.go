@@ -148,13 +148,13 @@ func (r *reading) queueSorted(s *stream) {
 	}
 	count := 0
 	for bytes := 0; count < len(next) && bytes < r.pageShare(); count++ {
-		c := candidate{slot: next[count].slot, stream: s}
+		var stored value.Row
 		if fetched == nil {
-			c.row = r.view.row(c.slot, r.snapshot.position)
+			stored = r.view.stored(r.view.version(next[count].slot, r.snapshot.position))
 		} else {
-			c.row = r.view.fit(fetched.entries[count].row)
+			stored = fetched.entries[count].row
 		}
-		c.row = r.request.Derived.Extend(c.row)
+		c := r.candidate(s, stored, next[count].slot)
 		r.heap.items, bytes = append(r.heap.items, c), bytes+len(c.row)
 	}
 	t.kept, t.batchRows = t.kept[count:], min(2*count, maxPageRows)

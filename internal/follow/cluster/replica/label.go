@@ -21,7 +21,8 @@ const (
 	// arrivingName holds a new image's label until the old replica is gone.
 	arrivingName = "arriving"
 	// format rises whenever earlier releases could not read a checkpoint, on disk or from a peer.
-	format = 3
+	// An image of format 3 is also one of format 4.
+	format = 4
 
 	// A directory has room for two images, so that it keeps its own while a peer's arrives.
 	imagePrefix             = "image-"

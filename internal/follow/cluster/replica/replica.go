@@ -89,6 +89,10 @@ func Open(dir vfs.Dir, options Options) (*Replica, error) {
 	if err == nil && l.Format == streamFormat {
 		l, err = migrate(dir, options)
 	}
+	if err == nil && l.Format < format { // The earlier release would misread what this one adds.
+		l.Format = format
+		err = changelog.WriteFile(dir, labelName, l.write)
+	}
 	if err != nil {
 		return nil, asCorrupt(err)
 	}
