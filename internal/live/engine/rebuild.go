@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
@@ -72,6 +73,14 @@ func (r *runner) rebuild(to target, all []rebuilding, abandoned func() error) (s
 		r.pause()
 	}
 	return nil
+}
+
+// rebuildAsGuest is rebuild for a visitor among strangers. It reports whether the visitor may stay.
+func (r *runner) rebuildAsGuest(to target, all []rebuilding, g *guest, abandoned func() error) (stays bool) {
+	r.strangers = g
+	defer func() { r.strangers = nil }()
+	r.rebuild(to, all, func() error { return cmp.Or(g.err, abandoned()) })
+	return g.err == nil
 }
 
 // accept puts verdicts into their session's step. It cannot fail, pause or wait.

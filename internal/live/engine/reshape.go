@@ -36,12 +36,10 @@ func (r *runner) reshape(c *entry.Commit) {
 	sc.at = match.MarkOf(c)
 	sc.advance(r.pass, r.jobAt(sc.at, window.Commit), c)
 	for _, s := range slices.Clone(sc.sessions) {
-		w := sc.withdrawals
-		r.rebuild(to, stale[s], w.abandoner(r, s))
-		if w != nil && w.due == s {
-			w.withdraw(sc, s)
-		} else {
+		if w := sc.withdrawals; w.rebuild(r, s, to, stale[s]) {
 			sc.accept(to, stale[s]...)
+		} else {
+			w.withdraw(sc, s)
 		}
 	}
 	for _, s := range sc.sessions {

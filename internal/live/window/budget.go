@@ -250,5 +250,8 @@ func (p *Pass) afford(bytes int) error {
 }
 
 func (p *Pass) errTooMuch() error {
+	if p.job.Strangers != nil {
+		p.job.Strangers.Full()
+	}
 	return sqlerr.New(sqlerr.ProgramLimitExceeded, "the user's queries need more than the limit of %d MiB of rows: narrow them", p.set.config.HeldBytes>>20)
 }
