@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/fanlight/fanlight/internal/base/hugepages"
 	"github.com/fanlight/fanlight/internal/follow/cluster"
 	"github.com/fanlight/fanlight/internal/live/summary"
@@ -72,8 +73,8 @@ type nodeCommand struct {
 	MaxUserSubscriptions int           `group:"Limits" default:"10000" help:"The subscriptions of one user on this node."`
 	MaxResultRows        int           `group:"Limits" default:"10000" help:"The rows of a result."`
 	MaxResultMiB         int           `group:"Limits" name:"max-result-mib" default:"16" help:"The size of a result."`
-	MaxUserMiB           int           `group:"Limits" name:"max-user-mib" default:"256" help:"The size of the rows that one user's queries read and keep."`
-	MaxWindowsMiB        int           `group:"Limits" name:"max-windows-mib" default:"2048" help:"What all users' queries may keep together, past which new ones must wait. It is raised to twice --max-user-mib."`
+	MaxUserMiB           int           `group:"Limits" name:"max-user-mib" default:"${max_user_mib}" help:"The size of the rows that one user's queries read and keep. The default is 256, or an eighth of the node's memory if that is less."`
+	MaxWindowsMiB        int           `group:"Limits" name:"max-windows-mib" default:"${max_windows_mib}" help:"What all users' queries may keep together, past which new ones must wait. It is raised to twice --max-user-mib. The default is 2048, or a quarter of the node's memory if that is less."`
 	MaxExaminedRows      int           `group:"Limits" default:"20000000" help:"The rows that a query may look at, to start or for one commit."`
 	MaxQueryTime         time.Duration `group:"Limits" default:"5s" help:"How long a query may compute, to start or for one commit. Waiting for its turn does not count."`
 	Inherit              bool          `group:"Limits" default:"true" negatable:"" help:"Let a user's narrower windows take their rows from wider ones."`
@@ -203,4 +204,10 @@ func (c *nodeCommand) config() node.Config {
 		config.Cluster.MaxTablesBytes = *c.MaxTablesMiB << 20
 	}
 	return config
+}
+
+// memoryDefaults gives the defaults that must fit in a node's memory, beside its tables and their history.
+func memoryDefaults(limitBytes int64) kong.Vars {
+	mib := limitBytes >> 20
+	return kong.Vars{"max_user_mib": fmt.Sprint(min(max(mib/8, 1), 256)), "max_windows_mib": fmt.Sprint(min(max(mib/4, 1), 2048))}
 }

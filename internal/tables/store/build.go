@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -176,7 +177,7 @@ func (s *Store) admit(b *build, asked *view) (*view, *Pin, lsn.Position) {
 				return nil, nil, 0
 			}
 		}
-		b.room = s.room()
+		b.room, b.index.longKeyRoom = s.room(), 2*s.indexBytes
 	}
 	v.building, b.installed = b, nil
 	return v, s.pinHorizon(), s.Head()
@@ -234,7 +235,7 @@ func (t *table) lives(horizon, at lsn.Position) []life {
 
 // fill gives an empty index the entries for every position from horizon to at, unless they weigh more than room.
 func (ix *index) fill(v *view, lives []life, horizon, at lsn.Position, room int64) (fits bool) {
-	left := newAllowance(room)
+	left := newAllowance(min(room, cmp.Or(ix.longKeyRoom, room)))
 	entries := gather(len(lives), lives, &batch{}, func(lives []life, b *batch, i int) {
 		if first := len(b.entries); !left.spent() {
 			ix.addHistory(b, v, lives[i], horizon, at)

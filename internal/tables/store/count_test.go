@@ -52,7 +52,7 @@ func TestTheCountIsWithinTheBudgetAndNearTheHeap(t *testing.T) {
 		"wide keys":      {tables: 1, rows: 3000, keyBytes: 1000},
 		"large values":   {tables: 1, rows: 200, keyBytes: 16, bodyBytes: 100 << 10},
 		"a long default": {tables: 1, rows: 3000, keyBytes: 16, defaultBytes: 8000},
-		"many tables":    {tables: 500, rows: 1000, keyBytes: 16, bodyBytes: 10 << 10},
+		"many tables":    {tables: 270, rows: 270, keyBytes: 16, bodyBytes: 24_000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := files(shape.tables)

@@ -99,7 +99,7 @@ func (ix *index) editsFor(changes []rowChange) iter.Seq[indexEdit] {
 			if after != "" {
 				edits = append(edits, indexEdit{after, c.key})
 			}
-			keys.renew(longKeyBytes)
+			keys.keepRoom()
 		}
 		slices.SortFunc(edits, func(a, b indexEdit) int { return cmp.Compare(a.key, b.key) })
 		slices.Values(edits)(yield)
@@ -116,6 +116,7 @@ func (s Snapshot) planDivision(save *tableSave, record *Record) {
 	save.record.Rows, save.record.RowBytes = rows, rows*(save.record.RowBytes/max(save.record.Rows, 1))
 	for _, ix := range save.headIndexes {
 		if !ix.isSketch() {
+			ix.disk.bytes.Store(0) // An earlier division may have come to nothing.
 			save.indexes = append(save.indexes, &indexSave{index: ix, number: record.nextNumber(&s.store.disk.numbers), edits: v.entriesOf(ix, s.position)})
 		}
 	}

@@ -30,6 +30,8 @@ type index struct {
 	budgeted bool
 	rowBytes int64
 	weight   weight
+	// longKeyRoom, if set, is what long keys may weigh during its build.
+	longKeyRoom int64
 
 	// expectedKeyBytes is for the rows that a Loader has yet to index.
 	expectedKeyBytes int

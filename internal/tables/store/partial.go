@@ -129,6 +129,7 @@ func (s *Store) install(t *table, rows []savedRow) {
 		b := batch{entries: make([]tree.Entry, len(changes))}
 		for i, c := range changes {
 			b.entries[i] = tree.Entry{Key: ix.keyOf(&b, c.new), Slot: c.slot, Begin: begins[i], End: tree.Live}
+			b.keepRoom()
 		}
 		tree.Sort(b.entries)
 		return b.entries

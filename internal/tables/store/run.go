@@ -58,6 +58,7 @@ func (r *run) sort(ix *index) []tree.Entry {
 	b.entries, b.text = slices.Grow(b.entries[:0], len(r.rows)), slices.Grow(b.text[:0], 32*len(r.rows))
 	for i := range r.rows {
 		b.entries = append(b.entries, tree.Entry{Key: ix.keyOf(b, r.rows[i].row), Slot: uint32(i)})
+		b.keepRoom()
 	}
 	tree.Sort(b.entries)
 	return b.entries
@@ -78,7 +79,7 @@ func (r *run) writeRows(w *rowWriter, t *table) error {
 }
 
 func (r *run) writeIndex(w *rowWriter, t *table, ix *index) (sampled []indexEdit, err error) {
-	return w.putIndex(ix.disk.number, ix == t.primary, func(yield func(indexEdit) bool) {
+	return w.putIndex(ix, ix.disk.number, ix == t.primary, func(yield func(indexEdit) bool) {
 		for _, e := range r.sort(ix) {
 			if !yield(indexEdit{e.Key, r.rows[e.Slot].key}) {
 				return

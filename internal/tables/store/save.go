@@ -180,7 +180,7 @@ func (s Snapshot) writeImage(w *rowWriter, record Record, saves []*tableSave) er
 		writes[save.record.Number] = func() error { return s.writeRows(w, save) }
 		for _, saved := range save.indexes {
 			writes[saved.number] = func() (err error) {
-				saved.sampled, err = w.putIndex(saved.number, saved.index == save.view.primary, saved.edits)
+				saved.sampled, err = w.putIndex(saved.index, saved.number, saved.index == save.view.primary, saved.edits)
 				return err
 			}
 		}

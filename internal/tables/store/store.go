@@ -59,14 +59,15 @@ type Store struct {
 	residence residence
 
 	// writer is held for a whole Apply, and briefly by the builder of an index.
-	writer      sync.Mutex
-	history     history
-	tx          transaction
-	prefetcher  prefetcher
-	wasteBytes  int   // a field so that tests can move rows all the time
-	wholeBytes  int   // and write small entries in slices
-	indexBytes  int64 // and crowd automatic indexes
-	commitBytes int64 // and rewrite small tables
+	writer          sync.Mutex
+	history         history
+	tx              transaction
+	prefetcher      prefetcher
+	wasteBytes      int   // a field so that tests can move rows all the time
+	wholeBytes      int   // and write small entries in slices
+	indexBytes      int64 // and crowd automatic indexes
+	commitBytes     int64 // and rewrite small tables
+	filedSpareBytes int64 // and crowd them on the disk
 	// These are fields so that tests need few rows.
 	firstPageRows, runBytes, sortBytes int
 	// broken is why no entry can be applied any more.
@@ -98,15 +99,17 @@ func newStore(first *schema, nowMicros int64, options Options) *Store {
 			pageHelpers: make(chan struct{}, maxPageReads), logHelpers: make(chan struct{}, maxFetchers),
 			readable: map[tableNumber]bool{}, lingering: map[tableNumber]lsn.Position{},
 		},
-		wasteBytes:  wasteBytes,
-		wholeBytes:  wholeBytes,
-		indexBytes:  budgetBytes,
-		commitBytes: commitBytesFor(options),
-		history:     history{retainMicros: options.Retain.Microseconds(), maxBytes: options.MaxPastBytes, base: mark{position: first.since, nowMicros: nowMicros}},
+		wasteBytes:      wasteBytes,
+		wholeBytes:      wholeBytes,
+		filedSpareBytes: filedSpareBytes,
+		indexBytes:      budgetBytes,
+		commitBytes:     commitBytesFor(options),
+		history:         history{retainMicros: options.Retain.Microseconds(), maxBytes: options.MaxPastBytes, base: mark{position: first.since, nowMicros: nowMicros}},
 	}
 	s.tx.store, s.tx.shareCatalogs, s.residence.maxBytes = s, options.ShareCatalogs, options.MaxBytes
 	if options.MaxPastBytes > 0 {
 		s.wholeBytes = int(min(wholeBytes, options.MaxPastBytes/leastCommits))
+		s.indexBytes = min(budgetBytes, options.MaxPastBytes/leastCommits)
 	}
 	s.schema.Store(first)
 	s.nowMicros.Store(nowMicros)

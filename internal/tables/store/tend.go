@@ -48,6 +48,7 @@ func (s *Store) Tend(in image.Image, progress func(bytes int) error) (worked boo
 		return false, nil
 	}
 	s.disk.takeOver()
+	s.shedFiled()
 	oldest := s.Oldest()
 	unread := slices.DeleteFunc(slices.Sorted(maps.Keys(s.disk.lingering)), func(n tableNumber) bool { return s.disk.lingering[n] >= oldest })
 	if len(unread) > 0 {
@@ -144,6 +145,7 @@ func (s *Store) step(in image.Image, v *view, pace *pace) error {
 	defer current.seen.empty()
 	seen, next, err := current.scan(in, p.number, s.runBytes, pace)
 	if err == nil {
+		s.refuseUnfitting(v, current, seen)
 		err = current.write(in, v, seen, pace)
 	}
 	if err != nil {
