@@ -147,7 +147,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 
 func (c *Cluster) replicaOptions() replica.Options {
 	c.config.limitHeap()
-	tables := store.Options{Retain: c.config.Retain, MaxPastBytes: MemoryLimit() / pastShare, MaxBytes: c.config.MaxTablesBytes, ShareCatalogs: true}
+	tables := store.Options{Retain: c.config.Retain, MaxPastBytes: sharedMemory() / pastShare, MaxBytes: c.config.MaxTablesBytes, ShareCatalogs: true}
 	images := image.Pebble{CacheBytes: c.config.cacheBytes()}
 	return replica.Options{MaxLogBytes: c.config.MaxLogBytes, Store: tables, Images: images}
 }

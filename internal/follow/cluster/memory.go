@@ -24,12 +24,18 @@ const pastShare = 4
 // By default the tables may take one part in tablesShare, and the cache of their image one in cacheShare.
 const tablesShare, cacheShare = 3, 32
 
-func (c *Config) cacheBytes() int64 { return min(MemoryLimit()/cacheShare, c.MaxTablesBytes) }
+// sharedMemory is what those shares are of. The rest is for buffers and the like, which take the same on any node.
+func sharedMemory() int64 {
+	const fixedBytes = 256 << 20
+	return max(MemoryLimit()-fixedBytes, MemoryLimit()/2)
+}
+
+func (c *Config) cacheBytes() int64 { return min(sharedMemory()/cacheShare, c.MaxTablesBytes) }
 
 // limitHeap keeps garbage from taking Go's heap past the node's memory. It leaves room for the image's cache, which is
 // outside the heap, and for about as much again that the cache's allocator holds.
 func (c *Config) limitHeap() {
-	const marginShare, minMarginBytes, maxMarginShare = 16, 128 << 20, 4
+	const marginShare, minMarginBytes, maxMarginShare = 16, 192 << 20, 4
 	margin := min(max(MemoryLimit()/marginShare, minMarginBytes), MemoryLimit()/maxMarginShare)
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), MemoryLimit()-margin-2*c.cacheBytes()))
 }

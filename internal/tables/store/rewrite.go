@@ -192,7 +192,7 @@ type rewriter struct {
 }
 
 func (r *rewriter) run() error {
-	r.writers.SetLimit(maxRunWriters)
+	r.writers.SetLimit(1) // Unlike in a first copy, memory is full of other things.
 	err := r.merge()
 	if err == nil {
 		err = r.writeRun()
@@ -350,7 +350,7 @@ func (r *rewriter) add(row value.Row) error {
 	return r.writeRun()
 }
 
-// writeRun waits while enough others are being written.
+// writeRun waits while the last is being written.
 func (r *rewriter) writeRun() error {
 	full := r.open
 	r.open = &run{rows: make([]savedRow, 0, len(full.rows))}

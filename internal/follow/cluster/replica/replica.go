@@ -73,6 +73,7 @@ type Replica struct {
 	unsynced                 int
 	tailBytes, unsyncedBytes int64
 	ahead                    ahead
+	unpacked                 unpacked
 	grown                    chan struct{}
 	base                     lsn.Position // of the checkpoint
 	// huge is the last batch that would take much of the log's bound by itself.
@@ -206,6 +207,7 @@ func (r *Replica) Append(batch *chain.Batch) {
 	r.tailBytes += int64(batch.Bytes())
 	r.unsyncedBytes += int64(batch.Bytes())
 	r.ahead.drop(batch)
+	r.unpacked.add(batch.Parts)
 	r.wake()
 }
 
