@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"syscall"
 	"time"
@@ -24,6 +25,7 @@ type host struct{ *Cluster }
 func (h host) Send(to string, status member.Status) {
 	status.Record = h.database.Timeline()
 	status.Timeline = status.Record.Flat()
+	h.tellOptions(&status)
 	h.network.Send(to, status)
 }
 
@@ -61,6 +63,9 @@ func (h host) Call(call member.Call) {
 		row, err := h.execute(call)
 		if errors.Is(err, choice.ErrUndecided) { // The member reports only the start of an outage.
 			h.undecided.Do(func() { h.config.Logger.Warn("no host of --db is followed, so results stay stale", "error", err) })
+		}
+		if errors.Is(err, source.ErrOldSetup) { // It would look well until it became the reader.
+			h.fail(fmt.Errorf("cannot use the database: %w", err))
 		}
 		h.tell(func(m *member.Member, now time.Duration) {
 			if err != nil {

@@ -18,6 +18,7 @@ import (
 type handler struct{ *Cluster }
 
 func (h handler) Receive(status member.Status) {
+	h.hearOptions(status)
 	if !h.hearTimeline(status) {
 		return
 	}

@@ -123,7 +123,7 @@ func (p *publisher) prepare(ctx context.Context) error {
 		switch late := time.Now().After(deadline); {
 		case done:
 			return nil
-		case late && p.missingSince.IsZero() && len(p.stuck) > 0:
+		case late && p.missingSince.IsZero() && len(p.stuck) > 0 && !errors.Is(err, errOptionsLost):
 			slog.Info("some tables cannot be published yet, and will be copied later", "tables", len(p.stuck), "error", err)
 			return nil
 		case late && err != nil:
@@ -137,11 +137,25 @@ func (p *publisher) prepare(ctx context.Context) error {
 
 // pass does what can be done now, and reports whether it found nothing to do.
 func (p *publisher) pass(ctx context.Context) (done bool, err error) {
+	var restoring bool
+	if _, err = p.pool.Exec(ctx, "SELECT fanlight.check_strangers()"); err == nil {
+		err = p.pool.QueryRow(ctx, "SELECT "+restoreUnderWay).Scan(&restoring)
+	}
+	if err != nil {
+		p.stuck = nil
+		return false, err
+	}
 	if p.config.Roles != nil {
 		_, err = p.pool.Exec(ctx, "SELECT fanlight.serve_roles($1)", p.config.Roles)
 	}
+	// A restore also gives tables their keys last. Without the options, the chores may have tables that are left out.
+	recallErr := p.recallOptions(ctx, restoring)
+	mayAdd := recallErr == nil && !restoring
+	if err = errors.Join(err, recallErr); mayAdd {
+		err = errors.Join(err, p.keepOptions(ctx))
+	}
 	var drop, identify, add, rekey []uint32
-	var restoring, trapped bool
+	var trapped bool
 	if listErr := p.pool.QueryRow(ctx, `SELECT array_agg(id) FILTER (WHERE chore = 'drop'), array_agg(id) FILTER (WHERE chore = 'identify'),
 		array_agg(id) FILTER (WHERE chore <> 'drop'),
 		ARRAY(SELECT id FROM fanlight.overidentified), EXISTS (SELECT FROM fanlight.trapped), `+restoreUnderWay+`
@@ -157,15 +171,10 @@ func (p *publisher) pass(ctx context.Context) (done bool, err error) {
 	// What ends the refusal of a table's updates comes first.
 	err = errors.Join(err, heldErr, p.each(ctx, "identify_by_key", unheld(rekey), 1), p.each(ctx, "drop_tables", drop, publishBatch),
 		p.free(ctx, trapped), p.repair(ctx, restoring))
-	// A restore also gives tables their keys last.
-	if !restoring {
-		_, keepErr := p.pool.Exec(ctx, "SELECT fanlight.keep_options() FROM fanlight.check_release()")
-		if sqlState(keepErr) == statePrerequisiteUnmet { // The list of chores may have tables that are left out.
-			identify, add = nil, nil
-		}
+	if mayAdd && !restoring {
 		p.vacuums.consider(ctx, p.Source, add, identify, locks)
 		identify, settleErr := p.settled(ctx, identify)
-		err = errors.Join(err, keepErr, settleErr, p.each(ctx, "identify", unheld(identify), 1), p.each(ctx, "add_tables", add, publishBatch))
+		err = errors.Join(err, settleErr, p.each(ctx, "identify", unheld(identify), 1), p.each(ctx, "add_tables", add, publishBatch))
 	}
 	p.stuck = slices.Concat(drop, add, rekey)
 	return err == nil && len(p.stuck) == 0 && p.missingSince.IsZero(), err
@@ -232,7 +241,7 @@ func (p *publisher) each(ctx context.Context, function string, tables []uint32, 
 }
 
 // schemaIsOpen tests for what a restore has given to the holders of default privileges.
-const schemaIsOpen = `SELECT EXISTS (
+const schemaIsOpen = `SELECT EXISTS (SELECT FROM fanlight.planters()) OR EXISTS (
 	SELECT FROM (SELECT relacl FROM pg_class WHERE oid IN ('fanlight.control'::regclass, 'fanlight.lease'::regclass)
 		UNION ALL SELECT proacl FROM pg_proc WHERE oid = 'fanlight.repair'::regproc) objects, aclexplode(relacl)
 	WHERE privilege_type <> 'SELECT' AND grantee <> fanlight.publisher() AND pg_get_userbyid(grantee) <> ALL (fanlight.option('engine'))

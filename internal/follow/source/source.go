@@ -74,9 +74,10 @@ type Source struct {
 	slotPrefix string
 	conns      *connect.Connections
 	// pool is that of conns.
-	pool   *pgxpool.Pool
-	seals  decode.ClusterSeals
-	denial grantWatch
+	pool    *pgxpool.Pool
+	seals   decode.ClusterSeals
+	denial  grantWatch
+	options optionsMemory
 	// readTurns is set if each read of a table needs a watchdog.
 	readTurns *semaphore.Weighted
 	clearing  rate.Sometimes

@@ -122,9 +122,12 @@ BEGIN
     SELECT inhrelid, inhparent, false FROM pg_inherits UNION ALL SELECT *, true FROM fanlight.former_parents(census)
   ), family (given, member) AS (
     SELECT given, fanlight.tables_like(ARRAY[given]) FROM unnest(patterns) given
-    -- An unknown name fits any pattern for its schema, but for a single name that a known table still has.
+    -- An unknown name fits any pattern, but for a single name that a known table or schema still has.
     UNION SELECT given, f.id FROM fanlight.former_names(census) f, unnest(watched) given, fanlight.like_patterns(ARRAY[given]) shape
-    WHERE CASE WHEN f.name IS NOT NULL THEN f.schema || '.' || f.name LIKE shape
+    WHERE CASE WHEN f.schema IS NULL THEN (f.name IS NULL OR f.name LIKE substr(shape, strpos(shape, '.') + 1)) AND (strpos(split_part(given, '.', 1), '*') > 0
+        OR NOT EXISTS (SELECT FROM pg_namespace n, fanlight.like_patterns(ARRAY[given]) reading
+          WHERE nspname LIKE split_part(reading, '.', 1) AND census -> 'schemas' ? concat(n.oid)))
+      WHEN f.name IS NOT NULL THEN f.schema || '.' || f.name LIKE shape
       WHEN f.schema LIKE split_part(shape, '.', 1) THEN strpos(given, '*') > 0
         OR NOT EXISTS (SELECT FROM fanlight.tables_like(ARRAY[given]) holder WHERE census -> 'tables' ? concat(holder)) END
     UNION SELECT r.pattern, namesake FROM remembered r
