@@ -76,7 +76,7 @@ func (c *Cluster) storeTimeline() error {
 	c.stored.Lock()
 	defer c.stored.Unlock()
 	known := c.database.Timeline()
-	if !known.Replaces(c.stored.Timeline) {
+	if !known.Replaces(c.stored.Timeline) && known.SeenAt <= c.stored.SeenAt {
 		return nil
 	}
 	if err := c.writeNote(timelineFile, known); err != nil {

@@ -164,7 +164,7 @@ func (s *Source) drop(ctx context.Context, generations []uint64, names []string)
 	}
 	for _, name := range names {
 		err := whenReleased(ctx, func() error {
-			return s.asLogin(ctx, func(conn *pgx.Conn) error {
+			return s.conns.AsLogin(ctx, func(conn *pgx.Conn) error {
 				_, err := conn.Exec(ctx, "SELECT pg_drop_replication_slot($1)", name)
 				return err
 			})

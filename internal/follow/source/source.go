@@ -74,10 +74,11 @@ type Source struct {
 	slotPrefix string
 	conns      *connect.Connections
 	// pool is that of conns.
-	pool    *pgxpool.Pool
-	seals   decode.ClusterSeals
-	denial  grantWatch
-	options optionsMemory
+	pool      *pgxpool.Pool
+	seals     decode.ClusterSeals
+	denial    grantWatch
+	options   optionsMemory
+	restorers restoreLatch
 	// readTurns is set if each read of a table needs a watchdog.
 	readTurns *semaphore.Weighted
 	clearing  rate.Sometimes

@@ -109,6 +109,7 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 		unpin()
 		return nil, explain("opening the log", err)
 	}
+	s.conns.Hosts.Saw(server, slot.Head)
 	socket := connect.Socket(conn.Conn).(*pacedConn)
 	st := &Stream{
 		source: s, server: server, generation: generation, start: slot.Confirmed, conn: conn, socket: socket, holdback: socket.holdBack(),
@@ -190,7 +191,7 @@ func (s *Source) startReplication(ctx context.Context, generation uint64, skip, 
 	if startErr != nil {
 		return nil, slot, startErr
 	}
-	hijacked, err := conn.Hijack()
+	hijacked, err := connect.Hijack(conn)
 	return hijacked, slot, err
 }
 

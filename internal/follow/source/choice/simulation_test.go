@@ -31,6 +31,9 @@ type machine struct {
 type data struct {
 	end   lsn.Position
 	forks map[uint64]lsn.Position
+	// shutdown is the position of the last clean stop in this log, and stops has that for each fork that came right after it.
+	shutdown lsn.Position
+	stops    map[uint64]lsn.Position
 	// era is zero unless the application has written here, and is then higher for each later primary.
 	era int
 }
@@ -99,6 +102,11 @@ func (w *world) stop(m *machine, clean bool) {
 	}
 	w.write()
 	w.tell("%s stops, cleanly: %t", m.host, clean)
+	for _, standby := range w.machines {
+		if clean && standby.upstream == m.data && w.streams(standby) {
+			standby.data.shutdown = m.data.end
+		}
+	}
 	m.up = false
 	for _, n := range w.nodes {
 		if n.reads.Run == m.run && clean && !n.cut[m.host] {
@@ -116,6 +124,9 @@ func (w *world) promote(m *machine, forReal bool) {
 	}
 	w.write()
 	m.data.forks[m.branch.Number] = m.data.end
+	if m.data.shutdown == m.data.end {
+		m.data.stops = map[uint64]lsn.Position{m.branch.Number: m.data.end}
+	}
 	m.upstream = nil
 	m.branch.Number++
 	w.tell("%s is promoted to %d, for real: %t", m.host, m.branch.Number, forReal)
@@ -143,13 +154,13 @@ func (w *world) survey(n *simulatedNode) (seen []Server) {
 	for _, m := range w.machines {
 		s := Server{Host: m.host}
 		if m.up && !n.cut[m.host] {
-			s.State, s.Branch, s.Run = Writable, m.branch, m.run
+			s.State, s.Branch, s.Run, s.Position = Writable, m.branch, m.run, m.data.end+1
 		}
 		if s.State == Writable && m.upstream != nil {
 			s.State, s.Streams = Standby, w.streams(m)
 		}
 		if NeedsFork(n.record, s) {
-			s.Fork = m.data.forks[n.record.Number]
+			s.Fork, s.StoppedAt = m.data.forks[n.record.Number], m.data.stops[n.record.Number]
 		}
 		seen = append(seen, s)
 	}
@@ -172,7 +183,8 @@ func (w *world) choose(n *simulatedNode) *machine {
 	m := w.machines[slices.Index(w.rule.Hosts, chosen.Host)]
 	moves := before.Host != m.host || before.Branch != m.branch
 	// A node whose last news is a clean stop cannot tell a drill from a switchover.
-	likeSwitchover := before.EndedAt != 0 && m.data.forks[before.Number] >= before.EndedAt
+	likeSwitchover := before.EndedAt != 0 && m.data.forks[before.Number] >= before.EndedAt ||
+		before.SeenAt != 0 && m.data.stops[before.Number] >= before.SeenAt
 	switch {
 	case m == w.primary:
 		w.counts["right"]++

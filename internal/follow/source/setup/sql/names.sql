@@ -166,11 +166,11 @@ WITH dictionaries AS (
 SELECT cfgname AS name, cfgnamespace AS schema FROM pg_ts_config c
 WHERE cfgname IN ('simple', 'english') AND oid < 16384 AND cfgnamespace = 'pg_catalog'::regnamespace
   AND NOT EXISTS (SELECT FROM pg_ts_config WHERE cfgname = c.cfgname AND oid <> c.oid)
-  AND ARRAY(
+  AND array_eq(ARRAY(
     SELECT CASE WHEN built_in AND definition = CASE WHEN cfgname = 'english' AND maptokentype IN (1, 2, 10, 11, 16, 17)
       THEN $$snowball: language = 'english', stopwords = 'english'$$ ELSE 'simple: ' END THEN maptokentype END
     FROM pg_ts_config_map JOIN dictionaries d ON d.oid = mapdict WHERE mapcfg = c.oid ORDER BY maptokentype
-  ) = '{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 15, 16, 17, 18, 19, 20, 21, 22}'
+  ), '{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 15, 16, 17, 18, 19, 20, 21, 22}')
 UNION ALL
 SELECT dictname, dictnamespace FROM dictionaries d JOIN pg_extension ON (extname, extnamespace) = (dictname, dictnamespace)
 WHERE dictname = 'unaccent' AND definition = $$unaccent: rules = 'unaccent'$$
