@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"syscall"
 	"time"
@@ -63,9 +62,6 @@ func (h host) Call(call member.Call) {
 		row, err := h.execute(call)
 		if errors.Is(err, choice.ErrUndecided) { // The member reports only the start of an outage.
 			h.undecided.Do(func() { h.config.Logger.Warn("no host of --db is followed, so results stay stale", "error", err) })
-		}
-		if errors.Is(err, source.ErrOldSetup) { // It would look well until it became the reader.
-			h.fail(fmt.Errorf("cannot use the database: %w", err))
 		}
 		h.tell(func(m *member.Member, now time.Duration) {
 			if err != nil {

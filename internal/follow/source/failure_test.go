@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
@@ -51,4 +53,15 @@ func TestARowThatCannotBePrintedCostsOnlyItsTable(t *testing.T) {
 	m.exec("DELETE FROM uploads")
 	m.verify()
 	wantEqual(t, "the failure after the copy", m.table("uploads").CopyFailure, "")
+}
+
+func TestASenderThatLacksDiskOrMemoryStartsNoHistory(t *testing.T) {
+	st := &Stream{source: &Source{}}
+	for _, state := range []string{"53100", "53200"} {
+		for range 2 * hopelessAfter {
+			if err := st.checkFailure(&pgconn.PgError{SeverityUnlocalized: "ERROR", Code: state}, 1); errors.Is(err, ErrHistory) {
+				t.Fatal(err)
+			}
+		}
+	}
 }

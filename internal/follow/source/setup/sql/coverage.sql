@@ -29,9 +29,12 @@ SELECT oid AS id, pubname AS name, xmin AS version, puballtables AS all_tables, 
   pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot AND coalesce(to_jsonb(p) ->> 'pubgencols', 's') = 's' AS whole
 FROM pg_publication p WHERE pubname IN ('fanlight', 'fanlight_by_index');
 
+-- The other publication can have a partition's changes sent as its parent's, and its truncation not at all. So a later edit of that one counts too.
 CREATE OR REPLACE VIEW fanlight.members AS
 SELECT prrelid AS id, p.name AS publication, p.whole, p.needs_identity, prqual IS NOT NULL OR prattrs IS NOT NULL AS filtered,
-  concat_ws(' ', p.id, p.version, r.oid, r.xmin) AS version
+  concat_ws(' ', p.id, p.version, r.oid, r.xmin, (SELECT other.xmin FROM pg_publication other
+    WHERE CASE WHEN pubname IN ('fanlight', 'fanlight_by_index') AND other.oid <> p.id AND age(other.xmin) < age(r.xmin)
+      THEN (SELECT relispartition FROM pg_class WHERE oid = prrelid) END)) AS version
 FROM pg_publication_rel r JOIN fanlight.publications p ON p.id = prpubid;
 
 -- What publishing a table takes. PostgreSQL refuses updates of a published table that is not identified.
