@@ -37,7 +37,7 @@ func (st *Stream) checkFailure(err error, after lsn.Position) error {
 		return err
 	case !s.late.Load():
 		return s.turnLate(err)
-	case passing(err):
+	case passing(err): // The slot's cap bounds the wait for that to end.
 		return err
 	}
 	s.mu.Lock()
@@ -51,18 +51,11 @@ func (st *Stream) checkFailure(err error, after lsn.Position) error {
 	return fmt.Errorf("%w: the database cannot send the commit after %s: %w", ErrHistory, after, err)
 }
 
-// passing reports whether the database lacked disk or memory, met a lock or was interrupted. The slot's cap bounds the wait for that to end.
-func passing(err error) bool {
-	return inClass(err, "40", "53", "57", stateLockTimeout)
-}
-
-func inClass(err error, classes ...string) bool {
-	return slices.ContainsFunc(classes, func(class string) bool { return strings.HasPrefix(sqlState(err), class) })
-}
-
 // lasting reports whether the database refused a statement for its data, a limit, a right or a damaged file.
 func lasting(err error) bool {
-	return statementFailed(err) && inClass(err, "22", "54", "58", "XX", stateNoPrivilege)
+	return statementFailed(err) && slices.ContainsFunc([]string{"22", "54", "58", "XX", stateNoPrivilege}, func(class string) bool {
+		return strings.HasPrefix(sqlState(err), class)
+	})
 }
 
 // reportFailures tells all nodes of each copy that keeps failing. Its attempts go on. Only the SQLSTATE
