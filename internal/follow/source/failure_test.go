@@ -2,6 +2,7 @@ package source
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -64,4 +65,19 @@ func TestASenderThatLacksDiskOrMemoryStartsNoHistory(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestARefusalThatKeepsEndingStreamsIsNamed(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), notes)
+	m.verify()
+	m.stream.Close()
+	m.exec("ALTER FUNCTION pg_catalog.pg_current_wal_lsn RENAME TO edited")
+	eventually(t, "the refusal to be named", func() bool {
+		return m.connect() != nil && strings.Contains(strings.Join(m.source.Waits(), " "), "pg_current_wal_lsn")
+	})
+	m.exec("ALTER FUNCTION pg_catalog.edited RENAME TO pg_current_wal_lsn")
+	check(t, m.connect())
+	m.verify()
+	wantEqual(t, "the waits afterwards", len(m.source.Waits()), 0)
 }

@@ -8,17 +8,21 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/follow/source/silence"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
 
-// lossyNetwork loses the first connection that carries some text. That passes nothing more, not even its end.
+// lossyNetwork loses the first connection that carries some text. That passes nothing more, not even its end,
+// or a byte now and then if trickles is set.
 type lossyNetwork struct {
-	host string
-	at   atomic.Pointer[string]
+	host     string
+	at       atomic.Pointer[string]
+	trickles atomic.Bool
 }
 
 func newLossyNetwork(t *testing.T, target string) *lossyNetwork {
@@ -47,7 +51,10 @@ func (n *lossyNetwork) pass(ctx context.Context, to io.WriteCloser, from io.Read
 		if at := n.at.Load(); at != nil && bytes.Contains(buffer[:size], []byte(*at)) && n.at.CompareAndSwap(at, nil) {
 			lost.Store(true)
 		}
-		if lost.Load() {
+		if lost.Load() && (err == nil || !n.trickles.Load()) {
+			for i := 0; i < size && n.trickles.Load() && wait.Sleep(ctx, 100*time.Millisecond) == nil; i++ {
+				_, _ = to.Write(buffer[i : i+1])
+			}
 			<-ctx.Done()
 			return
 		}

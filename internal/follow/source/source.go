@@ -88,6 +88,7 @@ type Source struct {
 	uncapped atomic.Bool
 	// waits has what holds up results, and notes what does not yet.
 	waits, notes board
+	refusal      atomic.Pointer[refusal]
 	// markedForFailover is what the last stream asked of its slot. standbyStalled has the next one go without that mark.
 	markedForFailover, standbyStalled atomic.Bool
 

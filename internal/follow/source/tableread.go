@@ -31,7 +31,7 @@ var (
 )
 
 // tableRead reads all rows of one of PostgreSQL's tables at one snapshot. It goes at full speed, so that
-// its lock and its snapshot are held only briefly, and gives way to anyone who wants the table to itself.
+// its lock and its snapshot are held only briefly, and gives way to anyone who waits for either.
 type tableRead struct {
 	table *catalog.Table
 	// exported, if set, is the snapshot to read at. Otherwise the read takes its own.
@@ -67,8 +67,9 @@ func (s *Source) readText(ctx context.Context, t tableRead, rows *decoding, watc
 	defer watcher.Wait()
 	reading, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	watcher.Go(func() { stop(s.awaitRival(ctx, reading, t.table.ID)) })
 	err = s.pool.AcquireFunc(reading, func(conn *pgxpool.Conn) error {
+		pid := conn.Conn().PgConn().PID()
+		watcher.Go(func() { stop(s.awaitRival(ctx, reading, pid)) })
 		found, err = t.run(reading, conn.Conn(), rows, watch)
 		if err != nil && conn.Conn().IsClosed() { // The server may have ended a read that stalled.
 			err = errors.Join(errCut, err)
@@ -85,13 +86,14 @@ func (s *Source) readText(ctx context.Context, t tableRead, rows *decoding, watc
 	return found, err
 }
 
-// awaitRival returns errRaced when someone waits to lock out the table's readers, or nil after the read.
-func (s *Source) awaitRival(ctx, reading context.Context, id catalog.TableID) error {
-	const sql = "SELECT EXISTS (SELECT FROM pg_locks JOIN pg_database d ON d.oid = database " +
-		"WHERE datname = current_database() AND relation = $1 AND mode = 'AccessExclusiveLock' AND NOT granted)"
+// awaitRival returns errRaced when someone waits for a session's lock, or for its snapshot as an index that is built
+// concurrently does. It returns nil after the read.
+func (s *Source) awaitRival(ctx, reading context.Context, pid uint32) error {
+	const sql = "SELECT EXISTS (SELECT FROM pg_locks WHERE CASE WHEN NOT granted AND (mode = 'AccessExclusiveLock' OR locktype = 'virtualxid') " +
+		"AND locktype <> 'tuple' THEN $1 = ANY (pg_blocking_pids(pid)) END)"
 	for wait.Sleep(reading, yieldPoll) == nil {
 		var waits bool
-		if err := s.pool.QueryRow(ctx, sql, uint32(id)).Scan(&waits); err != nil {
+		if err := s.pool.QueryRow(ctx, sql, pid).Scan(&waits); err != nil {
 			return err
 		}
 		if waits {
