@@ -119,6 +119,7 @@ func (c *Cluster) useTables(h *holding, tables *store.Store, workers *sync.WaitG
 	c.consumer.Install(h.History(), tables)
 	c.noteApplied(tables.Head(), false)
 	workers.Go(func() { c.react(h, c.maintain(h, tables)) })
+	workers.Go(func() { c.react(h, keepUp(h.ctx, h, tables.Head)) })
 	return c.apply(h, tables)
 }
 

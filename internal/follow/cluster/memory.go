@@ -97,14 +97,15 @@ func findMemoryLimit() int64 {
 	return int64(limit)
 }
 
-// besideThreads is about what a limit on addresses or data leaves. It counts each thread's whole stack, used or not.
+// besideThreads is about what a limit on addresses or data leaves. It counts each thread's whole stack,
+// used or not, and the holes in Go's heap.
 func besideThreads(limit uint64, cores int) uint64 {
-	const otherThreads, usualStackBytes = 12, 8 << 20
+	const otherThreads, usualStackBytes, holesShare = 10, 8 << 20, 10
 	var stack syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_STACK, &stack) != nil || stack.Cur > math.MaxInt32 {
 		stack.Cur = usualStackBytes
 	}
-	return limit - min(uint64(cores+otherThreads)*stack.Cur, limit/2)
+	return limit - min(uint64(cores+otherThreads)*stack.Cur+limit/holesShare, limit/2)
 }
 
 // groupLimit is the least number in the files of a control group and of those above it.

@@ -320,3 +320,24 @@ func TestDamageIsNotSent(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAnImageOpensOnADiskThatAMergeHasFilled(t *testing.T) {
+	t.Parallel()
+	r, disk := newRun(3), vfs.NewMemory()
+	create(t, disk)
+	check(t, r.use(disk, 6))
+	want, err := reopenAndRead(disk)
+	check(t, err)
+	unfinished, err := disk.Create(prefix + "009999" + sortedSuffix)
+	check(t, err)
+	_, err = unfinished.WriteAt(make([]byte, 1<<20), 0)
+	check(t, errors.Join(err, unfinished.Close()))
+	used := 0
+	for _, content := range contents(t, disk) {
+		used += len(content)
+	}
+	disk.SetCapacity(int64(used))
+	if got, err := reopenAndRead(disk); err != nil || !maps.Equal(got, want) {
+		t.Errorf("got %d entries of %d, and %v", len(got), len(want), err)
+	}
+}

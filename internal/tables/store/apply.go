@@ -409,7 +409,7 @@ func (d *draft) arrivedBytes(v *view) int64 {
 			rows, bytes = rows+1, bytes+len(c.new)
 		}
 	}
-	return v.memoryFor(rows, bytes)
+	return v.memoryFor(rows, bytes+rows*transitBytes)
 }
 
 func (d *draft) appendChanges(dst []entry.TableChange) []entry.TableChange {

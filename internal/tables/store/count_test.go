@@ -181,3 +181,31 @@ func TestAReadDoesNotWaitForTheIndexOfATableThatIsGone(t *testing.T) {
 		t.Error("it would wait for ever")
 	}
 }
+
+func TestATableThatHasShrunkGivesItsMemoryBack(t *testing.T) {
+	const rows = 120_000
+	s := documentStore(t, 1, Options{})
+	change := func(kind entry.OpKind) {
+		ops := make([]entry.Op, rows)
+		for n := range ops {
+			if ops[n] = insert(document(n, n, value.Null)); kind == entry.Delete {
+				ops[n] = entry.Op{Kind: kind, Table: jobs, Old: ops[n].New}
+			}
+		}
+		commitOps(t, s, ops...)
+		for range 200 {
+			commitOps(t, s)
+		}
+	}
+	change(entry.Insert)
+	change(entry.Delete)
+	if released := len(s.schema.Load().views[jobs].versions.released) * chunkItems; released < rows*3/4 {
+		t.Errorf("the memory of %d versions has gone", released)
+	}
+	change(entry.Insert)
+	for n, row := range allRows(t, s, jobs) {
+		if row != document(n, n, value.Null) {
+			t.Fatalf("row %d is wrong", n)
+		}
+	}
+}

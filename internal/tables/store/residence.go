@@ -24,6 +24,8 @@ const (
 	// A row that the log brings into a partial table stays for two lengths of the history: one until it may be evicted, and
 	// one until its memory is free. It counts double that, since the wait for each of those saves is in no other count.
 	arrivalWeight = 4
+	// transitBytes is about what listing and saving such a row take beside itself.
+	transitBytes = 128
 )
 
 // residence keeps what the tables hold in memory within Options.MaxBytes. The smallest tables are whole, in up to three

@@ -240,6 +240,8 @@ func (t *table) vacuum(horizon lsn.Position, budget int) {
 		}
 	}
 	t.slabs.release(horizon)
+	t.versions.shrink()
+	t.slots.shrink()
 	for _, ix := range t.indexList() {
 		ix.tree.Sweep(horizon, budget)
 	}

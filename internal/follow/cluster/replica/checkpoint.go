@@ -97,7 +97,11 @@ func (r *Replica) Send(peer io.Writer) error {
 	base := r.base
 	r.demand.note(base)
 	r.mu.Unlock()
-	stillSending := Progress(func(int) error { r.demand.note(base); return nil })
+	stillSending := Progress(func(int) error {
+		r.demand.note(base)
+		r.sent.Store(true)
+		return nil
+	})
 	if err := (label{Format: format, History: r.history}).write(peer); err != nil {
 		return err
 	}
@@ -151,14 +155,28 @@ func (r *Replica) Maintain(tables *store.Store, progress Progress) (wrote bool, 
 	if _, err := tables.Tend(r.image, progress); err != nil {
 		return wrote, asCorrupt(err)
 	}
-	// The log before the checkpoint is for peers that are behind, or still receiving the last one.
-	unneeded := min(r.purged, r.demand.round())
-	err = r.log.Trim(min(r.base, max(unneeded, r.log.Within(r.options.MaxLogBytes))))
+	err = r.log.Trim(r.unneeded())
 	start, _ := r.log.Bounds()
 	if large := r.large.Load(); large != nil && large.Last.Position <= start {
 		r.large.Store(nil) // It would keep its segment on the disk.
 	}
 	return wrote, err
+}
+
+// unneeded gives the end of the log that can go. What is before the checkpoint is for peers that are behind, or still
+// receiving the last one.
+//
+// For the latter, the log may pass its bound by up to the checkpoint's size. A link that is quick enough to ever
+// catch up has brought that by then.
+func (r *Replica) unneeded() lsn.Position {
+	limit, wanted := r.options.MaxLogBytes, r.demand.round()
+	end := r.log.Within(limit)
+	if wanted > r.base {
+		r.sent.Store(false)
+	} else if wanted < end && r.sent.Load() {
+		end = max(wanted, r.log.Within(max(limit, limit/2+r.image.Bytes())))
+	}
+	return min(r.base, max(end, min(r.purged, wanted)))
 }
 
 // nextBase aims at the oldest version of the tables, so that replaying the log from there
@@ -180,7 +198,7 @@ func (r *Replica) nextBase(tables *store.Store) (target lsn.Position, due bool) 
 // from there. Such a table may have been left out to keep it off the disks. The
 // log is cut for one at a time, so a run of migrations costs at most one checkpoint for each history's length.
 func (r *Replica) purgeThrough(tables *store.Store) lsn.Position {
-	if r.removed = max(r.removed, tables.LastRemoval()); r.purging <= r.purged {
+	if r.removed = max(r.removed, tables.LastRemoval(), lsn.Position(r.expired.Load())); r.purging <= r.purged {
 		r.purging = r.removed
 	}
 	if r.purging > r.purged {

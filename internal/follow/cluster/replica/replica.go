@@ -56,6 +56,10 @@ type Replica struct {
 	// than a peer waits, which then gets it at once when it asks again.
 	large  atomic.Pointer[chain.Batch]
 	demand demand
+	// sent is set from a Send until peers no longer need the log before the checkpoint.
+	sent atomic.Bool
+	// expired is the last position that Erase was given.
+	expired atomic.Uint64
 
 	// These belong to Maintain. purged and removed are as in the note, and purging is the removal that is next to be purged.
 	purged, removed, purging lsn.Position
