@@ -26,7 +26,7 @@ const tablesShare, cacheShare = 3, 32
 
 // sharedMemory is what those shares are of. The rest is for buffers and the like, which take the same on any node.
 func sharedMemory() int64 {
-	const fixedBytes = 256 << 20
+	const fixedBytes = 384 << 20
 	return max(MemoryLimit()-fixedBytes, MemoryLimit()/2)
 }
 

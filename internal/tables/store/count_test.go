@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -207,5 +208,26 @@ func TestATableThatHasShrunkGivesItsMemoryBack(t *testing.T) {
 		if row != document(n, n, value.Null) {
 			t.Fatalf("row %d is wrong", n)
 		}
+	}
+}
+
+func TestAnOpenTransactionBringsLittleIntoMemory(t *testing.T) {
+	const rows, rowBytes = 400, 128 << 10
+	cold := wideDocuments(t, documents(1), rows, func(int) int { return rowBytes })
+	var ops []entry.Op
+	for n := range rows {
+		ops = append(ops, update(document(n, -1, value.Unchanged)))
+	}
+	for _, s := range []*Store{cold, load(t, *cold.disk.image.Load(), Options{})} {
+		s.commitBytes = 4 << 20
+		parts, before := packed(&entry.Entry{Ops: ops}, 10).Parts, liveMiB()
+		for part := range slices.Chunk(parts, 1) {
+			s.FetchParts(part)
+			s.Stage(part)
+		}
+		if grown := liveMiB() - before; grown > 24 {
+			t.Errorf("it takes %d MiB", grown)
+		}
+		runtime.KeepAlive(s)
 	}
 }

@@ -36,8 +36,8 @@ func (s Snapshot) planFlush(save *tableSave, p *partial, pace *pace) error {
 	save.changes = make([]rowChange, 0, len(save.keys))
 	for _, key := range save.keys {
 		c := rowChange{key, v.storedAt(key, savedAt), v.storedAt(key, s.position)}
-		if c.old == "" {
-			save.newKeys = append(save.newKeys, key)
+		if c.old == "" && c.new == "" {
+			save.passingKeys = append(save.passingKeys, key)
 		}
 		if c.old != c.new {
 			save.changes = append(save.changes, c)
@@ -48,9 +48,10 @@ func (s Snapshot) planFlush(save *tableSave, p *partial, pace *pace) error {
 			return err
 		}
 	}
+	room := new([]indexEdit)
 	for _, ix := range save.headIndexes {
 		if ix.disk.number != 0 {
-			save.indexes = append(save.indexes, &indexSave{index: ix, number: ix.disk.number, edits: ix.editsFor(save.changes)})
+			save.indexes = append(save.indexes, &indexSave{index: ix, number: ix.disk.number, edits: ix.editsFor(save.changes, room)})
 		}
 	}
 	return nil
@@ -62,25 +63,42 @@ var ErrKeyTaken = errors.New("a row was inserted with the key of one on disk")
 // checkNewKeys makes sure that the keys which Apply took to be free are so in the image.
 func (save *tableSave) checkNewKeys(in image.Image, pace *pace) error {
 	prefix, keys, taken := string(save.record.Number.rowPrefix()), []string(nil), false
-	for some := range slices.Chunk(save.newKeys, maxPageRows) {
-		keys = keys[:0]
-		for _, key := range some {
-			keys = append(keys, prefix+key)
-		}
-		if err := cmp.Or(in.Get(keys, func(int, []byte) { taken = true }), pace.report()); err != nil {
-			return err
-		}
-		if taken {
+	probe := func() error {
+		err := in.Get(keys, func(int, []byte) { taken = true })
+		if keys = keys[:0]; taken {
 			return fmt.Errorf("table %s: %w", save.view.definition.Name, ErrKeyTaken)
 		}
+		return cmp.Or(err, pace.report())
 	}
-	return nil
+	for key := range save.newKeys {
+		if keys = append(keys, prefix+key); len(keys) < maxPageRows {
+			continue
+		}
+		if err := probe(); err != nil {
+			return err
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	return probe()
 }
 
-func (ix *index) editsFor(changes []rowChange) iter.Seq[indexEdit] {
+func (save *tableSave) newKeys(yield func(string) bool) {
+	for _, c := range save.changes {
+		if c.old == "" && !yield(c.key) {
+			return
+		}
+	}
+	slices.Values(save.passingKeys)(yield)
+}
+
+// editsFor sorts in a room that it shares with the other indexes, which are written one after another.
+func (ix *index) editsFor(changes []rowChange, room *[]indexEdit) iter.Seq[indexEdit] {
 	return func(yield func(indexEdit) bool) {
 		var keys batch
-		var edits []indexEdit
+		edits := slices.Grow((*room)[:0], len(changes))
+		defer func() { clear(edits); *room = edits }()
 		for _, c := range changes {
 			var before, after string
 			if c.old != "" {

@@ -45,7 +45,7 @@ func (g *growth) bytes(v *view) (added, others int64) {
 	added = v.memoryFor(g.inserts, g.insertedBytes) + int64(max(0, g.updatedBytes-g.updates*stored))
 	others = int64(g.updates*fitted + g.deletes*(fitted-stored))
 	if cold := g.updates + g.deletes; v.partial.Load() != nil {
-		return 0, added + others + v.memoryFor(cold, cold*stored)
+		return 0, added + others + v.memoryFor(cold, cold*stored) + int64((cold+g.inserts)*transitBytes)
 	}
 	return added, others
 }

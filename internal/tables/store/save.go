@@ -45,10 +45,10 @@ type tableSave struct {
 	whole   bool
 	keys    []string
 	changes []rowChange
-	// newKeys are those of a partial table at which the image should have no row.
-	newKeys []string
-	indexes []*indexSave
-	saved   unsavedPlace
+	// passingKeys are those at which a row of a partial table has come and gone.
+	passingKeys []string
+	indexes     []*indexSave
+	saved       unsavedPlace
 }
 
 // Save brings an image to the snapshot's position, beside the store's writer, and keeps a note in its record.

@@ -97,9 +97,12 @@ func (h *history) retained() lsn.Position {
 // bytesBetween is what the commits after one position have left for the history, up to another.
 func (h *history) bytesBetween(from, to lsn.Position) int64 { return h.at(to).bytes - h.at(from).bytes }
 
+// shortened reports whether memory is short, so that the history is not kept for retainMicros.
+func (h *history) shortened() bool { return h.floor != 0 && h.floor >= h.base.position }
+
 // lengthMicros is retainMicros, or less while memory is short.
 func (h *history) lengthMicros() int64 {
-	if h.floor == 0 || h.floor < h.base.position {
+	if !h.shortened() {
 		return h.retainMicros
 	}
 	return min(h.retainMicros, h.since(h.at(h.floor)).Microseconds())
@@ -144,6 +147,9 @@ func (h *history) round() (ops int) {
 	}
 	paced := h.newOps + int(int64(h.owedOps)*micros/spreadMicros)
 	ops = roundOps + min(h.owedOps/roundShare, paced)
+	if h.shortened() { // Work that is put off would keep memory.
+		ops = roundOps + h.newOps + h.owedOps
+	}
 	h.newOps, h.owedOps, h.lastRound = 0, max(0, h.owedOps+h.newOps-ops), h.elapsed
 	return ops
 }

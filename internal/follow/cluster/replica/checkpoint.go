@@ -209,8 +209,8 @@ func (r *Replica) purgeThrough(tables *store.Store) lsn.Position {
 	return r.purged
 }
 
-// endOfBatch takes a position from the base on. The base's own batch may have been trimmed.
-func (r *Replica) endOfBatch(position lsn.Position) (chain.Mark, error) {
+// markFrom gives that of the first commit from a position on, which is at least the base. The base's own batch may have been trimmed.
+func (r *Replica) markFrom(position lsn.Position) (chain.Mark, error) {
 	if position == r.base {
 		n, _, err := readNote(r.image)
 		return n.Mark, err
@@ -221,11 +221,11 @@ func (r *Replica) endOfBatch(position lsn.Position) (chain.Mark, error) {
 	if err != nil {
 		return chain.Mark{}, err
 	}
-	return batch.Last, nil
+	return batch.MarkFrom(position), nil
 }
 
-// checkpoint saves the tables as of the end of the batch that holds target. If they have moved on
-// meanwhile, or are in the middle of that batch, it leaves the work to the next call.
+// checkpoint saves the tables as of the first commit from target on. That may be amid a batch, whose changes need not
+// fit in memory together. If the tables have moved on meanwhile, it leaves the work to the next call.
 func (r *Replica) checkpoint(tables *store.Store, target, purged lsn.Position, progress Progress) (bool, error) {
 	pin, err := tables.Pin(target)
 	if errors.Is(err, store.ErrTooOld) {
@@ -235,7 +235,7 @@ func (r *Replica) checkpoint(tables *store.Store, target, purged lsn.Position, p
 		return false, err
 	}
 	defer pin.Release()
-	mark, err := r.endOfBatch(target)
+	mark, err := r.markFrom(target)
 	if err != nil || mark.Position > tables.Head() {
 		return false, err
 	}

@@ -94,3 +94,34 @@ func TestAnInsertOfTheKeyOfAColdRowIsADivergence(t *testing.T) {
 		t.Errorf("the checkpoint is at %s, with the error %v", r.base, err)
 	}
 }
+
+func TestACheckpointAmidABatchIsFollowedByTheRestOfIt(t *testing.T) {
+	disk := vfs.NewMemory()
+	r, err := Create(disk, smallLog, 7, firstCopy(t), quiet)
+	testkit.Check(t, err)
+	tables := checkRows(t, r, 1)
+	var entries []*entry.Entry
+	for n := lsn.Position(2); n <= 9; n++ {
+		entries = append(entries, &entry.Entry{Position: n, CommitMicros: int64(n), Ops: []entry.Op{{Kind: entry.Insert, Table: 1, New: numbered(n)}}})
+	}
+	run, _, err := chain.NewRun(entries, nil)
+	testkit.Check(t, err)
+	head, _ := r.Head()
+	r.Append(run.Link(head))
+	testkit.Check(t, r.Sync())
+	for _, e := range entries[:3] {
+		_, err := tables.Apply(e)
+		testkit.Check(t, err)
+	}
+	_, err = r.checkpoint(tables, 4, 0, quiet)
+	head, _ = r.Head()
+	testkit.Check(t, errors.Join(err, r.Close()))
+
+	r, err = Open(disk, smallLog)
+	testkit.Check(t, err)
+	defer r.Close()
+	if reopened, _ := r.Head(); r.base != 4 || reopened != head {
+		t.Errorf("the checkpoint is at %s, and the log ends at %v", r.base, reopened)
+	}
+	checkRows(t, r, 9)
+}

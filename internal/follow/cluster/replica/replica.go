@@ -146,7 +146,10 @@ func (r *Replica) recover() error {
 		if err != nil {
 			return err
 		}
-		if batch.Prev != r.head {
+		if r.head.Position == r.base {
+			batch, err = batch.After(r.head)
+		}
+		if err != nil || batch.Prev != r.head {
 			return fmt.Errorf("%w: the log does not continue from %s", changelog.ErrCorrupt, r.head.Position)
 		}
 		r.advance(batch)

@@ -14,8 +14,9 @@ const (
 	// maxWaiting from being used again, the arena stops growing, and new leaves are left to the collector.
 	epochLeaves, maxWaiting = 32, 4096
 	spareNodes              = 16
-	// An arena is compacted once it has minFreeBytes, and all but one part in usedShare is free.
-	minFreeBytes, usedShare = 1 << 20, 4
+	// An arena is compacted once it has minFreeBytes, and all but one part in usedShare is free. Half will do if only
+	// quickBytes must be moved.
+	minFreeBytes, usedShare, quickBytes = 1 << 20, 4, 32 << 20
 )
 
 // arena is the memory of a tree's leaves. It cuts them from large chunks, and uses again those that
@@ -131,7 +132,7 @@ func (a *arena) allocateNode() (n *node) {
 // compact moves the leaves of a tree that has shrunk to new chunks. The old ones are never written again, so their
 // readers need no protection, and the collector takes them.
 func (a *arena) compact(root *node) {
-	if a.collect(); a.freeBytes < minFreeBytes || a.chunkBytes-a.freeBytes > a.chunkBytes/usedShare {
+	if a.collect(); a.freeBytes < minFreeBytes || a.chunkBytes-a.freeBytes > max(a.chunkBytes/usedShare, min(a.freeBytes, quickBytes)) {
 		return
 	}
 	a.waiting, a.free, a.room, a.chunkBytes, a.freeBytes = [2][]*byte{}, [classes][]*byte{}, nil, 0, 0
