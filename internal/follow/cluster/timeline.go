@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"reflect"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -76,7 +77,7 @@ func (c *Cluster) storeTimeline() error {
 	c.stored.Lock()
 	defer c.stored.Unlock()
 	known := c.database.Timeline()
-	if !known.Replaces(c.stored.Timeline) && known.SeenAt <= c.stored.SeenAt {
+	if reflect.DeepEqual(known, c.stored.Timeline) {
 		return nil
 	}
 	if err := c.writeNote(timelineFile, known); err != nil {

@@ -38,7 +38,7 @@ type copier struct {
 	// published has each table's publication from before the slot was asked for. The slot has waited
 	// for the writers that were open then. It is nil on the stand-in.
 	published map[catalog.TableID]string
-	// exporter is the connection that has the snapshot on PostgreSQL, and release makes it let go.
+	// exporter is the connection that has the snapshot on PostgreSQL, and release, if set, makes it let go.
 	exporter uint32
 	release  func() error
 	loader   *store.Loader
@@ -81,8 +81,10 @@ func (c *copier) run(ctx context.Context, position lsn.Position, options store.O
 		return nil, err
 	}
 	stop(nil)
-	if err := c.release(); err != nil {
-		return nil, err
+	if c.release != nil {
+		if err := c.release(); err != nil {
+			return nil, err
+		}
 	}
 	if len(c.missed)+len(c.drifted) > 0 {
 		c.loader.Amend(cat.Marking(c.missed).Drifting(c.drifted))

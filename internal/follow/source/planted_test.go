@@ -66,3 +66,13 @@ func TestAnotherRolesObjectInTheSchemaIsRefusedByName(t *testing.T) {
 		wantEqual(t, "whether the code ran, for "+name, m.ask("SELECT concat(is_called) FROM own.calls"), "f")
 	}
 }
+
+func TestTheApplicationsSlotsOutlastNodesAndAnUndo(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), "SELECT pg_create_logical_replication_slot('fanlight_audit_1', 'pgoutput')")
+	m.exec("SELECT pg_create_logical_replication_slot('fanlight_later', 'pgoutput')")
+	m.stream.Close()
+	m.source.Close()
+	check(t, setup.Undo(t.Context(), m.ownerURL))
+	wantEqual(t, "the slots", m.ask("SELECT string_agg(slot_name, ' ' ORDER BY slot_name) FROM pg_replication_slots"), "fanlight_audit_1 fanlight_later")
+}

@@ -28,7 +28,7 @@ var errShutDown = errors.New("the database has shut down")
 // Versions before 17 lack those columns.
 var dropSlots = `SET search_path = pg_catalog; SET ROLE NONE;
 	SELECT slot_name, pg_drop_replication_slot(slot_name) FROM pg_replication_slots s, to_jsonb(s) slot
-	WHERE pg_is_in_recovery() AND database = current_database() AND NOT active AND slot_name ~ '` + clusterSlot.String() + `'
+	WHERE pg_is_in_recovery() AND database = current_database() AND NOT active AND slot_name ~ '` + clusterSlot.String() + `' AND NOT ` + isOthersSlot + `
 		AND slot ->> 'synced' IS DISTINCT FROM 'true' AND (slot_name <> '%[1]s' OR confirmed_flush_lsn <= '%[2]s'
 			OR current_setting('sync_replication_slots', true) = 'on'
 			OR timestamptz_in(textout(slot ->> 'inactive_since'), 0, -1) < now() - interval '5 min');

@@ -150,7 +150,7 @@ func TestARecordOfAnUnlistedHostIsNotUsed(t *testing.T) {
 		if kept := recalled.Host == "a"; kept != want || !kept && !recalled.Replaces(atA) {
 			t.Errorf("with the hosts %s, the record becomes %+v", hosts, recalled)
 		}
-		if rule.Accepts(lsn.Timeline{}, atA) != want {
+		if rule.Accepts(lsn.Timeline{}, atA) != want || rule.Accepts(rule.Recall(lsn.Timeline{Epoch: 99, Host: "foreign"}), atA) != want {
 			t.Errorf("with the hosts %s, a peer's record is taken: %t", hosts, !want)
 		}
 	}

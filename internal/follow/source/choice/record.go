@@ -17,9 +17,10 @@ func (r Rule) Recall(stored lsn.Timeline) lsn.Timeline {
 	return lsn.Timeline{Epoch: stored.Epoch + 1}
 }
 
-// Accepts reports whether a peer's record replaces the node's own. One of an unlisted host may be another database's.
+// Accepts reports whether a peer's record replaces the node's own. One of an unlisted host may be another database's,
+// and so may the epoch of one that was given up.
 func (r Rule) Accepts(known, told lsn.Timeline) bool {
-	return told.Replaces(known) && r.concerns(told)
+	return (known.Host == "" || told.Replaces(known)) && r.concerns(told)
 }
 
 // Contradicts reports whether a peer follows another of the listed servers than the node's own record has.

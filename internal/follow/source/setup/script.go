@@ -27,7 +27,7 @@ var created = regexp.MustCompile(`(?m)^CREATE (?:OR REPLACE |UNLOGGED )?(\w+) (?
 // listOwn tells strangers.sql the kind and name of each object that a setup makes.
 func listOwn() string {
 	own := []string{"view described_settings", "view setting_claims", "function settings_stamp", "function unseen_tables"} // Earlier releases made these.
-	for _, option := range []string{"engine", "home", "left_out", "origin", "record", "roles", "settings", "tables", "uncapped"} {
+	for _, option := range []string{"engine", "home", "left_out", "origin", "others_slots", "record", "roles", "settings", "tables", "uncapped"} {
 		own = append(own, "function option_"+option)
 	}
 	for _, match := range created.FindAllStringSubmatch(creation(), -1) {

@@ -37,7 +37,7 @@ EXCEPTION WHEN insufficient_privilege THEN
 END $$;
 
 -- A dump drops only the functions that it has, and then the schema. So those of the options are there from the start.
-SELECT FROM unnest('{roles,home,origin}'::text[]) name, fanlight.set_option(name, fanlight.option(name));
+SELECT FROM unnest('{roles,home,origin,others_slots}'::text[]) name, fanlight.set_option(name, fanlight.option(name));
 
 -- The other roles that may add a trigger to the control table, or an object to the schema.
 CREATE OR REPLACE FUNCTION fanlight.planters() RETURNS SETOF oid LANGUAGE sql STABLE

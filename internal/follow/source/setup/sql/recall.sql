@@ -1,8 +1,10 @@
 -- Nothing in a database outlasts a restore that makes it anew, or that takes the server back in time. So nodes remember the
 -- options too, and the one that reads the log brings them back before it publishes anything.
 
--- Where and when a setup found nothing of Fanlight's. Whatever nodes remember from before that is void.
-SELECT fanlight.set_option('origin', ARRAY[fanlight.here(), concat(fanlight.clock_number())])
+-- Where and when a setup found nothing of Fanlight's. Whatever nodes remember from before that is void, and no slot of that time is theirs.
+SELECT fanlight.set_option('origin', ARRAY[fanlight.here(), concat(fanlight.clock_number())]),
+  fanlight.set_option('others_slots', ARRAY(SELECT concat(slot_name) FROM pg_replication_slots WHERE database = current_database()
+    AND starts_with(slot_name, 'fanlight_') AND rtrim(slot_name, '0123456789') <> concat('fanlight_', current_database(), '_')))
 WHERE to_regclass('fanlight.control') IS NULL AND NOT EXISTS (SELECT FROM fanlight.publications);
 
 -- What nodes remember. A later one has a higher number.
