@@ -29,6 +29,9 @@ const (
 	firstImage, secondImage = imagePrefix + "a-", imagePrefix + "b-"
 )
 
+// Format is that of the checkpoints which this release sends.
+const Format = format
+
 // ErrOutdated says that a replica is from before release 0.2.0. It may hold wrong rows, so it counts as none.
 var ErrOutdated = errors.New("the copy of the tables is from an earlier release")
 
