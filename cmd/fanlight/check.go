@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/serve/check"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 type checkCommand struct {
@@ -20,6 +21,7 @@ type checkCommand struct {
 	// It gains nothing that was measured, and has no journal entry.
 	JSON bool `name:"json" help:"Print one JSON object."`
 	settingFlags
+	sqlLimitFlag
 	Queries []string `arg:"" optional:"" sep:"none" help:"Files of queries, directories of .sql files, - for stdin, or the SQL itself."`
 }
 
@@ -49,6 +51,11 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	verdicts, err := check.Queries(cat, c.Role, queries)
 	if err != nil {
 		return err
+	}
+	for i := range verdicts {
+		if err := c.MaxSQLBytes.check(verdicts[i].SQL); err != nil {
+			verdicts[i].Verdict = check.Verdict{Status: check.Refused, Code: sqlerr.From(err).Code, Message: err.Error()}
+		}
 	}
 	var policies []check.PolicyVerdict
 	if c.Policies {

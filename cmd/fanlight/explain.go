@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,6 +23,7 @@ type explainCommand struct {
 	Token string `placeholder:"JWT" help:"The user's token. With --db it is not verified, and the flags below add to its claims."`
 	claimFlags
 	settingFlags
+	sqlLimitFlag
 	Param literalValues `placeholder:"VALUE" help:"The value of $1, then of $2, and so on. With --db they can be left out."`
 	// JSON gives output that a program can read, so turn it on in scripts. It is off because people read the usual form.
 	// It gains nothing that was measured, and has no journal entry.
@@ -71,6 +73,7 @@ func (c *explainCommand) Run(ctx context.Context) error {
 		return err
 	}
 	explanation, err := check.Explain(cat, subscription)
+	err = cmp.Or(c.MaxSQLBytes.check(c.SQL), err)
 	if failure, ok := errors.AsType[*sqlerr.Error](err); ok {
 		return fmt.Errorf("%w (SQLSTATE %s)", err, failure.Code)
 	} else if err != nil {

@@ -64,10 +64,10 @@ type nodeCommand struct {
 	LogFormat string     `group:"Operators" enum:"text,json" default:"text" placeholder:"FORMAT" help:"text, or json for one object a line (${default})."`
 	LogLevel  slog.Level `group:"Operators" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (${default})."`
 
-	History              time.Duration `group:"Limits" default:"60s" help:"How long a client can be away and still resume."`
-	MaxLogMiB            int64         `group:"Limits" name:"max-log-mib" default:"2048" help:"The size of the node's own log on disk."`
-	MaxTablesMiB         *int64        `group:"Limits" name:"max-tables-mib" placeholder:"INT" help:"The rows and indexes that stay in memory. Others are read from the disk. The default is a third of the node's memory."`
-	MaxSQLBytes          int           `group:"Limits" name:"max-sql-bytes" default:"65536" help:"The size of a query's text."`
+	History      time.Duration `group:"Limits" default:"60s" help:"How long a client can be away and still resume."`
+	MaxLogMiB    int64         `group:"Limits" name:"max-log-mib" default:"2048" help:"The size of the node's own log on disk."`
+	MaxTablesMiB *int64        `group:"Limits" name:"max-tables-mib" placeholder:"INT" help:"The rows and indexes that stay in memory. Others are read from the disk. The default is a third of the node's memory."`
+	sqlLimitFlag
 	MaxSubscriptions     int           `group:"Limits" default:"1000" help:"The subscriptions of one connection."`
 	MaxUserConnections   int           `group:"Limits" default:"100" help:"The connections of one user to this node. A user is a role and a sub claim."`
 	MaxUserSubscriptions int           `group:"Limits" default:"10000" help:"The subscriptions of one user on this node."`
@@ -122,7 +122,6 @@ func (c *nodeCommand) Validate() error {
 	if c.MaxTablesMiB != nil {
 		limit("max-tables-mib", *c.MaxTablesMiB)
 	}
-	limit("max-sql-bytes", int64(c.MaxSQLBytes))
 	limit("max-subscriptions", int64(c.MaxSubscriptions))
 	limit("max-user-connections", int64(c.MaxUserConnections))
 	limit("max-user-subscriptions", int64(c.MaxUserSubscriptions))
@@ -188,8 +187,8 @@ func (c *nodeCommand) config() node.Config {
 			Time: c.MaxQueryTime, NodeBytes: max(c.MaxWindowsMiB, 2*c.MaxUserMiB) << 20,
 		},
 		GatewayLimits: gateway.Limits{
-			SQLBytes: c.MaxSQLBytes, Subscriptions: c.MaxSubscriptions, UserConnections: c.MaxUserConnections, UserSubscriptions: c.MaxUserSubscriptions,
-			DrainTime: c.DrainTime,
+			SQLBytes: int(c.MaxSQLBytes), Subscriptions: c.MaxSubscriptions, UserConnections: c.MaxUserConnections, UserSubscriptions: c.MaxUserSubscriptions,
+			DrainTime: c.DrainTime, MemoryBytes: int(cluster.MemoryLimit()),
 		},
 	}
 	if c.Share {

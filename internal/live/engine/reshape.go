@@ -31,7 +31,6 @@ func (r *runner) reshape(c *entry.Commit) {
 		}
 	}
 	if len(stale) > 0 && c.Catalog != sc.at.Catalog {
-		sc.epoch.migrations.rebuiltAt.Store(int64(clock()))
 	}
 	sc.at = match.MarkOf(c)
 	sc.advance(r.pass, r.jobAt(sc.at, window.Commit), c)

@@ -78,14 +78,17 @@ type Gateway struct {
 	metrics *metrics
 	poller  *poller
 	gate    *gate
+	places  *places
 	load    atomic.Pointer[Load]
 	// clockZero is when the clock that clients see read zero. It is long enough ago that every
 	// instant that matters has a positive reading.
 	clockZero time.Time
 	// queryMemory is that of requests, and of the subscriptions' texts and parameters.
 	queryMemory *Budget
-	plainMemory *Budget
-	quotas      quotas
+	// outputMemory is that of sockets' backlogs and of spools.
+	outputMemory *Budget
+	plainMemory  *Budget
+	quotas       quotas
 
 	mu          sync.Mutex
 	connections map[*connection]struct{}
@@ -116,9 +119,10 @@ func New(config Config) (*Gateway, error) {
 	config.Memory = cmp.Or(config.Memory, new(memory.Node))
 	g := &Gateway{config: config, clockZero: time.Now().Add(-time.Hour), connections: map[*connection]struct{}{}}
 	g.plain, g.quotas.users = map[*connection]bool{}, map[string]*usage{}
-	g.advisable, g.gate = map[*connection]advised{}, newGate(&g.load)
+	g.advisable, g.gate, g.places = map[*connection]advised{}, newGate(&g.load), newPlaces()
+	g.outputMemory = NewBudget(config.Memory, memory.Output, config.Limits.NodeBacklogBytes, 0)
 	g.queryMemory = NewBudget(config.Memory, memory.Requests, config.Limits.NodeQueryBytes, smallQueryBytes)
-	g.plainMemory = NewBudget(config.Memory, memory.Streams, config.Limits.NodeBacklogBytes/4, smallQueryBytes)
+	g.plainMemory = NewBudget(config.Memory, memory.Streams, config.Limits.NodePlainBytes, smallQueryBytes)
 	g.SetLoad(Load{})
 	if g.poller, err = newPoller(); err != nil {
 		return nil, err
@@ -174,7 +178,7 @@ func (g *Gateway) admit(ctx context.Context, conn net.Conn) error {
 func (g *Gateway) forget(c *connection) {
 	_ = c.chargeTo("", false) // No user has no quota.
 	c.mu.Lock()
-	g.queryMemory.Resize(&c.subscriptions.queryBytes, 0)
+	c.subscriptions.resize(0)
 	c.mu.Unlock()
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"slices"
+	"unsafe"
 
 	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/serve/encode"
@@ -27,12 +28,18 @@ type spooled struct {
 
 // enspool copies a batch to the end of the spool. It needs mu.
 func (c *connection) enspool(batch []byte, later []encode.Later) {
-	s := spooled{batch: slices.Clone(batch), later: later, unsent: len(batch), held: len(batch)}
+	s := spooled{batch: slices.Clone(batch), later: later, unsent: len(batch), held: len(batch) + int(unsafe.Sizeof(spooled{}))}
+	widest := 0
 	for _, l := range later {
-		s.unsent, s.held = s.unsent+l.Bytes, s.held+l.Held
+		s.unsent, s.held, widest = s.unsent+l.Bytes, s.held+l.Held, max(widest, l.Widest)
+	}
+	// Rows may be shared by any number of connections, but each prints them for itself.
+	if s.held = max(s.held, widest); widest > smallBacklogBytes && c.socket.memory.spare(LiveWork) < 0 {
+		c.endLocked(errNoOutputMemory)
+		return
 	}
 	c.spooledBytes.Add(int64(s.unsent))
-	c.gateway.countBacklog(int64(s.held))
+	c.socket.memory.add(s.held)
 	if c.spool == nil {
 		c.spool = &spool{emptied: make(chan struct{})}
 		go c.unspool()
@@ -50,7 +57,7 @@ func (c *connection) unspool() {
 			}
 		}
 		c.spooledBytes.Add(-int64(s.unsent))
-		c.gateway.countBacklog(-int64(s.held))
+		c.socket.memory.add(-s.held)
 	}
 }
 

@@ -20,8 +20,6 @@ const (
 	// answerLimit bounds the wait for a position that never comes, or for a table that is being copied.
 	answerLimit = 30 * time.Second
 	maxQueries  = 100
-	// decodedPerByte allows for a body of empty objects, each of which becomes a struct in a slice that grows.
-	decodedPerByte = 32
 )
 
 var errNoAnswer = &client.Error{Code: string(codeCannotConnectNow), Message: fmt.Sprintf("there was no fresh answer within %s: ask again", answerLimit)}
@@ -36,22 +34,10 @@ type queryRequest struct {
 
 // serveQuery answers several queries once, all at one position.
 func (n *node) serveQuery(w http.ResponseWriter, r *http.Request) {
-	var body json.RawMessage
-	read := func(*client.Config) (err error) {
-		body, err = readJSON(r.Body, badBody)
-		return err
-	}
-	n.serveAsClient(w, r, read, func(config client.Config, memory *streamMemory, expires time.Time) {
-		var results []client.Result
-		queries, err := readQueries(body, memory)
-		if err == nil {
-			results, err = askOnce(r.Context(), config, queries)
-		}
-		if err == nil && !expires.IsZero() && !time.Now().Before(expires) {
+	n.serveAsClient(w, r, readQueries, func(ctx context.Context, call *call) {
+		results, err := askOnce(ctx, call.config, call.queries)
+		if err == nil && !call.expires.IsZero() && !time.Now().Before(call.expires) {
 			err = errStreamExpired
-		}
-		if reported, ok := errors.AsType[*client.Error](err); ok {
-			err = sqlerr.New(sqlerr.Code(reported.Code), "%s", reported.Message)
 		}
 		if err != nil {
 			writeFailure(w, err)
@@ -68,22 +54,23 @@ func badBody(err error) error {
 	return sqlerr.New(sqlerr.ProtocolViolation, `%v: want a body such as {"queries": [{"sql": "SELECT $1", "params": ["7"]}]}`, err)
 }
 
-func readQueries(body []byte, memory *streamMemory) ([]client.Query, error) {
-	if err := memory.Reserve(decodedPerByte * len(body)); err != nil {
-		return nil, err
+func readQueries(_ *http.Request, body []byte, call *call) error {
+	body, err := readJSON(bytes.NewReader(body), badBody)
+	if err != nil {
+		return err
 	}
 	var request queryRequest
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields() // An after in the wrong place would go unheeded.
 	if err := decoder.Decode(&request); err != nil {
-		return nil, badBody(err)
+		return badBody(err)
 	}
 	if len(request.Queries) == 0 {
-		return nil, badBody(errors.New("no query"))
+		return badBody(errors.New("no query"))
 	} else if len(request.Queries) > maxQueries {
-		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "the limit is %d queries a request", maxQueries)
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the limit is %d queries a request", maxQueries)
 	}
-	queries := make([]client.Query, len(request.Queries))
+	call.queries = make([]client.Query, len(request.Queries))
 	for i, given := range request.Queries {
 		params := slices.Repeat([]client.Cell{client.Null}, len(given.Params))
 		for j, text := range given.Params {
@@ -91,9 +78,9 @@ func readQueries(body []byte, memory *streamMemory) ([]client.Query, error) {
 				params[j] = client.Text(*text)
 			}
 		}
-		queries[i] = client.Query{SQL: given.SQL, Params: params, After: request.After}
+		call.queries[i] = client.Query{SQL: given.SQL, Params: params, After: request.After}
 	}
-	return queries, nil
+	return nil
 }
 
 // askOnce waits until all queries are live together. A refusal is an error, since the caller may ask another node.
