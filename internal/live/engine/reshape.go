@@ -30,8 +30,6 @@ func (r *runner) reshape(c *entry.Commit) {
 			r.pause()
 		}
 	}
-	if len(stale) > 0 && c.Catalog != sc.at.Catalog {
-	}
 	sc.at = match.MarkOf(c)
 	sc.advance(r.pass, r.jobAt(sc.at, window.Commit), c)
 	for _, s := range slices.Clone(sc.sessions) {
