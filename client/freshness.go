@@ -20,6 +20,11 @@ func (f freshness) left(now time.Time) time.Duration {
 	return protocol.MarkAfter - since(f.asOf, now)
 }
 
+func (f freshness) covers(then time.Time) bool {
+	now := time.Now()
+	return since(f.asOf, now) <= since(then, now)
+}
+
 // nodeClock translates readings of a node's monotonic clock to local times that are never too late,
 // so a result can only seem older than it is. The two clocks need not agree, only run at about the
 // same rate.

@@ -70,6 +70,7 @@ func TestLimitsGoByWhatAQueryBecomes(t *testing.T) {
 		"a numeric's zeros":   {sql: "SELECT round(id - id, 1000)" + strings.Repeat(", round(id - id, 1000)", 1100) + " FROM letters", want: "result is larger"},
 		"text that fits":      {sql: "SELECT repeat('x', 1040000)", want: `"rows":[["xxx`},
 		"short parameters":    {"SELECT " + strings.Join(swelling, ", "), slices.Repeat([]string{"[" + strings.Repeat("1e131000,", 110) + "1]"}, 8), "54000"},
+		"an answer's history": {sql: "SELECT 1", want: `","history":"`},
 		"a raised limit":      {sql: "SELECT 'long'" + strings.Repeat(" ", 70_000), want: `"rows":[["long"]`},
 		"past a raised limit": {sql: "SELECT 1" + strings.Repeat(" ", 100_000), want: "the limit is 100000"},
 	} {

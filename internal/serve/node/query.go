@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fanlight/fanlight/client"
@@ -35,7 +36,7 @@ type queryRequest struct {
 // serveQuery answers several queries once, all at one position.
 func (n *node) serveQuery(w http.ResponseWriter, r *http.Request) {
 	n.serveAsClient(w, r, readQueries, func(ctx context.Context, call *call) {
-		results, err := askOnce(ctx, call.config, call.queries)
+		history, results, err := askOnce(ctx, call.config, call.queries)
 		if err == nil && !call.expires.IsZero() && !time.Now().Before(call.expires) {
 			err = errStreamExpired
 		}
@@ -43,7 +44,7 @@ func (n *node) serveQuery(w http.ResponseWriter, r *http.Request) {
 			writeFailure(w, err)
 			return
 		}
-		writeResults(w, results)
+		writeResults(w, history, results)
 	})
 }
 
@@ -84,13 +85,15 @@ func readQueries(_ *http.Request, body []byte, call *call) error {
 }
 
 // askOnce waits until all queries are live together. A refusal is an error, since the caller may ask another node.
-func askOnce(ctx context.Context, config client.Config, queries []client.Query) ([]client.Result, error) {
+func askOnce(ctx context.Context, config client.Config, queries []client.Query) (client.History, []client.Result, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, errNoAnswer)
 	defer cancel()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	changed := make(chan struct{}, 1)
+	var history atomic.Uint64
 	config.OnEvent = func(event *client.Event) {
+		history.Store(uint64(event.History))
 		if event.Kind == client.EventFailed {
 			fail(event.Err)
 		}
@@ -106,7 +109,7 @@ func askOnce(ctx context.Context, config client.Config, queries []client.Query) 
 	}
 	c, err := client.New(config)
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	defer c.Close()
 	subscriptions := make([]*client.Subscription, len(queries))
@@ -116,18 +119,19 @@ func askOnce(ctx context.Context, config client.Config, queries []client.Query) 
 	for {
 		select {
 		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+			return 0, nil, context.Cause(ctx)
 		case <-changed:
 		}
+		before := history.Load() // Results never pass for those of a later history than their own.
 		results := c.Results(subscriptions...)
-		if !slices.ContainsFunc(results, func(r client.Result) bool { return r.State != client.Live }) {
-			return results, nil
+		if before != 0 && !slices.ContainsFunc(results, func(r client.Result) bool { return r.State != client.Live }) {
+			return client.History(before), results, nil
 		}
 	}
 }
 
 // writeResults goes row by row, since the JSON can be many times its result. Writes fail only if the caller has gone.
-func writeResults(w http.ResponseWriter, results []client.Result) {
+func writeResults(w http.ResponseWriter, history client.History, results []client.Result) {
 	setJSONHeaders(w)
 	out := bufio.NewWriterSize(w, 32<<10)
 	encoder := json.NewEncoder(out)
@@ -136,7 +140,7 @@ func writeResults(w http.ResponseWriter, results []client.Result) {
 			fmt.Fprint(out, ",")
 		}
 	}
-	fmt.Fprintf(out, `{"position":"%s","results":[`, results[0].Position)
+	fmt.Fprintf(out, `{"position":"%s","history":"%d","results":[`, results[0].Position, uint64(history))
 	for i, result := range results {
 		comma(i)
 		fmt.Fprint(out, `{"columns":[`)
