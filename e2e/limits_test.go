@@ -28,6 +28,10 @@ func askAndCloseHalf(t *testing.T, cluster *local.Cluster, target, body string) 
 	check(t, conn.(*net.TCPConn).CloseWrite())
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	check(t, err)
+	response.Body = struct {
+		io.Reader
+		io.Closer
+	}{response.Body, conn} // Its own Close would read a stream to the end.
 	return response
 }
 
@@ -45,6 +49,7 @@ func TestACallerMayCloseItsHalfOfTheSocket(t *testing.T) {
 			for lines := bufio.NewScanner(response.Body); !strings.Contains(got, c.want) && lines.Scan(); {
 				got += lines.Text()
 			}
+			response.Body.Close()
 			// A node without a core may need longer than such a caller is given, and then says so.
 			if !strings.Contains(got, c.want) && !strings.Contains(got, "closed its half") {
 				t.Fatalf("%s %s gave %s: %s", c.target, c.body, response.Status, got)

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"errors"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -44,12 +45,13 @@ func TestAStrangersPongsDoNotExtendTheTimeToSignIn(t *testing.T) {
 	p := dial(t, gt.Start(t, withLimits(gateway.Limits{Stall: 5 * time.Second})), nil)
 	for {
 		_, _ = p.conn.Write(longPing)
-		frame, err := ws.ReadFrame(p.conn)
+		header, err := ws.ReadHeader(p.conn)
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Fatal("it is still served")
-		} else if err != nil || frame.Header.OpCode == ws.OpClose {
+		} else if err != nil || header.OpCode == ws.OpClose {
 			return
 		}
+		_, _ = io.CopyN(io.Discard, p.conn, header.Length)
 	}
 }
 
