@@ -21,7 +21,7 @@ func (s *Store) filedRoom() int64 {
 		if v.partial.Load() == nil {
 			continue
 		}
-		room += v.rowBytes.Load()
+		room += max(v.rowBytes.Load(), 0)
 		for _, ix := range v.automatic() {
 			room -= ix.disk.bytes.Load()
 		}

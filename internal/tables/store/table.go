@@ -76,7 +76,8 @@ func (t *table) startIndexes(v *view) {
 
 func (t *table) indexList() []*index { return *t.indexes.Load() }
 
-func (t *table) meanRowBytes() int { return int(t.rowBytes.Load() / max(t.rows.Load(), 1)) }
+// meanRowBytes is only about right. A table that was divided starts again from an estimate, which deletes may overdraw.
+func (t *table) meanRowBytes() int { return int(max(t.rowBytes.Load(), 0) / max(t.rows.Load(), 1)) }
 
 // writeIndexes makes changes, whose versions are written, visible from the transaction's position on.
 func (s *Store) writeIndexes(v *view, changes []change, horizon lsn.Position) {
