@@ -45,6 +45,8 @@ type simulatedNode struct {
 	reads Server
 	// namedEra is the last primary's that the operator has named to this node.
 	namedEra int
+	// chosenAt is how far the log of its recorded server went when it last chose that.
+	chosenAt lsn.Position
 }
 
 // world knows which server the application uses, as no node does.
@@ -184,7 +186,8 @@ func (w *world) choose(n *simulatedNode) *machine {
 	moves := before.Host != m.host || before.Branch != m.branch
 	// A node whose last news is a clean stop cannot tell a drill from a switchover.
 	likeSwitchover := before.EndedAt != 0 && m.data.forks[before.Number] >= before.EndedAt ||
-		before.SeenAt != 0 && m.data.stops[before.Number] >= before.SeenAt
+		before.SeenAt != 0 && m.data.stops[before.Number] >= max(before.SeenAt, n.chosenAt+1)
+	n.chosenAt = m.data.end
 	switch {
 	case m == w.primary:
 		w.counts["right"]++
@@ -206,7 +209,7 @@ func (w *world) choose(n *simulatedNode) *machine {
 func (w *world) name(n *simulatedNode) {
 	seen := w.survey(n)
 	if named := seen[slices.Index(w.machines, w.primary)]; named.State == Writable {
-		w.clock++
+		w.clock, n.chosenAt = w.clock+1, 0
 		n.record, n.namedEra = w.rule.Name(n.record, seen, named, w.clock*stepsPerSeed), w.primary.data.era
 		w.tell("node %d is told to follow %s", slices.Index(w.nodes, n), named.Host)
 	}
@@ -214,7 +217,10 @@ func (w *world) name(n *simulatedNode) {
 
 func (w *world) gossip(from, to *simulatedNode) {
 	if w.rule.Accepts(to.record, from.record) {
-		to.record = from.record
+		if from.record.Host != to.record.Host || from.record.Branch != to.record.Branch {
+			to.chosenAt = 0
+		}
+		to.record = Merged(from.record, to.record)
 		w.tell("node %d hears node %d", slices.Index(w.nodes, to), slices.Index(w.nodes, from))
 	}
 	if !w.rule.Holds(to.record, to.reads) {
