@@ -2,18 +2,22 @@
 
 **Found by** the author of [the first fix](bug-traceless-left-out.md), who left it open.
 
-**Cause.** A trace was taken for the whole story: a key's name cleared a renamed table, and a new owner or schema hid a rename.
+**Cause.** A trace was taken for the whole story, as when a key's name cleared a renamed table.
 
-**Fix.** A new table that was renamed may have had any name. So may one with a new owner or schema, unless that directly followed its birth, its key bears its name or it has a known parent.
-A new schema that was written after its table may have had any name too. A former partition is known by its columns' places as well as their names, also if its parent has grown or gone. After a restore, the last census counts by name.
+**Fixed.** A new table that was renamed may have had any name, and so may one that was moved later, or a new schema that was renamed.
+A former partition is known also if its parent has grown or gone. After a restore, the last census counts by name. A table that the reader had already seen as wanted stays so.
 
 **Cost.** Under a pattern with `*`, or one whose table does not exist, a table that is built and renamed in one migration stays out, unless it takes a known table's name. The test's case `j` said the opposite, and was changed.
 
-**What remains,** since closing it would refuse what `pg_dump` and partition managers do every day:
+**Tried and taken back.** The first fix also suspected whatever could have erased a trace. I guessed that innocent cases would be rare. A tester then had three everyday migrations refused:
 
-- A rename, then the primary key, then a new owner or schema.
-- A detach, then another parent, or a new default for every column.
+| Suspected | Also refused |
+|---|---|
+| a new schema that was written after its table | every new tenant whose `GRANT USAGE` comes last |
+| a new owner, unless the key bears the table's name | `CREATE TABLE` and `OWNER TO`, with a key as some tools name it |
+| columns that fit a left-out parent's by place | a table with grants on its columns |
 
-A table that the reader had already seen as wanted stays so. Counting commands to prove that none was a rename was considered: `CREATE TABLE` itself uses a number of them that leaves no trace.
+**Open.** So those still hide a rename or a detach in the same migration, as another parent or new defaults do. The catalogs are then the same as after the innocent one.
+Counting commands was considered, but `CREATE TABLE` itself uses a number of them that leaves no trace.
 
-**Test.** `TestATableThatNobodySawUnderItsLeftOutNameStaysOut`.
+**Tests.** `TestATableThatNobodySawUnderItsLeftOutNameStaysOut`. `TestARenameThatANewOwnerHidesIsNoticed` is expected to fail.

@@ -146,12 +146,15 @@ func TestATableThatNobodySawUnderItsLeftOutNameStaysOut(t *testing.T) {
 		{"CREATE TABLE other.report (); DROP TABLE report; ALTER TABLE other.report SET SCHEMA public", "report", false},
 		{"CREATE TABLE vault.p (); ALTER SCHEMA vault RENAME TO safe", "safe.p", true},
 		{"CREATE TABLE first (id int PRIMARY KEY); ALTER TABLE first RENAME TO cards; ALTER TABLE cards RENAME TO q", "q", true},
-		{"CREATE TABLE cards (); ALTER TABLE cards RENAME TO r; ALTER TABLE r OWNER TO keeper", "r", true},
+		{`CREATE TABLE r (id int CONSTRAINT "PK_r" PRIMARY KEY, body text); ALTER TABLE r OWNER TO keeper`, "r", false},
+		{"CREATE SCHEMA tenant; CREATE TABLE tenant.jobs (); GRANT USAGE ON SCHEMA tenant TO PUBLIC", "tenant.jobs", false},
+		{"CREATE SCHEMA kept; CREATE TABLE kept.jobs (); ALTER SCHEMA kept OWNER TO keeper", "kept.jobs", false},
 		{"CREATE TABLE cards (); ALTER TABLE cards RENAME TO s; ALTER TABLE s SET SCHEMA other", "other.s", true},
 		{"CREATE SCHEMA vault; CREATE TABLE vault.t (); ALTER SCHEMA vault RENAME TO fourth", "fourth.t", true},
 		{"CREATE SCHEMA fifth; GRANT USAGE ON SCHEMA fifth TO PUBLIC; CREATE TABLE fifth.u ()", "fifth.u", false},
 		{"CREATE TABLE v (id serial PRIMARY KEY, body text); ALTER TABLE v OWNER TO keeper", "v", false},
-		{"CREATE TABLE w PARTITION OF logs DEFAULT; ALTER TABLE logs DETACH PARTITION w; ALTER TABLE w RENAME n TO m; ALTER TABLE w DROP body", "w", true},
+		{"CREATE TABLE tags (n int PRIMARY KEY, name text); GRANT SELECT (n, name) ON tags TO PUBLIC", "tags", false},
+		{"CREATE TABLE w (); ALTER TABLE w ADD n int, ADD name text", "w", false},
 		{"CREATE TABLE x PARTITION OF logs DEFAULT; ALTER TABLE logs DETACH PARTITION x; ALTER TABLE logs ADD more date", "x", true},
 		{"CREATE TABLE pairs (a uuid, b uuid); ALTER TABLE pairs ADD PRIMARY KEY (a, b)", "pairs", false},
 		{"CREATE TABLE y PARTITION OF logs DEFAULT; ALTER TABLE logs DETACH PARTITION y; DROP TABLE logs", "y", true},
@@ -165,11 +168,11 @@ func TestATableThatNobodySawUnderItsLeftOutNameStaysOut(t *testing.T) {
 	}
 }
 
-func TestARenameThatANewKeyAndOwnerHideIsNoticed(t *testing.T) {
+func TestARenameThatANewOwnerHidesIsNoticed(t *testing.T) {
 	t.Parallel()
 	db := pgtest.Start(t).URL()
 	install(t, db, Options{LeaveOut: []string{"public.cards"}})
-	pgtest.Exec(t, db, "CREATE TABLE cards (id int); ALTER TABLE cards RENAME TO a; ALTER TABLE a ADD PRIMARY KEY (id); ALTER TABLE a OWNER TO anon")
+	pgtest.Exec(t, db, "CREATE TABLE cards (id int); ALTER TABLE cards RENAME TO a; ALTER TABLE a OWNER TO anon")
 	var published error
 	if leftOut(t, db) != "a" {
 		published = errors.New("a table that was made under a matching name is not left out")

@@ -40,12 +40,12 @@ BEGIN
   WHERE c.oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence <> 't' AND relnamespace <> (SELECT to_regnamespace('fanlight')) AND NOT seen ? concat(c.oid);
 END $$;
 
--- The names that such tables may have had, with NULL for any. One that has moved may come from any schema, and a new schema that
--- was written after the table may have had any name. A rename writes the table's type again, and its key keeps the first name.
+-- The names that such tables may have had, with NULL for any. One that has moved may come from any schema, and so may one whose new
+-- schema was written later, by no grant or new owner. A rename writes the table's type again, and its key keeps the first name.
 --
--- A move or a new owner writes the type too, and so hides a rename. It is taken for none if no command came between it and the
--- birth, if the key bears the table's name, or if a known table is its parent. A table that takes a known one's name is wanted as
--- that one was, and is suspected only of its key's.
+-- A new owner writes the type too, and is too common to be taken for a rename. A move is taken for none if no command came between
+-- it and the birth, or if the key bears the table's name. A table that takes a known one's name is wanted as that one was, and is
+-- suspected only of its key's.
 CREATE OR REPLACE FUNCTION fanlight.former_names(census jsonb) RETURNS TABLE (id oid, schema text, name text)
 LANGUAGE plpgsql STABLE STRICT SET enable_nestloop = on AS $$
 DECLARE
@@ -54,7 +54,6 @@ BEGIN
   RETURN QUERY WITH traces AS MATERIALIZED (
     SELECT u.id, birth, relnamespace, relname,
       concat(relnamespace, '.', relname) IN (SELECT value FROM jsonb_each_text(seen)) AS replaces,
-      EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND seen ? concat(inhparent)) AS adopted,
       (SELECT fanlight.command(t.xmin, t.cmin) FROM pg_type t WHERE t.oid = reltype) AS typed,
       (SELECT fanlight.command(d.xmin, d.cmin) FROM pg_depend d
         WHERE classid = c.tableoid AND objid = c.oid AND refclassid = 'pg_namespace'::regclass LIMIT 1) AS placed,
@@ -65,38 +64,39 @@ BEGIN
     FROM fanlight.new_tables(census) u JOIN pg_class c ON c.oid = u.id
   ), schemas (number, name, written) AS (
     SELECT concat(oid), concat(nspname) COLLATE "C", NULL::int8[] FROM pg_namespace UNION SELECT *, NULL FROM jsonb_each_text(census -> 'schemas')
-    UNION SELECT concat(oid), NULL, fanlight.command(xmin, cmin) FROM pg_namespace WHERE nspname !~ '^pg_' AND NOT census -> 'schemas' ? concat(oid))
+    UNION SELECT concat(oid), NULL, fanlight.command(xmin, cmin) FROM pg_namespace n
+    WHERE nspname !~ '^pg_' AND NOT census -> 'schemas' ? concat(oid) AND nspacl IS NULL
+      AND NOT EXISTS (SELECT FROM pg_shdepend d WHERE classid = n.tableoid AND objid = n.oid AND d.xmin = n.xmin AND d.cmin = n.cmin))
   SELECT t.id, s.name, n.name FROM traces t
   JOIN schemas s ON (placed <> birth AND NOT replaces OR number = concat(relnamespace)) AND (written IS NULL OR written > birth), LATERAL (
     SELECT concat(relname) UNION SELECT first_name WHERE first_name IS NOT NULL AND (typed <> birth OR census ? 'restored')
-    UNION SELECT NULL WHERE typed <> birth AND NOT replaces
-      AND (typed IN (placed, owned) AND (typed = ARRAY[birth[1], birth[2] + 1] OR first_name = relname OR adopted)) IS NOT TRUE) n (name);
+    UNION SELECT NULL WHERE typed <> birth AND NOT replaces AND typed IS DISTINCT FROM owned
+      AND (typed = placed AND (typed = ARRAY[birth[1], birth[2] + 1] OR first_name = relname)) IS NOT TRUE) n (name);
 END $$;
 
 -- The parents that such tables may have had. Leaving a parent writes the rows of all inherited columns again.
 -- So does a column's default, even in CREATE TABLE, so columns that only their defaults have written prove nothing by themselves.
 --
--- A column counts by its name or by its place, since it may have been renamed or dropped since. Those that the parent has had
--- written since do not count, nor any of a parent that is gone.
+-- If all its columns were written, and none by a grant, those that a known parent has had written since do not count, nor any of one that is gone.
 CREATE OR REPLACE FUNCTION fanlight.former_parents(census jsonb) RETURNS TABLE (child oid, parent oid)
 LANGUAGE plpgsql STABLE STRICT SET enable_nestloop = on AS $$
 BEGIN
   RETURN QUERY WITH columns AS (
-    SELECT id, birth, attnum, attname, atttypid, fanlight.command(a.xmin, a.cmin) <> birth AS written,
+    SELECT id, birth, attacl, attname, atttypid, fanlight.command(a.xmin, a.cmin) <> birth AS written,
       EXISTS (SELECT FROM pg_attrdef d WHERE (adrelid, adnum) = (attrelid, attnum) AND d.xmin = a.xmin AND d.cmin = a.cmin) AS defaulted
     FROM fanlight.new_tables(census) JOIN pg_attribute a ON attrelid = id AND attnum > 0 WHERE NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = id)
   ), orphans AS MATERIALIZED (
-    SELECT id, birth, every(written) AS wholly, array_agg(concat(atttypid, ' ', attname)) FILTER (WHERE written) AS names,
-      array_agg(concat(atttypid, ' ', attnum)) AS places, array_agg(concat(atttypid, ' ', attname)) FILTER (WHERE defaulted) AS defaults
+    SELECT id, birth, every(written AND attacl IS NULL) AS wholly, array_agg(concat(atttypid, ' ', attname)) FILTER (WHERE written) AS names,
+      array_agg(concat(atttypid, ' ', attname)) FILTER (WHERE defaulted) AS defaults
     FROM columns GROUP BY id, birth HAVING bool_or(written AND NOT defaulted)
   ), inherited AS MATERIALIZED (
-    SELECT c.oid, concat(atttypid, ' ', attname) AS name, ARRAY[concat(atttypid, ' ', attnum), concat('0 ', attnum)] AS place,
+    SELECT c.oid, concat(atttypid, ' ', attname) AS name, census -> 'parents' ? concat(c.oid) AS known,
       fanlight.command(a.xmin, a.cmin) AS written
     FROM pg_class c JOIN pg_attribute a ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
     WHERE c.oid >= 16384 AND (relkind = 'p' OR relkind = 'r' AND relhassubclass) AND EXISTS (TABLE orphans))
-  SELECT o.id, p.oid FROM orphans o, inherited p, LATERAL (SELECT p.name = ANY (o.names) OR o.wholly AND p.place && o.places) m (matches)
+  SELECT o.id, p.oid FROM orphans o, inherited p, LATERAL (SELECT p.name = ANY (o.names)) m (matches)
   WHERE o.id <> p.oid GROUP BY o.id, p.oid
-  HAVING every(matches OR o.wholly AND p.written > o.birth) AND bool_or(matches AND p.name <> ALL (coalesce(o.defaults, '{}')))
-  UNION ALL SELECT o.id, gone FROM orphans o, jsonb_array_elements_text(nullif(census -> 'parents', 'null')) known, oidin(textout(known)) gone
+  HAVING every(matches OR o.wholly AND p.known IS TRUE AND p.written > o.birth) AND bool_or(matches AND p.name <> ALL (coalesce(o.defaults, '{}')))
+  UNION ALL SELECT o.id, gone FROM orphans o, jsonb_array_elements_text(nullif(census -> 'parents', 'null')) listed, oidin(textout(listed)) gone
   WHERE o.wholly AND NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = gone);
 END $$;
