@@ -6,6 +6,6 @@
 
 **Fix.** Past 8 MiB, a read keeps only the sort keys and names of the first rows, up to 16 MiB. It fetches them as they are wanted, and scans again after the last.
 
-**Cost.** A query that goes through all of such an order scans once for each 8 to 16 MiB of keys. The tester's run peaks at 418 MiB. Of 60 such sorts at once on a busy node of 1 GiB, 12 were answered and 48 told to retry.
+**Cost.** A query that goes through all of such an order scans once for each 24 to 48 MiB of keys. The tester's run peaks at 418 MiB. Of 60 such sorts at once on a busy node of 1 GiB, 12 were answered and 48 told to retry.
 
 **Test.** `TestAReadHoldsLittleOfWhatItPasses`, `TestSortsInPassesAndManyRangesAgainstModel`.

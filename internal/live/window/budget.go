@@ -75,7 +75,7 @@ type budget struct {
 func (p *Pass) begin(set *Set, kind work) {
 	p.set, p.window, p.env.Subqueries = set, nil, (*subqueries)(p)
 	if p.onPause == nil {
-		p.onPause, p.onWait, p.onHolding = p.paused, p.wait, p.holding
+		p.onPause, p.onWait, p.onHolding, p.onLook = p.paused, p.wait, p.holding, p.look
 	}
 	p.env.Meter = plan.Meter{MaxTime: set.config.Time, MaxBytes: set.config.HeldBytes, Pause: p.onPause}
 	p.lookedBefore += p.lookedAt

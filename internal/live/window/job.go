@@ -86,7 +86,7 @@ var errUnavailable = sqlerr.New(sqlerr.InsufficientResources, "this node cannot 
 // readTables is the only way to the tables. A failure of the disk sticks, since an expression may drop the error.
 func (p *Pass) readTables(request *access.Request, yield func(value.Row) bool) error {
 	if request.Wait == nil {
-		request.Wait, request.Holding = p.onWait, p.onHolding
+		request.Wait, request.Holding, request.Reexamined = p.onWait, p.onHolding, p.onLook
 	}
 	request.WaitForIndex = p.job.WaitForIndex
 	err := p.job.Tables.Read(request, yield)

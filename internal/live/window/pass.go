@@ -29,6 +29,7 @@ type Pass struct {
 	onPause   func()
 	onWait    wait.Func
 	onHolding func(bytes int) error
+	onLook    func(rows int) error
 	set       *Set
 	// window is the one that is being computed or pulled.
 	window *Window

@@ -64,14 +64,17 @@ func (t *Table) Sample(request *access.Request) catalog.TableID {
 	return t.definition.ID
 }
 
-// merge is an ordered read of several leaves. Each has a coroutine, which waits with its next row.
+// merge is an ordered read of several leaves. Each has a coroutine, which waits with its next row. But see batches.go.
 type merge struct {
 	stored  access.Reader
 	request access.Request
 	// byExtent is set if the order starts with the partition key. A leaf is then opened only when its values are reached.
 	byExtent bool
 	// cursors is a heap of those that have rows.
-	cursors []*cursor
+	cursors  []*cursor
+	borrowed int
+	// batches is set if the leaves cannot all stay open.
+	batches *batches
 }
 
 // cursor is the read of one leaf.
@@ -89,7 +92,9 @@ func (m *merge) run(unopened []part, yield func(value.Row) bool) (err error) {
 			c.stop()
 			err = cmp.Or(err, c.err)
 		}
+		err = cmp.Or(err, m.batches.close())
 	}()
+	m.batches = m.batchesFor(unopened)
 	if m.byExtent {
 		slices.SortFunc(unopened, func(a, b part) int { return m.compareStarts(m.start(a), m.start(b)) })
 	}
@@ -117,7 +122,12 @@ func (m *merge) open(l part, following int) error {
 	if m.start(l).IsNull() {
 		request.Beside += following
 	}
-	c.next, c.stop = iter.Pull(func(yield func(value.Row) bool) { c.err = l.read(m.stored, request, yield) })
+	if m.batches == nil {
+		request.Borrowed = &m.borrowed
+		c.next, c.stop = iter.Pull(func(yield func(value.Row) bool) { c.err = l.read(m.stored, request, yield) })
+	} else {
+		c.next, c.stop = m.batches.of(l, &c.err), func() {}
+	}
 	if c.advance() {
 		heap.Push(m, c)
 	}

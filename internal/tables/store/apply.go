@@ -39,6 +39,9 @@ func (s *Store) apply(e *entry.Entry) (entry.Commit, error) {
 		tx.endRewriting(before)
 		return entry.Commit{}, fmt.Errorf("applying the commit at %s: %w", e.Position, errors.Join(err, s.takeBack()))
 	}
+	if len(tx.rewriting.made) > 0 { // The history keeps the old tables on the disk, and must not hold many.
+		s.history.bytes += s.history.maxBytes / 2
+	}
 	tx.endRewriting(tx.schema)
 	commit := entry.Commit{Position: e.Position, CommitMicros: e.CommitMicros, Catalog: tx.schema.catalog}
 	commit.Changes = tx.roomForChanges()

@@ -5,14 +5,18 @@ import (
 	"slices"
 )
 
-// Any user can have an index of a partial table filed, and its keys hold whole values. So the automatic ones together
+// Any user can have an index of a partial table filed, and its keys hold whole values. So the long keys of the automatic ones
 // may take only as much of the disk as the rows of those tables, and filedSpareBytes more. Reads are right without them.
 
-const filedSpareBytes = 64 << 20
+const (
+	filedSpareBytes = 64 << 20
+	// Keys of up to shortKeyBytes are what joins need, however narrow the rows. Only maxAutomatic bounds those.
+	shortKeyBytes = 64
+)
 
 // filedWeight is what an entry counts for. Its key ends with the primary key, which is also what it leads to, but
 // a delete does not tell that.
-func filedWeight(key string) int64 { return keyWeight(len(key)) }
+func filedWeight(key string) int64 { return max(keyWeight(len(key))-keyWeight(shortKeyBytes), 0) }
 
 // filedRoom is what the automatic indexes leave of that budget. It belongs to Save and Tend.
 func (s *Store) filedRoom() int64 {
@@ -61,7 +65,7 @@ func (s *Store) refuseUnfitting(v *view, p *pass, next *run) {
 			keys.text = keys.text[:0]
 			bytes += filedWeight(ix.keyOf(&keys, saved.row))
 		}
-		if bytes = bytes / int64(max(len(next.rows), 1)) * left; bytes <= room {
+		if bytes = bytes / int64(max(len(next.rows), 1)) * left; bytes <= max(room, 0) {
 			room -= bytes
 			return false
 		}
@@ -85,7 +89,8 @@ func (s *Store) refuse(v *view, ix *index) bool {
 	if v.refused == nil || len(v.refused) > trackedShapes {
 		v.refused = map[string]int64{}
 	}
-	v.refused[fmt.Sprint(ix.columns)] = s.seconds.Load() + unusedSeconds
+	v.refused[fmt.Sprint(ix.columns)] = s.seconds.Load() + crowdedSeconds
 	v.dropIndexes(func(other *index) bool { return other == ix })
+	s.dropIdleIndexes(crowdedSeconds) // The next attempt may then fit.
 	return true
 }

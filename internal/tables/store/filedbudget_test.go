@@ -44,3 +44,15 @@ func TestAutomaticIndexesTakeNoMoreOfTheDiskThanTheRows(t *testing.T) {
 		})
 	}
 }
+
+func TestIndexesWithShortKeysNeedNoRoomOfThatBudget(t *testing.T) {
+	s, saved := coldJobs(t, 300, 1)
+	s.filedSpareBytes = 0
+	for column := 4; column < jobColumns; column++ {
+		<-s.demandIndex(s.schema.Load().views[jobs], new(access.Range), &access.Request{Order: []value.Order{{Column: column}}})
+		tendAll(t, s, saved)
+	}
+	if built := s.Stats().AutomaticIndexes; built != jobColumns-4 {
+		t.Errorf("%d were built", built)
+	}
+}

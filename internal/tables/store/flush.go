@@ -191,6 +191,7 @@ func (s *Store) retire(before Record, record *Record) {
 	for _, number := range record.numbers() {
 		inUse[number] = true
 	}
+	gone := s.numbersOfGoneTables(before, inUse)
 	for _, number := range before.numbers() {
 		record.LastNumber = max(record.LastNumber, number)
 		if inUse[number] {
@@ -198,7 +199,9 @@ func (s *Store) retire(before Record, record *Record) {
 		}
 		if s.disk.readable[number] {
 			delete(s.disk.readable, number)
-			s.disk.lingering[number] = s.Head()
+			if s.disk.lingering[number] = s.Head(); gone[number] {
+				s.disk.lingering[number] = record.Position
+			}
 		}
 		if _, lingers := s.disk.lingering[number]; lingers {
 			record.Spare = append(record.Spare, number)
@@ -206,4 +209,22 @@ func (s *Store) retire(before Record, record *Record) {
 			record.Cleared = append(record.Cleared, number)
 		}
 	}
+}
+
+// numbersOfGoneTables gives those that no reader from a new record's position on can need. An index that was dropped
+// by itself may have readers up to the head.
+func (s *Store) numbersOfGoneTables(before Record, inUse map[tableNumber]bool) map[tableNumber]bool {
+	gone := map[tableNumber]bool{}
+	for _, table := range before.Tables {
+		gone[table.Number] = !inUse[table.Number]
+		for _, ix := range table.Indexes {
+			gone[ix.Number] = !inUse[table.Number]
+		}
+	}
+	for _, r := range s.disk.unrecorded {
+		for _, number := range r.table.numbers() {
+			gone[number] = !inUse[r.table.filing.number]
+		}
+	}
+	return gone
 }

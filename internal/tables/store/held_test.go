@@ -102,3 +102,61 @@ func TestSortsInPassesAndManyRangesAgainstModel(t *testing.T) {
 		}
 	}
 }
+
+func withViews(count int64) (ranges []access.Range) {
+	for views := range count {
+		ranges = append(ranges, access.Range{Equal: []access.Equal{{Column: 1, Value: value.Int(views)}}})
+	}
+	return ranges
+}
+
+// indexedDocuments has an index on views, and so many partitions or none.
+func indexedDocuments(partitions int) *catalog.Catalog {
+	c := documents(1 + partitions)
+	for i, table := range c.Tables {
+		if table.Indexes = []*catalog.Index{{Columns: []value.Order{{Column: 1}}}}; i > 0 {
+			c.Tables[0].Partitioned, c.Tables[0].Children = true, append(c.Tables[0].Children, table.ID)
+		}
+	}
+	return c
+}
+
+func TestALongListOfKeysOverManyPartitionsTakesLittleMemory(t *testing.T) {
+	const partitions, keys, rows = 60, 1000, 600
+	l := NewLoader(indexedDocuments(partitions), 1, Options{})
+	for id := range rows {
+		l.Add(jobs+1+catalog.TableID(id%partitions), document(id, id*7%keys, value.Null))
+	}
+	s, err := l.Finish()
+	if err != nil {
+		t.Fatal(err)
+	}
+	read, before := int64(0), liveMiB()
+	err = s.PinHead().Snapshot().Read(&access.Request{Table: jobs, Ranges: withViews(keys), Order: []value.Order{{Column: 0}}}, func(row value.Row) bool {
+		if read == 0 && liveMiB()-before > 8 {
+			t.Errorf("the read takes %d MiB", liveMiB()-before)
+		}
+		read++
+		return row.Value(0).Int() == read-1
+	})
+	if err != nil || read != rows {
+		t.Errorf("%d rows came in order: %v", read, err)
+	}
+}
+
+func TestOneLargeRangeAmongManyIsSortedInFewPassesThatCountOnce(t *testing.T) {
+	const rows = 10_000
+	l := NewLoader(indexedDocuments(0), 1, Options{})
+	for id := range rows {
+		l.Add(jobs, document(id, 1, value.Int(int64(id*7919%rows))))
+	}
+	s, err := l.Finish()
+	if err != nil {
+		t.Fatal(err)
+	}
+	again := 0
+	request := access.Request{Ranges: withViews(5000), Order: []value.Order{{Column: 2}}, Reexamined: func(n int) error { again += n; return nil }}
+	if counted := examined(t, s.PinHead().Snapshot(), request, rows); counted != rows || again == 0 || again > 3*rows {
+		t.Errorf("%d rows counted, and %d were looked at again", counted, again)
+	}
+}

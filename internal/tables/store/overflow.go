@@ -10,9 +10,11 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
-// commitBytesFor is what one commit may bring into memory. The history keeps several, however large.
+// rewriteBytes is about the memory that a rewrite takes.
+const rewriteBytes = 64 << 20
+
+// commitBytesFor is what any commit may bring into memory.
 func commitBytesFor(options Options) int64 {
-	const rewriteBytes = 64 << 20 // A rewrite takes about as much.
 	bytes := max(options.MaxBytes/2, rewriteBytes)
 	if options.MaxPastBytes > 0 {
 		bytes = min(bytes, options.MaxPastBytes/leastCommits)
@@ -72,8 +74,11 @@ func (s *Store) overflowing(e *entry.Entry) (tables []catalog.TableID) {
 		total += bytes[id]
 	}
 	slices.SortStableFunc(ids, func(a, b catalog.TableID) int { return cmp.Compare(bytes[b], bytes[a]) })
+	// A rewrite takes as long as its table is large, and everyone waits. So it is the last resort for a small part of one.
+	mostBytes := max(s.commitBytes, s.history.maxBytes)
 	for _, id := range ids {
-		if total > s.commitBytes {
+		isMostOfIt := views[id] == nil || bytes[id] >= views[id].rowBytes.Load()
+		if total > mostBytes || isMostOfIt && bytes[id] > s.commitBytes {
 			tables, total = append(tables, id), total-bytes[id]
 		}
 	}

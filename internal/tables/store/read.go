@@ -50,6 +50,8 @@ type reading struct {
 	mayKeep int
 	// heldBytes adds up those of the streams, and toldBytes is what Holding has heard of.
 	heldBytes, toldBytes int
+	// borrowed stands in for the request's, and reexamined counts the rows of later passes.
+	borrowed, reexamined int
 
 	streams  []stream
 	heap     candidates
@@ -323,6 +325,12 @@ func (r *reading) candidate(s *stream, stored value.Row, slot uint32) candidate 
 }
 
 func (r *reading) count(s *stream) {
+	if s.ties != nil && s.ties.from != nil && r.request.Reexamined != nil {
+		if r.reexamined++; r.reexamined%reportRows == 0 && r.err == nil {
+			r.err = r.request.Reexamined(reportRows)
+		}
+		return
+	}
 	if s.examined++; s.examined > r.worstExamined && !s.path.ideal(r.request.Order) {
 		r.worst, r.worstExamined = s.wanted, s.examined
 	}

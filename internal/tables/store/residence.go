@@ -19,7 +19,7 @@ const (
 	readShare = 4
 	// A save is due once it would free one part in unsavedShare of the budget, and at least minUnsavedBytes.
 	unsavedShare, minUnsavedBytes = 16, 1 << 20
-	// The log waits for it once that is one part in overdueShare, and at least minOverdueBytes.
+	// While memory is short, the log waits for it once that is one part in overdueShare, and at least minOverdueBytes.
 	overdueShare, minOverdueBytes = 4, 16 << 20
 	// A row that the log brings into a partial table stays for two lengths of the history: one until it may be evicted, and
 	// one until its memory is free. It counts double that, since the wait for each of those saves is in no other count.
@@ -107,12 +107,13 @@ func (s *Store) weigh(current *schema, ops int) {
 	}
 	r.spareBytes.Store(max(room-divided-r.leavingBytes.Load(), room/readShare-r.readBytes))
 	r.fetchableBytes.Store(max(room, minOverdueBytes) - max(divided-s.history.maxBytes/arrivalWeight-room, 0))
-	overdueBytes := max(r.maxBytes/overdueShare, minOverdueBytes)
+	overdueBytes := max(max(r.maxBytes, s.history.maxBytes)/overdueShare, minOverdueBytes)
 	savable := s.oldest
 	if s.disk.saving.Load() { // Its own pin holds that back.
 		savable = s.Retained()
 	}
-	r.overdue = s.history.bytesBetween(s.nextHorizon, savable) > overdueBytes ||
+	pastBound := s.history.bytesBetween(s.nextHorizon, s.Head()) > s.history.maxBytes
+	r.overdue = pastBound && s.history.bytesBetween(s.nextHorizon, savable) > overdueBytes ||
 		whole > threeQuarters(r.maxBytes)+overdueBytes && len(s.outgrown(current.at(s.oldest))) > 0
 	r.crowded = r.maxBytes > 0 && whole > threeQuarters(r.maxBytes)
 	r.wholeBytes, r.outgrownKeyless = whole, s.outgrownKeyless(current)
@@ -191,7 +192,7 @@ func (s *Store) outgrownKeyless(current *schema) (tables []catalog.TableID) {
 			tables, bytes = append(tables, v.definition.ID), bytes+v.memory()
 		}
 	}
-	if bytes <= s.commitBytes {
+	if bytes <= min(s.commitBytes, rewriteBytes) {
 		return nil
 	}
 	return tables

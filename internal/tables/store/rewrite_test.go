@@ -3,13 +3,16 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -324,4 +327,41 @@ func TestTheFirstClashInALargeTableLeavesItOnDisk(t *testing.T) {
 		err = fmt.Errorf("it takes %d bytes of memory", held.MemoryBytes)
 	}
 	testkit.KnownBug(t, "known-43", err)
+}
+
+func TestOnlyALargePartOfATableOrAShortageHasItRewritten(t *testing.T) {
+	const rows, rowBytes, pastBytes = 1000, 1 << 10, 600 << 10
+	for _, test := range []struct {
+		changed   int
+		pastBytes int64
+		rewritten bool
+	}{{rows / 10, pastBytes, false}, {rows / 3, pastBytes, true}, {rows / 3, 1 << 30, false}, {rows, 1 << 30, true}} {
+		s := wideDocuments(t, documents(1), rows, func(int) int { return rowBytes })
+		s.commitBytes, s.history.maxBytes = pastBytes/8, test.pastBytes
+		var ops []entry.Op
+		for n := range test.changed {
+			ops = append(ops, update(document(n, -1, value.Unchanged)))
+		}
+		if c := commitOps(t, s, ops...); len(c.Reshaped) > 0 != test.rewritten {
+			t.Errorf("%+v reshaped %v", test, c.Reshaped)
+		}
+	}
+}
+
+func TestRewritesInARowLeaveFewCopiesOnDisk(t *testing.T) {
+	const rows = 300
+	_, saved := coldJobs(t, rows, 1)
+	s := load(t, saved, Options{MaxBytes: 1, MaxPastBytes: 16 << 20, Retain: time.Hour})
+	var numbers []tableNumber
+	for range 10 {
+		commitHuge(t, s, backfill(rows)...)
+		saveIfWanted(t, s, saved)
+		tendAll(t, s, saved)
+		numbers = slices.DeleteFunc(append(numbers, s.schema.Load().views[jobs].filing.number), func(n tableNumber) bool {
+			return saved.Scan(n.span(), func(_, _ []byte) error { return errEnough }) == nil
+		})
+		if len(numbers) > 5 {
+			t.Fatalf("the image has the table %d times", len(numbers))
+		}
+	}
 }

@@ -13,8 +13,13 @@ import (
 // rows keeps the first that fit, and of those only what sorts and names them. They are read again as their turns come. If
 // the caller wants more than that, another pass goes on after the last.
 
-// sortBytes is what the tied rows of one result may take.
-const sortBytes = 16 << 20
+const (
+	// sortBytes is what the tied rows of one result may take at first, in equal shares.
+	sortBytes = 16 << 20
+	// Those may be far from fair. So a stream that needs another pass gets passGrowth times as much, while
+	// all together have borrowed less than borrowedTimes sortBytes.
+	passGrowth, borrowedTimes = 16, 2
+)
 
 // ties is a stream's place among rows that its index leaves tied.
 type ties struct {
@@ -24,6 +29,7 @@ type ties struct {
 	// kept is what the last pass found and the heap has yet to get. It is sorted at that pass's end.
 	kept            []tiedRow
 	bytes, maxBytes int
+	borrowedBytes   int
 	// The pass has passed over the rows before from, and left those from cutoff on for the next. Either may be nil.
 	from, cutoff *tiedRow
 	// batchRows is how many the heap gets next.
@@ -75,6 +81,9 @@ func (r *reading) finishPass(s *stream) {
 func (r *reading) passAgain(s *stream) {
 	t, plan := s.ties, *r.plan
 	t.from, t.cutoff, t.kept, t.bytes = t.cutoff, nil, nil, 0
+	more := min((passGrowth-1)*max(t.maxBytes, candidateBytes), borrowedTimes*r.snapshot.store.sortBytes-*r.loans())
+	t.maxBytes, t.borrowedBytes = t.maxBytes+more, t.borrowedBytes+more
+	*r.loans() += more
 	plan.After = make([]value.Value, len(t.order))
 	for i, key := range t.order {
 		plan.After[i] = t.first.Value(key.Column)
@@ -84,6 +93,8 @@ func (r *reading) passAgain(s *stream) {
 	r.start(s)
 	r.finishPass(s)
 }
+
+func (r *reading) loans() *int { return cmp.Or(r.request.Borrowed, &r.borrowed) }
 
 func (r *reading) offerTie(s *stream, c candidate) {
 	t, name := s.ties, r.nameOf(c)
@@ -160,5 +171,6 @@ func (r *reading) queueSorted(s *stream) {
 	t.kept, t.batchRows = t.kept[count:], min(2*count, maxPageRows)
 	if len(t.kept) == 0 && t.cutoff == nil {
 		s.ties = nil
+		*r.loans() -= t.borrowedBytes
 	}
 }

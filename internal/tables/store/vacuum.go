@@ -139,6 +139,12 @@ func (h *history) record(e *entry.Entry, nowMicros int64, ops int, bytes int64) 
 	h.newOps += 1 + ops
 }
 
+// weightOfArrival is what the rows that one commit has brought in count for. Like replaced ones, they leave their readers
+// some history, unless a few such commits would not fit.
+func (h *history) weightOfArrival(bytes int64) int64 {
+	return min(arrivalWeight*bytes, max(h.maxBytes/2, arrivalWeight/2*bytes), h.maxBytes)
+}
+
 // round gives the number of ops that a round of vacuum is to answer for, or 0 if none is due.
 func (h *history) round() (ops int) {
 	micros := min(h.elapsed-h.lastRound, spreadMicros)
@@ -156,7 +162,7 @@ func (h *history) round() (ops int) {
 
 // vacuum moves the horizon after a commit, and frees a bounded part of what lies behind it.
 func (s *Store) vacuum(e *entry.Entry, commitOps int) {
-	s.history.bytes += min(arrivalWeight*s.tx.arrivedBytes, 2*s.history.maxBytes/leastCommits)
+	s.history.bytes += s.history.weightOfArrival(s.tx.arrivedBytes)
 	s.history.record(e, s.NowMicros(), commitOps, int64(s.tx.supersededBytes-s.tx.sharedBytes+s.tx.ops*pastOpBytes))
 	ops := s.history.round()
 	if ops == 0 {
