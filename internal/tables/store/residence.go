@@ -198,11 +198,14 @@ func (s *Store) outgrownKeyless(current *schema) (tables []catalog.TableID) {
 	return tables
 }
 
-// WantsSave reports whether memory waits for a Save at Oldest.
+// WantsSave reports whether memory or disk waits for a Save at Oldest. It must not overlap with Save or Tend.
 func (s *Store) WantsSave() bool {
 	s.writer.Lock()
 	defer s.writer.Unlock()
 	if len(s.outgrown(s.schema.Load().at(s.oldest))) > 0 {
+		return true
+	}
+	if slices.ContainsFunc(s.disk.unrecorded, func(r rewritten) bool { return r.at <= s.oldest }) {
 		return true
 	}
 	r, savedAt := &s.residence, s.savedAt()

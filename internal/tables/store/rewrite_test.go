@@ -360,7 +360,7 @@ func TestRewritesInARowLeaveFewCopiesOnDisk(t *testing.T) {
 		numbers = slices.DeleteFunc(append(numbers, s.schema.Load().views[jobs].filing.number), func(n tableNumber) bool {
 			return saved.Scan(n.span(), func(_, _ []byte) error { return errEnough }) == nil
 		})
-		if len(numbers) > 5 {
+		if len(numbers) > 5 { // The head's, three of the history, and one whose readers are just going.
 			t.Fatalf("the image has the table %d times", len(numbers))
 		}
 	}
