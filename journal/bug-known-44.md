@@ -1,6 +1,6 @@
 # Nothing bounded the sum of a node's memory
 
-**Found** by a reading of the journal: a node of 4 GiB had reached 4.6. Once the testers' checks passed, a mixed load still killed a node of 1 GiB within seconds, in six of its first runs.
+**Found** by a reading of the journal: a node of 4 GiB had reached 4.6. Once the testers' checks passed, a mixed load still killed a node of 1 GiB in each of its first six runs.
 
 That load ran on PostgreSQL 18, with one node under `ulimit -d` of 1 GiB and four shared cores. It had about 3.3 GiB in four tables: wide rows, narrow ones, no key, and eight partitions.
 Its steps were bulk loads, a new default, backfills and purges in one transaction and in many, a new key, a truncation, two kills and 60 sorts at once. After each, three queries were compared with PostgreSQL.
@@ -15,7 +15,7 @@ Its steps were bulk loads, a new default, backfills and purges in one transactio
 | Freeing was spread over later commits. | It is prompt while memory is short. | the load |
 | Go had a limit only once a table was partial, and glibc kept an arena for each thread. | The limit holds from the start, and there are two arenas. | the load |
 
-SOAK
+The load then ran to its end in 461 s, with all answers right and a peak of 821 MiB.
 
 **Cost.** Nodes below 8 GiB have lower defaults for queries, and all keep 128 MiB less of their tables in memory. The changes were not measured apart.
 
