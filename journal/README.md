@@ -357,7 +357,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [late-marks](bug-late-marks.md): Go clients marked results stale late on a starved machine
 - [late-move](bug-late-move.md): A client that was a minute late moved to another node, and was reset
 - [lingering-limit](bug-lingering-limit.md): Unmounted hooks took the subscriptions of those on show
-- [long-scroll](bug-long-scroll.md): After a long scroll, the visible rows stay loading
+- [known-20](bug-known-20.md): After a long scroll, the visible rows stay loading
 - [map-with](bug-map-with.md): Hooks got wrong values from Drizzle's `mapWith`
 - [null-elements](bug-null-elements.md): A NULL in an array of Drizzle's read as 0, or ended the subscription
 - [old-error](bug-old-error.md): A hook that mounted got an error that no longer held

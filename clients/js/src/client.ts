@@ -164,9 +164,10 @@ export class Client {
     const write: Patch["write"] = { origin: { ...results.origin, claims: results.claims } };
     const patches: Patch[] = [];
     const add = (exact: boolean) => (query: Query, change: unknown) => {
-      const { sql, params } = compile(query, results.options);
+      const { sql, params, shape } = compile(query, results.options);
       patches.push({
         sql,
+        shape,
         params: exact ? JSON.stringify(params) : undefined,
         change: change as Patch["change"],
         write,

@@ -4,7 +4,7 @@ import type { Cell } from "./bytes.js";
 import { asError } from "./errors.js";
 import { mayShow, type Origin, origins } from "./origin.js";
 import type { Position } from "./position.js";
-import type { Query, RowOf } from "./query.js";
+import type { Compiled, Query, RowOf } from "./query.js";
 import { loading, type Result } from "./subscription.js";
 
 /**
@@ -30,6 +30,7 @@ export interface Mutation {
 /** @internal */
 export interface Patch {
   readonly sql: string;
+  readonly shape: string | undefined;
   /** As JSON. Without them it is for any. */
   readonly params: string | undefined;
   readonly change: RowPatch<unknown>;
@@ -74,18 +75,19 @@ export class Overlay {
   readonly #before = new Map<Patch, readonly unknown[]>();
   #last: [result: Result<unknown>, patches: Patch[], shown: Result<unknown>, arrived: number] | undefined;
 
-  constructor(private readonly query: { sql: string; params: readonly Cell[] }) {}
+  constructor(private readonly query: Compiled) {}
 
   /**
    * It gives the same object until the result or its own patches change. A patch that throws is its error meanwhile.
    * `source` is the node's rows, from which the result's were made.
    */
   show<R extends Result<unknown>>(result: R, all: readonly Patch[], source = result.rows): R {
-    const { sql, params } = this.query;
+    const { sql, params, shape } = this.query;
     const origin = origins.get(source);
     // A patch starts only on its writer's rows from before the write. Later ones may hold the write already.
     const fits = (patch: Patch) =>
       patch.sql === sql &&
+      patch.shape === shape &&
       (!patch.params || patch.params === JSON.stringify(params)) &&
       (this.#before.has(patch) || (!!origin && mayShow(patch.write.origin, origin.claims, origin)));
     const own = unsettled(all.filter(fits));

@@ -43,6 +43,8 @@ export type RowMaker = (cells: readonly Cell[]) => unknown;
 export interface Compiled extends Statement {
   /** Equal for two hooks' queries only if their results are, before `remake`. */
   readonly key: string;
+  /** Tells apart queries of one text whose rows have other keys or conversions. */
+  readonly shape?: string;
   rowMaker(columns: readonly Column[], options: RowOptions): RowMaker;
   /** The parameters with every Date in UTC, so that they are the same in any zone. */
   portableParams?(): Cell[];
@@ -68,7 +70,10 @@ export function compile(query: Query, { kysely }: RowOptions = {}, forHook?: boo
     const rowMaker: Compiled["rowMaker"] = (columns, options) => {
       const makeRow = keyed(columns, kyselyParsers, options);
       check();
-      return (cells) => (maker ? [() => makeRow(cells)] : mapRow(makeRow(cells)));
+      return (cells) => {
+        check();
+        return maker ? [() => makeRow(cells)] : mapRow(makeRow(cells));
+      };
     };
     return { ...compiled(statement, variant, rowMaker, printDriverDate), maker };
   }
@@ -86,7 +91,8 @@ function compiled(
 ): Compiled {
   const cells = Array.from(params, (parameter) => toCell(parameter, printDate));
   const portableParams = () => Array.from(params, (parameter) => toCell(parameter));
-  return { sql, params: cells, key: JSON.stringify([sql, cells, variant]), rowMaker, portableParams };
+  const shape = JSON.stringify(variant);
+  return { sql, params: cells, key: JSON.stringify([sql, cells]) + shape, shape, rowMaker, portableParams };
 }
 
 function shaped(columns: readonly Column[], shaper: Shaper): RowMaker {

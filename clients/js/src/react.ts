@@ -14,7 +14,7 @@ import {
   version,
 } from "react";
 import type { Client, SubscribeOptions } from "./client.js";
-import { differs } from "./differs.js";
+import { Conversions } from "./differs.js";
 import { remake, type Values } from "./drizzle.js";
 import { asError } from "./errors.js";
 import { Overlay } from "./optimistic.js";
@@ -109,8 +109,8 @@ function usePrevious<R extends Result<unknown>>(views: Views, key: string, resul
 /** Gives a shared result this hook's own conversions. It stays the same object until a render's do something else. */
 function useOwnRows<R extends Result<unknown>>(result: R, { maker, key }: Partial<Compiled> = {}): R {
   // biome-ignore lint/correctness/useExhaustiveDependencies: a maker fits only the rows of its key
-  const last = useMemo(() => ({ maker }), [key]);
-  if (maker && differs(result.rows as Values[], maker, last.maker!)) last.maker = maker;
+  const last = useMemo(() => new Conversions(maker), [key]);
+  if (maker) last.consider(result.rows as Values[], maker);
   const own = last.maker;
   return useMemo(() => {
     try {

@@ -4,7 +4,7 @@ import { sql as expression } from "drizzle-orm";
 import { integer, pgTable, QueryBuilder } from "drizzle-orm/pg-core";
 import { type Client, type Mutation, sql } from "../src/index.js";
 import { type Page, useLivePages, useLiveQuery } from "../src/react.js";
-import { end, fakeWorld, insert, move, reset } from "./fake.js";
+import { end, fakeWorld, insert, move, reset, tokenOf } from "./fake.js";
 import { type Job, mount, twoLists } from "./page.js";
 
 const list = (status: string) => sql<Job>`SELECT id, title FROM jobs WHERE status = ${status}`;
@@ -89,8 +89,10 @@ test("a patch that throws is an error while it lasts, and no patch outlives its 
 });
 
 test("other claims drop the patches", async (t) => {
-  const { node, seen, addOne } = await tally(t);
+  const { client, node, seen, addOne } = await tally(t);
   addOne();
+  client.setToken(tokenOf("bob"));
+  node.acceptToken();
   node.step((out) => out.byte(2).uint(node.ids[0]!).string("claims").string("cursor").uint(0).uint(0));
   assert.deepEqual(seen, ["II", "live"]);
 });
@@ -164,3 +166,41 @@ for (const slow of ["open", "done"]) {
     assert.equal(app.page.textContent, slow === "open" ? "live[aV]live[]" : "live[a]live[V]");
   });
 }
+
+test("a refresh that resets a query of the token's times keeps the patches", async (t) => {
+  const { client, node, seen, addOne } = await tally(t);
+  client.subscribe(sql`SELECT auth.jwt() ->> 'exp'`);
+  addOne();
+  client.setToken("a later token");
+  node.acceptToken();
+  node.step((out) => out.byte(2).uint(node.ids[1]!).string("claims").string("cursor").uint(0).uint(0));
+  node.step(move(node.ids[0]!, 0, 0, "X"));
+  assert.deepEqual(seen, ["II"]);
+});
+
+test("a patch does not pass to another tenant's rows while nobody looks", async (t) => {
+  const world = fakeWorld(t);
+  const client = world.client({ token: tokenOf("ann", { org: 1 }) });
+  const subscription = client.subscribe(list("open"));
+  let node = await world.connect();
+  node.step(reset(node.ids[0]!));
+  begin(client, ({ patch }) => patch(list("open"), () => [{ id: 1n, title: "guess" }]));
+  client.disconnect();
+  client.setToken(tokenOf("ann", { org: 2 }));
+  client.reconnect();
+  node = await world.connect();
+  node.step(reset(node.ids[0]!));
+  assert.deepEqual([subscription.result.state, subscription.result.rows], ["live", []]);
+});
+
+test("a patch spares a select of the same text whose rows have other keys", async (t) => {
+  const { client, node } = await tally(t);
+  const named = new QueryBuilder().select({ id: jobs.id }).from(jobs);
+  const both = [client.subscribe(named), client.subscribe(new QueryBuilder().select({ value: jobs.id }).from(jobs))];
+  node.step(...node.ids.slice(1).map((id) => reset(id)));
+  begin(client, ({ patchAll }) => patchAll(named, () => [{ id: 1 }]));
+  assert.deepEqual(
+    both.map(({ result }) => result.rows),
+    [[{ id: 1 }], []],
+  );
+});

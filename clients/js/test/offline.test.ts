@@ -360,6 +360,16 @@ test("closed queries give way to open ones that meet a limit", async (t) => {
   assert.deepEqual(large.map(shown), ["error", "error"]);
 });
 
+test("a closed query that a migration held up is saved again after it", async (t) => {
+  const { launch, connect, pass, has } = await device(t);
+  await launch();
+  const node = await connect();
+  node.step(stale(node.ids[1]!));
+  node.step(reset(node.ids[1]!, ["1", "fence"]));
+  await pass(1100);
+  assert.ok(has("fence"));
+});
+
 function recipe(whole: Cell[][], ...numbers: number[]): Uint8Array {
   const columns = [
     { name: "id", type: "bigint" },

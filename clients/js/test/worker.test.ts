@@ -59,3 +59,19 @@ test("a long replay that comes before the loop has a turn is taken whole, on one
   assert.deepEqual([node.closed, (await first).value!.rows], [false, [{ id: 1n, title: "0" }]]);
   for (let i = 1; i <= 20_000; i++) assert.equal((await changes.next()).value!.rows[0]!.title, `${i}`);
 });
+
+test("a loop hears that its token expired, though a new one has come meanwhile", async (t) => {
+  const world = fakeWorld(t);
+  const client = createClient({ url: "ws://a", token: "token", WebSocket: world.WebSocket });
+  t.after(() => client.close());
+  const changes = client.changes({ sql: "q" });
+  const first = changes.next();
+  let node = await world.connect();
+  node.step(reset(node.ids[0]!));
+  await first;
+  node.refuse("28000");
+  client.setToken("a later token");
+  node = await world.connect();
+  node.step(reset(node.ids[0]!));
+  await assert.rejects(changes.next(), { code: "28000" });
+});

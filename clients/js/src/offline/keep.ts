@@ -30,7 +30,7 @@ class KeptQuery extends LiveQuery {
   /** The application hears nothing of it. */
   override apply(item: Item, before: bigint): undefined {
     super.apply(item, before);
-    if (!isCurrent(this)) this.discard();
+    if (item.kind === "end" && item.error.code === nodeFull) this.discard();
   }
 
   discard(): void {
@@ -50,7 +50,7 @@ function fill(subscription: LiveQuery, { cursor, columns, rows }: SavedResult): 
 export class ResultKeeper implements Keeper {
   #restored: Promise<void> | undefined;
   readonly #saver: Saver;
-  /** By statement, the longest closed first. One that has no rows has ended. */
+  /** By statement, the longest closed first. Some may have ended. */
   readonly #kept = new Map<string, KeptQuery>();
   /** The highest id at the time when closed queries last had to go. */
   #roomMadeAt = 0;
@@ -87,7 +87,7 @@ export class ResultKeeper implements Keeper {
     if (!this.#settled || subscription.after > 0n) return false;
     const key = statementKey(subscription);
     const kept = this.#kept.get(key);
-    if (kept?.held) {
+    if (kept && isCurrent(kept)) {
       this.#kept.delete(key);
       this.#handOver(kept, subscription);
       return true;
@@ -230,7 +230,7 @@ export class ResultKeeper implements Keeper {
 
   #trim(): void {
     const limit = this.maxKept + (performance.now() - this.#servedAt < claimWithinMs ? this.#restoredCount : 0);
-    for (const [key, { held }] of this.#kept) if (!held) this.#discard(key);
+    for (const [key, { id }] of this.#kept) if (!this.results.byID.has(id)) this.#discard(key);
     for (const key of this.#kept.keys()) if (this.#kept.size > limit) this.#discard(key);
   }
 }

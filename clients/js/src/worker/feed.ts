@@ -4,7 +4,7 @@ import { formatPosition, type Position } from "../position.js";
 import type { Compiled } from "../query.js";
 import type { Item, Place } from "../records.js";
 import { HeldRows } from "../rows.js";
-import { type Change, LiveQuery, loading } from "../subscription.js";
+import { type Change, LiveQuery } from "../subscription.js";
 import { parseCursor, printCursor } from "./cursor.js";
 import { type ChangedRow, keyPlaces, pairRows } from "./pair.js";
 
@@ -56,6 +56,8 @@ export class Feed extends LiveQuery {
   #queuedAt = performance.now();
   #paused = false;
   #seen: HeldRows | undefined;
+  /** It stays though a new token starts the client again, which could only go on with a gap. */
+  #failure: Error | undefined;
 
   constructor(
     private readonly client: Client,
@@ -85,9 +87,8 @@ export class Feed extends LiveQuery {
   /** An error comes after the changes before it, unless the application has closed the feed. */
   async next(): Promise<RowChanges<unknown>> {
     for (;;) {
-      const { state, error } = this.held ? loading : this.result;
-      const closed = (error as FanlightError | undefined)?.code === closedCode;
-      if (state === "error" && (closed || !this.#first)) throw error;
+      const failure = this.#failure as FanlightError | undefined;
+      if (failure && (failure.code === closedCode || !this.#first)) throw failure;
       if (this.#paused && this.#waitingBytes <= maxWaitingBytes / 2) {
         this.#paused = false;
         this.client.reconnect();
@@ -106,12 +107,17 @@ export class Feed extends LiveQuery {
     return change;
   }
 
+  override drop(error: Error | undefined): void {
+    super.drop(error);
+    this.#failure = error ?? this.#failure;
+  }
+
   /** Its rows are on no screen, and a node judges its cursor. */
   override disown(): void {}
 
   #queue(item: Waiting["item"]): void {
     const { place } = this.client.results;
-    if (!this.held || this.lacks(place.position)) return;
+    if (this.#failure || !this.held || this.lacks(place.position)) return;
     const waiting: Waiting = { item, place, cursor: this.held.cursor, bytes: stepBytes + bytesOf(item) };
     if (this.#first) this.#last!.next = waiting;
     else this.#first = waiting;
