@@ -39,11 +39,14 @@ func (s *Store) apply(e *entry.Entry) (entry.Commit, error) {
 		tx.endRewriting(before)
 		return entry.Commit{}, fmt.Errorf("applying the commit at %s: %w", e.Position, errors.Join(err, s.takeBack()))
 	}
-	if len(tx.rewriting.made) > 0 { // The history keeps the old tables on the disk, and must not hold many.
+	commit := entry.Commit{Position: e.Position, CommitMicros: e.CommitMicros, Catalog: tx.schema.catalog}
+	commit.UnlistedBytes = tx.supersededBytes + int(tx.arrivedBytes) // So far, those are of slices.
+	if len(tx.rewriting.made) > 0 {
+		// The history keeps the old tables on the disk, and must not hold many.
 		s.history.bytes += s.history.maxBytes / 2
+		commit.UnlistedBytes += int(s.history.maxBytes / 2)
 	}
 	tx.endRewriting(tx.schema)
-	commit := entry.Commit{Position: e.Position, CommitMicros: e.CommitMicros, Catalog: tx.schema.catalog}
 	commit.Changes = tx.roomForChanges()
 	if commit.NowMicros = s.NowMicros(); movesClock(e, commit.NowMicros) {
 		commit.NowMicros = e.CommitMicros

@@ -241,3 +241,17 @@ func TestATableWhoseSizeWasUnderestimatedIsStillRead(t *testing.T) {
 		t.Errorf("it has %d rows", got)
 	}
 }
+
+// The engine's log would otherwise keep such a commit, and its pin, for hundreds more.
+func TestACommitInSlicesTellsTheBytesOfAll(t *testing.T) {
+	const rows, rowBytes = 400, 1 << 10
+	s := wideDocuments(t, documents(1), 1, func(int) int { return rowBytes })
+	s.wholeBytes = rows * rowBytes / 8
+	e := &entry.Entry{Position: s.Head() + 1}
+	for n := range rows {
+		e.Ops = append(e.Ops, insert(document(1+n, 0, value.Text(strings.Repeat("x", rowBytes)))))
+	}
+	if c, err := s.Apply(packed(e, 10)); err != nil || len(c.Changes) > 0 || c.UnlistedBytes < rows*rowBytes {
+		t.Errorf("it lists %d changes, and %d more bytes: %v", len(c.Changes), c.UnlistedBytes, err)
+	}
+}

@@ -245,7 +245,8 @@ func (s *Store) Strain() Strain {
 		for pin := range s.pins {
 			pinned = min(pinned, pin.Position())
 		}
-		strain.Pinned = h.bytesBetween(pinned, h.floor) > h.maxBytes/2
+		const trailingBytes = 64 << 20 // A log of commits lets go of many at a time.
+		strain.Pinned = h.bytesBetween(pinned, h.floor) > min(h.maxBytes/2+trailingBytes, h.maxBytes)
 	}
 	return strain
 }
