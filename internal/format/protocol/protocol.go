@@ -8,7 +8,6 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math/rand/v2"
-	"strings"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -66,19 +65,13 @@ type Error struct {
 	RetryAfter time.Duration
 }
 
-// maxMessageBytes bounds an error's message, which may quote a computed value of megabytes.
-const maxMessageBytes = 4 << 10
-
 // NewError makes an Error. It adds up to half again to a time to retry, so that clients that were
 // refused together do not come back together.
 func NewError(code sqlerr.Code, message string, retryAfter time.Duration) *Error {
-	if len(message) > maxMessageBytes {
-		message = strings.ToValidUTF8(message[:maxMessageBytes], "") + "…"
-	}
 	if retryAfter > 0 {
 		retryAfter += rand.N(retryAfter/2 + 1)
 	}
-	return &Error{Code: string(code), Message: message, RetryAfter: retryAfter}
+	return &Error{Code: string(code), Message: sqlerr.Shorten(message), RetryAfter: retryAfter}
 }
 
 func (e *Error) Error() string { return e.Message + " (SQLSTATE " + e.Code + ")" }

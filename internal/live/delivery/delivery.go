@@ -174,6 +174,8 @@ type Result struct {
 	// Output lists the columns of Rows that make up the result. No other may be sent.
 	Output []int
 	Rows   []value.Row
+	// Pause, if set, lets others work. Resumed.Holds must call it now and then.
+	Pause func()
 }
 
 // Measure adds up a size of the rows' visible columns, and stops once that is past a limit.

@@ -52,6 +52,8 @@ type attempt struct {
 	err     error
 	// readsTokenTimes is of the plan, if there is one.
 	readsTokenTimes bool
+	// pause, if set, is called during a long comparison.
+	pause func()
 }
 
 type action uint8
@@ -141,7 +143,7 @@ func decideResume(resumed *delivery.Resumed, now attempt) verdict {
 		return verdict{action: doDefer, reason: delivery.ReasonSchema}
 	}
 	result := now.rows.Result
-	result.Columns = now.columns
+	result.Columns, result.Pause = now.columns, now.pause
 	if !resumed.Holds(&result) {
 		return verdict{action: doRestart, reason: delivery.ReasonMismatch}
 	}

@@ -66,7 +66,9 @@ func (r *runner) rebuild(to target, all []rebuilding, abandoned func() error) (s
 		if errors.Is(err, errCrowding) {
 			return &verdict{action: doRefuse, err: err}
 		}
-		one.verdict = decide(to, one.before, one.outcome(err))
+		now := one.outcome(err)
+		now.pause = r.pause
+		one.verdict = decide(to, one.before, now)
 		if one.action == doRestart || one.action == doRefuse {
 			return &one.verdict
 		}

@@ -211,3 +211,12 @@ func TestAnErrorThatQuotesAHugeValueIsCut(t *testing.T) {
 		t.Errorf("got %d bytes, which end in %q", len(message), message[len(message)-9:])
 	}
 }
+
+func TestHashingALargeResultLetsOthersWork(t *testing.T) {
+	const rows = 100
+	pauses := 0
+	long := row(1, value.Text(strings.Repeat("x", bytesPerPause)), "")
+	if Hash(&delivery.Result{Columns: columns, Output: output, Rows: slices.Repeat([]value.Row{long}, rows), Pause: func() { pauses++ }}); pauses != rows {
+		t.Errorf("it paused %d times", pauses)
+	}
+}

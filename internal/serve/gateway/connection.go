@@ -32,6 +32,8 @@ type connection struct {
 	// spool is nil unless a large step is being sent, and spooledBytes is its part of the backlog.
 	spool        *spool
 	spooledBytes atomic.Int64
+	// printing belongs to the spool's goroutine.
+	printing effort
 	// lateBytes is the output since the connection was last within the limits on its backlog.
 	lateBytes int
 	// expires is when the latest token does, and stepsExpire when the one does that steps are computed

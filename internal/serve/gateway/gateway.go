@@ -74,12 +74,12 @@ type Config struct {
 
 // Gateway accepts clients and joins each to a session of the engine.
 type Gateway struct {
-	config  Config
-	metrics *metrics
-	poller  *poller
-	gate    *gate
-	places  *places
-	load    atomic.Pointer[Load]
+	config            Config
+	metrics           *metrics
+	poller            *poller
+	gate              *gate
+	reading, printing *places
+	load              atomic.Pointer[Load]
 	// clockZero is when the clock that clients see read zero. It is long enough ago that every
 	// instant that matters has a positive reading.
 	clockZero time.Time
@@ -119,7 +119,8 @@ func New(config Config) (*Gateway, error) {
 	config.Memory = cmp.Or(config.Memory, new(memory.Node))
 	g := &Gateway{config: config, clockZero: time.Now().Add(-time.Hour), connections: map[*connection]struct{}{}}
 	g.plain, g.quotas.users = map[*connection]bool{}, map[string]*usage{}
-	g.advisable, g.gate, g.places = map[*connection]advised{}, newGate(&g.load), newPlaces()
+	g.advisable, g.gate = map[*connection]advised{}, newGate(&g.load)
+	g.reading, g.printing = newPlaces(), newPlaces()
 	g.outputMemory = NewBudget(config.Memory, memory.Output, config.Limits.NodeBacklogBytes, 0)
 	g.queryMemory = NewBudget(config.Memory, memory.Requests, config.Limits.NodeQueryBytes, smallQueryBytes)
 	g.plainMemory = NewBudget(config.Memory, memory.Streams, config.Limits.NodePlainBytes, smallQueryBytes)

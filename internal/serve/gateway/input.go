@@ -17,11 +17,6 @@ const (
 	readBufferBytes = 128
 	// costlyQueryBytes is the size from which a query needs one of the places.
 	costlyQueryBytes = 2 << 10
-	// A connection is busy once its requests have taken busyAfter more than one part in busyShare of its time. Then
-	// its small queries need a place too. No more than maxBusy of work is held against it.
-	busyAfter = 2 * time.Millisecond
-	maxBusy   = 20 * time.Millisecond
-	busyShare = 1000
 )
 
 // input reads a connection's requests no faster than the limits allow. A client past them is not
@@ -36,11 +31,7 @@ type input struct {
 	pending int
 	// unpaid is the bytes that have yet to be charged to the rate, which cannot be done in a place.
 	unpaid int
-	// began is when the work on this request did, or zero. leave is set while that has a place.
-	began time.Time
-	leave func()
-	// rested is when the connection's work so far will be within its share.
-	rested time.Time
+	effort effort
 }
 
 func newInput(c *connection) *input {
@@ -86,26 +77,14 @@ func (in *input) hold(n int) error {
 
 // work comes before each piece of work on a message that has arrived whole.
 func (in *input) work(costly bool) {
-	if c, busy := in.connection, time.Until(in.rested) > busyShare*busyAfter; in.leave == nil && (costly || busy) {
-		in.leave, in.began = c.gateway.places.enter(c.payer, busy), time.Time{}
-	}
-	if in.began.IsZero() {
-		in.began = time.Now()
-	}
+	in.effort.begin(in.connection.gateway.reading, in.connection.payer, costly)
 }
 
 // rest ends any work, and pays for it.
 func (in *input) rest() {
-	if !in.began.IsZero() {
-		now := time.Now()
-		owed := max(in.rested.Sub(now), 0) + busyShare*now.Sub(in.began)
-		in.rested = now.Add(min(owed, busyShare*maxBusy))
-	}
-	if in.leave != nil {
-		in.leave()
-	}
+	in.effort.end()
 	in.charge(in.bytes, in.unpaid)
-	in.began, in.leave, in.unpaid = time.Time{}, nil, 0
+	in.unpaid = 0
 }
 
 // peek fails with errWouldWait if no input is left above the socket, in this buffer or in that of TLS.

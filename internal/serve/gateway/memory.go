@@ -130,6 +130,12 @@ func (a *Account) spare(work Work) int {
 	return a.budget.spare(a.payer, work)
 }
 
+func (a *Account) paidBy() Payer {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.payer
+}
+
 func (a *Account) moveTo(payer Payer) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

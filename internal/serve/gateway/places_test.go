@@ -2,14 +2,18 @@ package gateway_test
 
 import (
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/format/protocol"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
 	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 func TestCostlyQueriesAreJudgedAFewAtATime(t *testing.T) {
@@ -47,5 +51,22 @@ func TestCostlyQueriesAreJudgedAFewAtATime(t *testing.T) {
 				gt.Expect[delivery.Subscription](session)
 			}
 		})
+	}
+}
+
+func TestACostlyResultIsPrintedInItsUsersTurn(t *testing.T) {
+	t.Parallel()
+	n := gt.Start(t, withLimits(gateway.Limits{Stall: untimed}))
+	p, session := signIn(t, n, gt.Token(t, "ann"))
+	p.subscribe(1, "q")
+	gt.Expect[delivery.Subscription](session)
+	result := gt.Result()
+	result.Rows = slices.Repeat([]value.Row{value.NewRow(value.Null, value.Float8(1.25e300))}, 20_000)
+	waiting, leave := n.Gateway.HoldPrinting(n.Gateway.OnlyPayer())
+	session.Send(delivery.Step{Position: 1, Resets: []delivery.Reset{{ID: 1, Result: *result}}})
+	testkit.Eventually(t, "it waits for its turn", func() bool { return waiting() == 1 })
+	leave()
+	if got := len(p.expect(protocol.RecordStep).Items[0].Rows); got != len(result.Rows) {
+		t.Errorf("got %d rows", got)
 	}
 }

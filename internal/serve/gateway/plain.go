@@ -117,7 +117,7 @@ func SignIn(ctx context.Context, grant auth.Grant) *Account {
 // InPlace works on some bytes of a request, in the caller's turn if they are many. The work must wait for nothing.
 func InPlace(ctx context.Context, bytes int, work func()) {
 	if c, served := ctx.Value(connectionKey{}).(*connection); served && bytes >= costlyQueryBytes {
-		defer c.gateway.places.enter(c.payer, bytes > smallQueryBytes)()
+		defer c.gateway.reading.enter(c.payer, bytes > smallQueryBytes)()
 	}
 	work()
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"slices"
+	"time"
 	"unsafe"
 
 	"github.com/fanlight/fanlight/internal/format/protocol"
@@ -77,6 +78,8 @@ func (c *connection) nextSpooled() (s spooled, ok bool) {
 }
 
 func (s *spooled) writeTo(w spoolWriter) error {
+	w.takeTurn()
+	defer w.c.printing.end()
 	buf, at := newBatch(), protocol.Headroom
 	for _, later := range s.later {
 		buf, at = append(buf, s.batch[at:later.At]...), later.At
@@ -96,9 +99,17 @@ type spoolWriter struct {
 	s *spooled
 }
 
+func (w spoolWriter) takeTurn() {
+	w.c.printing.begin(w.c.gateway.printing, w.c.socket.memory.paidBy(), false)
+}
+
 func (w spoolWriter) Write(part []byte) (int, error) {
-	if err := w.c.socket.waitSmall(context.Background()); err != nil { // The socket gives up on a client that stalls.
-		return 0, err
+	if w.c.socket.backlog.Load() > smallBacklogBytes || time.Since(w.c.printing.began) > busyAfter {
+		w.c.printing.end()
+		if err := w.c.socket.waitSmall(context.Background()); err != nil { // The socket gives up on a client that stalls.
+			return 0, err
+		}
+		w.takeTurn()
 	}
 	sent := min(len(part), w.s.unsent)
 	w.s.unsent -= sent
