@@ -8,4 +8,6 @@
 
 **Cost.** None.
 
+**Wrong turns.** Rows that Drizzle had converted first lacked their origin, so an old preload hid them. A reviewer (a model) saw that.
+
 **Test.** "saved rows replace preloaded ones only…" in `clients/js/test/preloaded.test.tsx`.

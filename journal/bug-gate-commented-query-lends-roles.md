@@ -8,6 +8,6 @@
 
 **Cost.** A list with two `@roles` for one query, or with such a leftover, no longer loads.
 
-**Wrong turns.** Allowing only annotations between an annotation and its query would refuse an ordinary description there. So only a comment that holds a statement and its semicolon counts.
+**Wrong turns.** Allowing only annotations between an annotation and its query would refuse an ordinary description there. So only a comment that holds a statement and its semicolon counts. A pattern alone took prose for one, as a reviewer (a model) saw, so it must parse too.
 
 **Test.** `TestAQueryThatIsCommentedOutLendsNothing`.

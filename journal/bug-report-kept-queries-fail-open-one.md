@@ -6,6 +6,8 @@
 
 **Fix.** At `54000` or `53000` the older half of them go, and the query asks again. It fails only when none is left.
 
-**Cost.** A query that is too large by itself costs all closed screens their saved rows.
+**Cost.** Those screens no longer open offline.
+
+**Wrong turns.** At first a result that was too large by itself cost all of them, as a reviewer (a model) saw. Only its message tells that limit from a user's.
 
 **Test.** "closed queries give way…" in `clients/js/test/offline.test.ts`.

@@ -8,4 +8,6 @@
 
 **Cost.** A few sets of a result's rows while that lasts. A patch that both replaces guessed rows and adds others cannot be taken apart, and applies whole.
 
+**Wrong turns.** Rows were first paired by their order, which repeated one under a patch that sorts. A reviewer (a model) saw that.
+
 **Test.** "a settled write's row can be deleted…" in `clients/js/test/mutate.test.tsx`.

@@ -2,7 +2,7 @@
 
 import type { Cell } from "./bytes.js";
 import { asError } from "./errors.js";
-import { mayShow, type Origin, origins } from "./origin.js";
+import { madeFrom, mayShow, type Origin, origins } from "./origin.js";
 import type { Position } from "./position.js";
 import type { Compiled, Query, RowOf } from "./query.js";
 import { loading, type Result } from "./subscription.js";
@@ -62,11 +62,8 @@ function mendGuesses(real: Rows, guessed: Rows, change: (rows: Rows) => Rows): R
     return wasHidden || gone.length + come.length === 0 ? patched : guessed;
   }
   if (!gone.some((row) => isReal.has(row)) || (come.length > 0 && come.length !== gone.length)) return patched;
-  let next = 0;
-  return guessed.flatMap((row) => {
-    const successors = stays.has(row) ? [row] : come.slice(next, ++next);
-    return isReal.has(row) ? [row] : successors;
-  });
+  // The patch may sort, so only a run on one row tells what becomes of that row.
+  return guessed.flatMap((row) => (isReal.has(row) || stays.has(row) ? [row] : change([row]).slice(0, 1)));
 }
 
 /** @internal What one subscription or hook shows of its query's patches. */
@@ -77,13 +74,10 @@ export class Overlay {
 
   constructor(private readonly query: Compiled) {}
 
-  /**
-   * It gives the same object until the result or its own patches change. A patch that throws is its error meanwhile.
-   * `source` is the node's rows, from which the result's were made.
-   */
-  show<R extends Result<unknown>>(result: R, all: readonly Patch[], source = result.rows): R {
+  /** It gives the same object until the result or its own patches change. A patch that throws is its error meanwhile. */
+  show<R extends Result<unknown>>(result: R, all: readonly Patch[]): R {
     const { sql, params, shape } = this.query;
-    const origin = origins.get(source);
+    const origin = origins.get(result.rows);
     // A patch starts only on its writer's rows from before the write. Later ones may hold the write already.
     const fits = (patch: Patch) =>
       patch.sql === sql &&
@@ -105,7 +99,7 @@ export class Overlay {
       own.some((patch, i) => patch !== last[1][i])
     ) {
       try {
-        this.#last = [result, own, { ...result, rows: this.#apply(result.rows, own) }, arrived];
+        this.#last = [result, own, { ...result, rows: madeFrom(result.rows, this.#apply(result.rows, own)) }, arrived];
       } catch (error) {
         this.#last = [result, own, { ...result, ...loading, state: "error", error: asError(error) }, arrived];
       }

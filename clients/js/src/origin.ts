@@ -10,6 +10,13 @@ export interface Origin {
 /** That of each array of a node's rows that a result has. */
 export const origins = new WeakMap<readonly unknown[], Origin>();
 
+/** Gives rows that were made from others the origin of those. */
+export function madeFrom<Rows extends readonly unknown[]>(source: readonly unknown[], rows: Rows): Rows {
+  const origin = origins.get(source);
+  if (origin) origins.set(rows, origin);
+  return rows;
+}
+
 /**
  * Decides whether rows may be shown to the bearer of some claims, and over other rows or in their place. Unknown
  * claims match none, and no rows may hide later ones. Positions of two histories cannot be compared.

@@ -18,6 +18,7 @@ import { Conversions } from "./differs.js";
 import { remake, type Values } from "./drizzle.js";
 import { asError } from "./errors.js";
 import { Overlay } from "./optimistic.js";
+import { madeFrom } from "./origin.js";
 import { type Page, Pages, type PagesResult } from "./pages.js";
 import type { Compiled, Query, RowOf } from "./query.js";
 import { loading, type Result } from "./subscription.js";
@@ -114,7 +115,9 @@ function useOwnRows<R extends Result<unknown>>(result: R, { maker, key }: Partia
   const own = last.maker;
   return useMemo(() => {
     try {
-      return own && result.rows[0] ? { ...result, rows: result.rows.map((row) => remake(row as Values, own)) } : result;
+      if (!own || !result.rows[0]) return result;
+      const rows = result.rows.map((row) => remake(row as Values, own));
+      return { ...result, rows: madeFrom(result.rows, rows) };
     } catch (error) {
       return { ...result, ...loading, state: "error", error: asError(error) };
     }
@@ -126,7 +129,7 @@ function useShown<R extends Result<unknown>>(views: Views, shared: R, query: Com
   const result = useOwnRows(shared, query);
   // biome-ignore lint/correctness/useExhaustiveDependencies: the key stands for the query
   const overlay = useMemo(() => query && new Overlay(query), [views, query?.key]);
-  return useStore(views.watchShared, () => overlay?.show(result, views.patches, shared.rows) ?? result);
+  return useStore(views.watchShared, () => overlay?.show(result, views.patches) ?? result);
 }
 
 /**

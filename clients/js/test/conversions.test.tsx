@@ -497,3 +497,11 @@ test("an effect that loops on rows which cannot be compared ends with the remedy
   for (let task = 0; task < 2000 && !app.page.textContent; task++) await new Promise(setImmediate);
   assert.match(app.page.textContent, /useCallback/);
 });
+
+test("known bug clients-orm-parameter-differs-from-pg: a Buffer is sent as bytea, also where pg's is read as text", () => {
+  const query = kysely
+    .selectFrom("jobs")
+    .selectAll()
+    .where("id", "=", Buffer.from("a") as never);
+  assert.deepEqual(compile(query, { kysely }).params, ["\\x61"], "it no longer shows: take it out of the known issues");
+});

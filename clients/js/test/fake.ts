@@ -52,9 +52,9 @@ export const move =
   };
 
 export const end =
-  (id: number, code: string, retryAfterMs = 0): Item =>
+  (id: number, code: string, retryAfterMs = 0, message = "failed"): Item =>
   (out) =>
-    out.byte(3).uint(id).string(code).string("failed").uint(retryAfterMs);
+    out.byte(3).uint(id).string(code).string(message).uint(retryAfterMs);
 
 const progress = (out: Writer) => out.byte(2).uint(0).int(0).uint(Math.ceil(performance.now()));
 

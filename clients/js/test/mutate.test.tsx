@@ -204,3 +204,23 @@ test("a patch spares a select of the same text whose rows have other keys", asyn
     [[{ id: 1 }], []],
   );
 });
+
+test("a settled patch that sorts repeats no row while an earlier write lasts", async (t) => {
+  const { world, client, app, node, open } = await twoLists(t);
+  const rename = (...titles: string[]) =>
+    begin(client, ({ patch }) =>
+      patch(list("open"), (rows) =>
+        rows
+          .map((job) => (titles[Number(job.id) - 1] ? { ...job, title: titles[Number(job.id) - 1]! } : job))
+          .sort((a, b) => a.title.localeCompare(b.title)),
+      ),
+    );
+  rename("z");
+  const swap = rename("c", "d");
+  swap.answer("0/2");
+  await world.pass(10);
+  node.step(reset(open, ["1", "c"], ["2", "d"]));
+  await swap.done;
+  await world.pass(40);
+  assert.equal([...app.page.textContent.slice(5, 7)].sort().join(""), "cd");
+});

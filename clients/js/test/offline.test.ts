@@ -370,6 +370,15 @@ test("a closed query that a migration held up is saved again after it", async (t
   assert.ok(has("fence"));
 });
 
+test("a query that is too large by itself costs no closed one", async (t) => {
+  const { launch, connect } = await device(t);
+  const { client } = await launch();
+  const node = await connect();
+  const all = client.subscribe(sql<{ title: string }>`TABLE jobs`);
+  node.step(end(node.ids.at(-1)!, "54000", 0, "the result has more than the limit of 10000 rows: add a LIMIT"));
+  assert.deepEqual([shown(all), shown(client.subscribe(notes))], ["error", "live gate"]);
+});
+
 function recipe(whole: Cell[][], ...numbers: number[]): Uint8Array {
   const columns = [
     { name: "id", type: "bigint" },

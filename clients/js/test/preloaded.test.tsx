@@ -189,3 +189,22 @@ test("a preload with a Date is found in another time zone", async (t) => {
   render(<State query={due} from={from} />);
   assert.equal(page.textContent, "stale");
 });
+
+test("an old preload does not hide later rows that Drizzle has converted", async (t) => {
+  const world = fakeWorld(t);
+  const token = tokenOf("ann");
+  const loud = new QueryBuilder().select({ id: expression`id`.mapWith(String) }).from(expression`jobs`);
+  const from = await fetched(t, token, loud);
+  const client = world.client({ token });
+  const { page, render } = mount(t, client);
+  render(<Count key="first" query={loud} from={{ ...from }} />);
+  const node = await world.connect();
+  node.step();
+  node.step(reset(node.ids[0]!, ["1", "a"], ["2", "b"]));
+  client.disconnect();
+  await world.pass(2000);
+  render(<Count key="second" query={loud} from={from} />);
+  assert.equal(page.textContent, "2");
+});
+
+const Count = ({ query, from }: { query: Query; from: Preloaded }) => usePreloadedQuery(query, from).rows.length;

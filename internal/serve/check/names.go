@@ -15,9 +15,10 @@ var (
 	annotation = regexp.MustCompile(`(?i)^--[ \t]*@(name|roles?)\b(.*)$`)
 	// rolesWord finds near misses, since roles that went unnoticed would leave a query open to all.
 	rolesWord = regexp.MustCompile(`(?i)(--|\*)[ \t]*@roles?\b|\B@roles\b`)
-	// retiredQuery finds a query among comments. One that stood before another had a semicolon.
-	retiredQuery = regexp.MustCompile(`(?ims)^[-/*(\s]*(select|table|values|with)\b.*;`)
-	signature    = regexp.MustCompile(`^([A-Za-z_]\w*)\s*(?:\(\s*([A-Za-z_]\w*(?:\s*,\s*[A-Za-z_]\w*)*)?\s*\))?$`)
+	// commentMarks and statementText find a query among comments. One that stood before another had a semicolon.
+	commentMarks  = regexp.MustCompile(`(?m)^[ \t]*--|/\*|\*/`)
+	statementText = regexp.MustCompile(`(?ims)\A[( \t]*(select|table|values|with)\b.*?;[ \t]*(--|$)`)
+	signature     = regexp.MustCompile(`^([A-Za-z_]\w*)\s*(?:\(\s*([A-Za-z_]\w*(?:\s*,\s*[A-Za-z_]\w*)*)?\s*\))?$`)
 )
 
 var (
@@ -64,18 +65,30 @@ func heed(comment, onward string, below *Query) error {
 	switch {
 	case parts == nil || below == nil: // A @name may be another tool's.
 		for _, at := range rolesWord.FindAllStringIndex(comment, -1) {
-			if retired := at[0] > 0 && comment[at[0]] == '-' && retiredQuery.MatchString(onward[at[1]:]); !retired {
+			if retired := at[0] > 0 && comment[at[0]] == '-' && holdsQuery(onward[at[1]:]); !retired {
 				return errMisplacedRoles
 			}
 		}
 		return nil
-	case retiredQuery.MatchString(onward):
+	case holdsQuery(onward):
 		return errOrphaned
 	case strings.EqualFold(parts[1], "name"):
 		return below.setName(strings.TrimSpace(parts[2]))
 	default:
 		return below.setRoles(strings.TrimSpace(parts[2]))
 	}
+}
+
+// holdsQuery tells a query that is commented out from prose.
+func holdsQuery(comments string) bool {
+	for text := commentMarks.ReplaceAllString(comments, ""); text != ""; _, text, _ = strings.Cut(text, "\n") {
+		if statement := statementText.FindString(text); statement != "" {
+			if _, err := parse.Script(statement); err == nil {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func words(list string) []string {

@@ -69,10 +69,11 @@ func TestAQueryThatIsCommentedOutLendsNothing(t *testing.T) {
 		"-- @roles anon\n-- SELECT 1;":                     false,
 		"-- @name old\n-- select 1\n-- ;":                  false,
 		"-- @name old\n/* SELECT 1 */;":                    false,
+		"/*\n-- @roles anon\nwith their addresses;\n*/":    false,
 		"-- @roles anon":                                   false,
 		"/*\n-- @roles anon\n*/":                           false,
 	} {
-		list, err := allowedIn(retired + "\n\n-- @roles staff\n-- Pay; see the table of rates.\nSELECT 2;")
+		list, err := allowedIn(retired + "\n\n-- @roles staff\n-- Select people; all\n-- with their addresses;\n-- oldest first.\nSELECT 2;")
 		if (err == nil) != loads {
 			t.Errorf("%q gave %v", retired, err)
 		}

@@ -18,6 +18,9 @@ const restoreLimitMs = 3000;
 /** How long the application has, once it is served, to ask for what was restored before `keep` applies to that. */
 const claimWithinMs = 10_000;
 
+/** How a node words the limits that one query passes by itself. They share their code with those of a user. */
+const ownLimit = /^the (result|query|SQL) /;
+
 /** A query that nobody watches. It stays subscribed, since rows that fell behind the others could not be shown beside them. */
 class KeptQuery extends LiveQuery {
   constructor(
@@ -116,8 +119,9 @@ export class ResultKeeper implements Keeper {
     for (const key of this.#kept.keys()) this.#discard(key);
   }
 
-  makeRoom(subscription: LiveQuery, { code }: FanlightError): boolean {
+  makeRoom(subscription: LiveQuery, { code, message }: FanlightError): boolean {
     if (subscription instanceof KeptQuery || (code !== overLimit && code !== nodeFull)) return false;
+    if (ownLimit.test(message)) return false;
     // One that was asked before the last ones went has yet to try the room that they left.
     if (!subscription.held && subscription.id <= this.#roomMadeAt) return true;
     const older = [...this.#kept.keys()].slice(0, Math.ceil(this.#kept.size / 2));
