@@ -83,7 +83,7 @@ func (s *scope) selectsExpression() bool {
 		return false
 	}
 	// A subquery has one of these words, which spares most bodies the walk.
-	return !queryWords.MatchString(strings.TrimSpace(s.routine.Body)) || !holds[*pg.SubLink](stmt)
+	return !queryWords.MatchString(strings.TrimSpace(s.routine.Body)) || !holds[*pg.SubLink](s.Binder, stmt)
 }
 
 var queryWords = regexp.MustCompile(`(?is).(select|values|table)`)
@@ -195,7 +195,7 @@ func (s *scope) isPlainSelect() bool {
 	stmt := s.sqlStatement().GetSelectStmt()
 	plain := unread(stmt, "target_list", "from_clause", "where_clause", "limit_option", "op") == ""
 	for _, target := range stmt.GetTargetList() {
-		walk(target, func(node proto.Message) {
+		s.walk(target, func(node proto.Message) {
 			if c, ok := node.(*pg.FuncCall); ok {
 				_, name := qualified(names(c.GetFuncname()))
 				plain = plain && c.GetOver() == nil && !builtin.IsAggregate(name) && !builtin.IsSetFunc(name)
@@ -237,7 +237,7 @@ func (s *scope) firstRow(q *query) []operand {
 	}
 	refuseIf(logical.SummarizeRel(r).Volatile, "a volatile query")
 	if _, simple := conditionOf(r); !simple {
-		r = &logical.Limit{Input: r, Order: q.Order, Count: logical.One}
+		r = &logical.Limit{Input: r, Order: q.Order, Count: logical.One, Listed: q.listed()}
 	}
 	s.reuse(max(len(q.columns)-1, 0), &logical.Subquery{Rel: r})
 	return logical.Each(q.columns, func(c *column) operand { return scalar(r, c.operand) })

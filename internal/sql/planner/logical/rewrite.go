@@ -90,7 +90,7 @@ func Rebuild(r Rel, rel func(Rel) Rel, expr func(Expr) Expr) Rel {
 		calls := Each(r.Calls, func(c plan.WindowCall) plan.WindowCall { c.Args = exprs(c.Args); return c })
 		return &Window{Input: rel(r.Input), By: exprs(r.By), Order: Each(r.Order, sort), Calls: calls, Vars: r.Vars, Peers: r.Peers, AllPeers: r.AllPeers, Totals: r.Totals}
 	case *Limit:
-		return &Limit{Input: rel(r.Input), Order: Each(r.Order, sort), Count: expr(r.Count), Offset: expr(r.Offset), Spare: r.Spare}
+		return &Limit{Input: rel(r.Input), Order: Each(r.Order, sort), Count: expr(r.Count), Offset: expr(r.Offset), Spare: r.Spare, Listed: r.Listed}
 	case *Union:
 		return &Union{Vars: r.Vars, Branches: Each(r.Branches, branch)}
 	case *Recursive:

@@ -1,6 +1,7 @@
 package logical
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
@@ -13,6 +14,14 @@ func Sealed(e Expr, t value.Type) Expr {
 	same := func(args []value.Value) (value.Value, error) { return args[0], nil }
 	return &plan.Call{Func: &builtin.Func{Name: plan.Sealed, Result: t, Infallible: true, Eval: same}, Args: []Expr{e}}
 }
+
+// Scrambled is a hash of some values. As a sort key it keeps equal ones together, and ranks none.
+func Scrambled(values ...Expr) Expr { return &plan.Call{Func: scrambled, Args: values} }
+
+var scrambled = &builtin.Func{Name: "scrambled", Infallible: true, Eval: func(args []value.Value) (value.Value, error) {
+	sum := sha256.Sum256([]byte(value.NewRow(args...)))
+	return value.Bytes(string(sum[:16])), nil
+}}
 
 // Unsealed gives what Sealed made e of, or nil.
 func Unsealed(e Expr) Expr {
