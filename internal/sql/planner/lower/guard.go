@@ -12,12 +12,16 @@ import (
 
 // guardsOf takes the guards out of a join's own conditions, if anything may fail behind them.
 func (l *Lowerer) guardsOf(r *logical.Select, pushed []expr) (guards []expr, rest *logical.Select) {
-	if r = l.reduceOuter(r); len(r.Items) == 1 && onlyChecks(r.Items[0].Rel) {
+	// The join itself spends the steps for its conditions. Any more would cost a query some of its alternatives.
+	if slices.ContainsFunc(r.Items, func(item logical.Item) bool { _, nested := item.Rel.(*logical.Select); return nested && !item.Outer }) {
+		r = l.reduceOuter(r)
+	}
+	if len(r.Items) == 1 && onlyChecks(r.Items[0].Rel) {
 		return nil, r
 	}
 	own := logical.SetOf(r.Exposed())
 	guards, others := partition(r.Where, func(e expr) bool {
-		sum := l.summarize(e)
+		sum := logical.Summarize(e)
 		return !sum.Reads.Meets(own) && !sum.Volatile && !isHint(e) && !logical.IsLate(e) && logical.ChoosesRows(e)
 	})
 	if len(guards) == 0 || !logical.MayFail(&logical.Subquery{Rel: &logical.Select{Items: r.Items, Where: slices.Concat(guards[1:], others, pushed)}}) {
