@@ -4,7 +4,7 @@
 
 **Cause.** That limit counts each thread's whole stack, and the parts of Go's heap that were given back. With 11 threads, about 250 MiB of it were outside Go's heap.
 
-**Fix.** A stack for each core and ten more, and a tenth, come off such a limit. Go's own limit holds from the start.
+**Fix.** A stack for each core and ten more, and a sixth, come off such a limit. Go's own limit holds from the start.
 
 **Cost.** Smaller defaults under a `ulimit`.
 

@@ -100,7 +100,7 @@ func findMemoryLimit() int64 {
 // besideThreads is about what a limit on addresses or data leaves. It counts each thread's whole stack,
 // used or not, and the holes in Go's heap.
 func besideThreads(limit uint64, cores int) uint64 {
-	const otherThreads, usualStackBytes, holesShare = 10, 8 << 20, 10
+	const otherThreads, usualStackBytes, holesShare = 10, 8 << 20, 6
 	var stack syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_STACK, &stack) != nil || stack.Cur > math.MaxInt32 {
 		stack.Cur = usualStackBytes

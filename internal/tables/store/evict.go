@@ -26,12 +26,21 @@ func (s *Store) evict() {
 		}
 		// A build could not tell the order of an eviction and an install at one position.
 		if p != nil && v.building == nil && s.history.elapsed >= p.restUntil {
-			leaving := s.moveHand(v, 1+r.steps*min(v.residentRows, r.partialRows)/max(r.partialRows, 1))
-			s.evictRows(v, leaving)
-			r.deletes = recycle(leaving)
+			s.evictFrom(v, 1+r.steps*min(v.residentRows, r.partialRows)/max(r.partialRows, 1))
 		}
 	}
 	r.steps = 0
+}
+
+// evictFrom moves a table's hand, at most to the end of its lap. It goes in pieces, since memory is short already.
+func (s *Store) evictFrom(v *view, steps int) {
+	const pieceSteps = 16 << 10
+	p := v.partial.Load()
+	for lap := p.lap.Load(); steps > 0 && p.lap.Load() == lap; steps -= pieceSteps {
+		leaving := s.moveHand(v, min(steps, pieceSteps))
+		s.evictRows(v, leaving)
+		s.residence.deletes = recycle(leaving)
+	}
 }
 
 // moveHand looks at some rows, and gives a delete for each that may go. It has removed their covers.
