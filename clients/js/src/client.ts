@@ -161,7 +161,9 @@ export class Client {
    */
   async mutate({ optimistic, run }: Mutation): Promise<void> {
     const { results } = this;
-    const write: Patch["write"] = { origin: { ...results.origin, claims: results.claims } };
+    // While a node has yet to answer a refresh, the guess is made from rows of the claims before.
+    const { origin } = results;
+    const write: Patch["write"] = { origin: this.url ? origin : { ...origin, claims: results.claims } };
     const patches: Patch[] = [];
     const add = (exact: boolean) => (query: Query, change: unknown) => {
       const { sql, params, shape } = compile(query, results.options);

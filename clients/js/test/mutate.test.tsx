@@ -224,3 +224,14 @@ test("a settled patch that sorts repeats no row while an earlier write lasts", a
   await world.pass(40);
   assert.equal([...app.page.textContent.slice(5, 7)].sort().join(""), "cd");
 });
+
+test("a write amid a refresh shows at once, and until the node replaces the rows", async (t) => {
+  const { client, node, seen, addOne } = await tally(t);
+  client.setToken(tokenOf("ann", { aal: 2 }));
+  addOne();
+  assert.deepEqual(seen, ["II"]);
+  node.acceptToken();
+  node.step(move(node.ids[0]!, 0, 0, "X"));
+  node.step(reset(node.ids[0]!, ["1", "other"]));
+  assert.deepEqual(seen, ["II", "other"]);
+});
