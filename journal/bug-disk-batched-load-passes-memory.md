@@ -6,7 +6,7 @@
 
 **Fix.** `brake` has the applier wait for one unpaced round of saving, or for a bounded time while a reader holds old rows. It never waits for memory, which only commits free. A row that a commit brings in counts four times, and the paces follow the history that is kept.
 
-**Cost.** During a load, results are late and clients can resume for less time. The tester's run peaked at 699 MiB.
+**Cost.** During a load, results are late and clients can resume for less time. The tester's run peaked at 419 MiB.
 
 **Test.** `TestALoadInManyCommitsStaysWithinMemoryIfItHeedsTheStrain`, `TestTheBrakeWaitsForOneRoundOrABoundedTime`, `TestALogThatIsCutShortLetsGoOfItsRows`.
 

@@ -8,4 +8,4 @@
 
 **Cost.** Smaller defaults under a `ulimit`.
 
-**Test.** `TestALimitOnDataAlsoHoldsTheStacksOfThreads`.
+**Test.** `TestALimitOnDataAlsoHoldsTheStacksOfThreads`. One run with 32 passed. The eight side by side were not repeated.

@@ -6,7 +6,7 @@
 
 **Fix.** A commit that would bring in too much [rewrites its tables on the disk](#rewrites). A later copy's rows wait in a spool, and are applied as [any load](bug-disk-batched-load-passes-memory.md) is.
 
-**Cost.** A rewrite takes the whole table's time and disk. The checkpoint's format is 4. The tester's runs peaked at 198 and 726 MiB.
+**Cost.** A rewrite takes the whole table's time and disk. The checkpoint's format is 4. The tester's runs peaked at 177 and 422 MiB.
 
 **Test.** `TestAHugeCommitBringsNoRowIntoMemory`, `TestRewritesAgainstModel`, `TestARewriteThroughPowerCuts`, `TestATableWithoutAKeyLeavesMemoryOnceItOutgrowsIt`, `TestTheRowsThatACopyIsAheadByWaitOnDisk`.
 

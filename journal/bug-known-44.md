@@ -15,7 +15,8 @@ Its steps were bulk loads, a new default, backfills and purges in one transactio
 | Freeing was spread over later commits. | It is prompt while memory is short. | the load |
 | Go had a limit only once a table was partial, and glibc kept an arena for each thread. | The limit holds from the start, and there are two arenas. | the load |
 
-The load then ran to its end in 461 s, with all answers right and a peak of 821 MiB.
+Two runs then came to their ends, and a third died as one list of evictions grew. Evictions now go in pieces, and more of a `ulimit` is set aside.
+The one full run after that took 481 s, with a peak of 755 MiB. Every answer was right, and 46 of the 60 sorts were told to retry.
 
 **Cost.** Nodes below 8 GiB have lower defaults for queries, and all keep 128 MiB less of their tables in memory. The changes were not measured apart.
 
