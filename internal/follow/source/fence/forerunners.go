@@ -17,8 +17,8 @@ type forerunner struct {
 	harmless lsn.Position
 	// heldAt is when it was first found to hold up a commit past that. It is zero until then.
 	heldAt time.Time
-	// doubted is set if it was last excused by a doubt.
-	doubted bool
+	// migrates is set if it was last excused in spite of uncommitted rows in the catalogs.
+	migrates bool
 }
 
 // forerunners has them by their IDs.
@@ -75,9 +75,9 @@ func (f *forerunners) completeUpTo(e *endings) lsn.Position {
 }
 
 // excuse takes transactions that hold up no commit up to a position.
-func (f *forerunners) excuse(upTo lsn.Position, doubted bool, ids ...uint32) {
+func (f *forerunners) excuse(upTo lsn.Position, migrates bool, ids ...uint32) {
 	for _, id := range ids {
-		f.byID[id] = forerunner{harmless: upTo, doubted: doubted}
+		f.byID[id] = forerunner{harmless: upTo, migrates: migrates}
 	}
 }
 
@@ -86,14 +86,14 @@ func (f *forerunners) before(position lsn.Position, ids []uint32) []uint32 {
 	return slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool { return f.byID[id].harmless >= position })
 }
 
-// hold notes that some transactions hold up a commit. It gives the longest that one has, and whether one was doubted.
-func (f *forerunners) hold(ids []uint32, now time.Time) (longest time.Duration, doubted bool) {
+// hold notes that some transactions hold up a commit. It gives the longest that one has, and whether one migrates.
+func (f *forerunners) hold(ids []uint32, now time.Time) (longest time.Duration, migrates bool) {
 	for _, id := range ids {
 		r := f.byID[id]
 		if r.heldAt.IsZero() {
 			r.heldAt = now
 		}
-		f.byID[id], longest, doubted = r, max(longest, now.Sub(r.heldAt)), doubted || r.doubted
+		f.byID[id], longest, migrates = r, max(longest, now.Sub(r.heldAt)), migrates || r.migrates
 	}
-	return longest, doubted
+	return longest, migrates
 }

@@ -10,6 +10,9 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
+// databaseOwner is the role that the database's owner is a member of.
+const databaseOwner = "pg_database_owner"
+
 // finding is what a look knows before it describes anything.
 type finding struct {
 	session toldSession
@@ -188,8 +191,10 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 	// Planning does not record the types that it casts, unless they are new.
 	schema.Everyone = len(c[kindBuiltin]) > 0 || slices.ContainsFunc(c[kindCast], func(name string) bool { return !f.cameOrWent(kindName)(name) })
 
-	// Any role may have owned the database for a while.
-	roles := catalog.Doubt{Reason: catalog.ReasonRoles, Roles: c[kindRole], Everyone: len(c[kindOwner]) > 0 && f.database.judge(0) != changed}
+	roles := catalog.Doubt{Reason: catalog.ReasonRoles, Roles: c[kindRole]}
+	if len(c[kindOwner]) > 0 && f.database.judge(0) != changed { // Any role may have owned the database for a while.
+		roles.Roles, roles.Names = append(roles.Roles, databaseOwner), ownersNames(after)
+	}
 	settings := slices.DeleteFunc(slices.Clone(c[kindSettings]), func(role string) bool { return f.settingsOf(role) == unchanged })
 	doubt := catalog.QueryDifferences(withoutMarks(f.before), f.newcomers.leftOut(withoutMarks(after))).Join(catalog.DoubtOfParts(parts))
 	for _, d := range []*catalog.Doubt{&schema, &roles, settingsDoubt(settings)} {
@@ -198,6 +203,18 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 		}
 	}
 	return after.WithAncestors(doubt, f.unwritten)
+}
+
+// ownersNames lists all that may be otherwise for the database's owner than for others. A schema that everyone may use is not.
+func ownersNames(cat *catalog.Catalog) []string {
+	mentionsOwner := mentions([]string{databaseOwner})
+	closed := slices.DeleteFunc(slices.Clone(cat.Schemas), func(s *catalog.Schema) bool {
+		return slices.Contains(s.Grants, catalog.Grant{Role: catalog.Public, Privilege: "USAGE"})
+	})
+	return slices.Concat(bareNames(relationsWhere(cat, mentionsOwner)),
+		namesWhere(closed, func(s *catalog.Schema) string { return s.Name }, mentionsOwner),
+		namesWhere(cat.Functions, func(f *catalog.Function) string { return f.Name }, mentionsOwner),
+		namesWhere(cat.Signatures, func(s *catalog.Signature) string { return s.Name }, mentionsOwner))
 }
 
 // doubtedColumns gives, by their tables' names, those whose two descriptions do not show all that they were.

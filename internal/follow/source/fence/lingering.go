@@ -15,9 +15,10 @@ import (
 //
 //   - its session is seen at something that comes before a commit record,
 //   - or the catalogs have no uncommitted row that an answer could depend on,
-//   - or else, after doubtAfter, with all that such rows bear on in doubt.
+//   - or else after doubtAfter. If it may be waiting for a standby, all that such rows bear on is then in doubt.
 //
-// Nothing depends on the times here but delays and resets.
+// Otherwise it is taken to be at work. A process that is stopped just after its commit record looks the same, but to doubt
+// for that would reset bystanders at each long migration. See journal/bug-fence-write-passes-ending-policy.md.
 const (
 	searchAfter = 10 * time.Millisecond
 	doubtAfter  = 500 * time.Millisecond
@@ -28,6 +29,9 @@ const (
 // stillOpenSQL comes after whatever excuses the transactions in $1. One that has committed since the tick may have been
 // logged before it, whatever its session and the catalogs show now.
 const stillOpenSQL = "SELECT ARRAY(SELECT id::xid FROM unnest($1::xid8[]) id WHERE pg_xact_status(id) <> 'committed')"
+
+const mayAwaitStandbySQL = `SELECT EXISTS (SELECT FROM pg_lock_status()
+	WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND transactionid = ANY ($1::xid[]) AND fanlight.may_await_standby(pid))`
 
 // excuseLingering moves a tick's complete on, as far as the held commits need and the database allows.
 func (f *Fence) excuseLingering(ctx context.Context, t *tick) error {
@@ -46,8 +50,8 @@ func (f *Fence) excuseLingering(ctx context.Context, t *tick) error {
 	}
 	all.excuse(t.written, false, working...)
 	suspects = all.before(needed, suspects)
-	if held, doubted := all.hold(suspects, time.Now()); held >= searchAfter && !time.Now().Before(f.searchAt) {
-		err = f.excuseByCatalogs(ctx, t, suspects, doubted || held >= f.doubtAfter)
+	if held, migrates := all.hold(suspects, time.Now()); held >= searchAfter && !time.Now().Before(f.searchAt) {
+		err = f.excuseByCatalogs(ctx, t, suspects, migrates || held >= f.doubtAfter)
 	}
 	t.complete = all.completeUpTo(&t.endings)
 	return err
@@ -59,12 +63,18 @@ func (w *watch) working(ctx context.Context, ids []uint32) (working []uint32, er
 		return nil, nil
 	}
 	err = w.conn.QueryRow(ctx, workingSQL, ids).Scan(&working)
-	if _, refused := errors.AsType[*pgconn.PgError](err); refused && !w.conn.IsClosed() {
+	if w.refused(err) {
 		return nil, nil // In a hardened database, the catalogs must tell.
 	} else if err != nil {
 		return nil, err
 	}
 	return w.stillOpen(ctx, working)
+}
+
+// refused reports whether a statement failed and left the session open.
+func (w *watch) refused(err error) bool {
+	_, refused := errors.AsType[*pgconn.PgError](err)
+	return refused && !w.conn.IsClosed()
 }
 
 func (w *watch) stillOpen(ctx context.Context, ids []uint32) (open []uint32, err error) {
@@ -74,8 +84,8 @@ func (w *watch) stillOpen(ctx context.Context, ids []uint32) (open []uint32, err
 	return open, err
 }
 
-// excuseByCatalogs excuses the suspects if they have changed nothing, or if mayDoubt is set.
-func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32, mayDoubt bool) error {
+// excuseByCatalogs excuses the suspects if they have changed nothing, or if overdue is set.
+func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32, overdue bool) error {
 	began := time.Now()
 	found, err := f.watch.uncommitted(ctx, f.account.catalog.Stamp, t, suspects)
 	if err != nil {
@@ -83,13 +93,21 @@ func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32
 	}
 	f.searchAt = time.Now().Add(min(searchRest*time.Since(began), doubtAfter))
 	doubt := found.widestDoubt()
-	if doubt != nil && !mayDoubt {
+	if doubt != nil && !overdue {
 		return nil
+	}
+	var mayWait bool
+	if doubt != nil {
+		if err := f.watch.conn.QueryRow(ctx, mayAwaitStandbySQL, suspects).Scan(&mayWait); f.watch.refused(err) {
+			mayWait = true
+		} else if err != nil {
+			return err
+		}
 	}
 	if suspects, err = f.watch.stillOpen(ctx, suspects); err != nil {
 		return err
 	}
-	if doubt != nil && len(suspects) > 0 {
+	if mayWait && len(suspects) > 0 {
 		f.account.prolong(f.account.catalog.WithAncestors(doubt, nil), t.written)
 	}
 	f.watch.forerunners.excuse(t.written, doubt != nil, suspects...)

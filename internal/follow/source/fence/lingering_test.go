@@ -94,6 +94,18 @@ func TestAWriteDoesNotWaitForAMigrationThatIsSeenToBeOpen(t *testing.T) {
 	}
 }
 
+// Nothing shows what a prepared transaction is at, as nothing does for a long statement.
+func TestAnOpenMigrationThatCannotAwaitAStandbyDoubtsNobody(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off", "max_prepared_transactions=1"), true)
+	r.doubtAfter = 0
+	r.exec("BEGIN; CREATE ROLE visitor; GRANT SELECT ON teams TO visitor; PREPARE TRANSACTION 'open'")
+	if got := r.passWrite(); got != "" {
+		t.Errorf("%q is in doubt", got)
+	}
+	r.exec("ROLLBACK PREPARED 'open'")
+}
+
 // Transaction 7 is logged between the tick and the first glance, is visible at the second, and still has its lock at the next tick.
 func TestATransactionThatIsVisibleAndHasNotEndedStillHoldsCommitsUp(t *testing.T) {
 	var all forerunners

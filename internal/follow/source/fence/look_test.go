@@ -230,7 +230,7 @@ var lookCases = [][]string{
 	{"code diary mood moods notes pair private public recent shown spells teams visits visits_30", "ALTER SCHEMA public RENAME TO x", "ALTER SCHEMA x RENAME TO public"},
 	{"@auditor", "ALTER ROLE auditor NOBYPASSRLS", "ALTER ROLE auditor BYPASSRLS"},
 	{"@clerk", "REVOKE staff FROM clerk", "GRANT staff TO clerk"},
-	{"everyone", "ALTER DATABASE THIS OWNER TO clerk", "ALTER DATABASE THIS OWNER TO postgres"},
+	{"@pg_database_owner", "ALTER DATABASE THIS OWNER TO clerk", "ALTER DATABASE THIS OWNER TO postgres"},
 
 	// These last, and others' descriptions mention them.
 	{"notes shown visible", "ALTER FUNCTION shown RENAME TO visible"},

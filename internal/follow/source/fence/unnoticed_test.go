@@ -22,7 +22,9 @@ func TestAQueryIsDoubtedWhateverCatalogItsAnswerChangedIn(t *testing.T) {
 			"CREATE SEQUENCE early.teams", "ALTER SCHEMA early RENAME TO authenticated", "ALTER SCHEMA authenticated RENAME TO early"},
 		"an index's schema is on the path for a while": {"SELECT FROM teams",
 			"CREATE TABLE early.t (n int); CREATE INDEX teams ON early.t (n)", "ALTER SCHEMA early RENAME TO authenticated", "ALTER SCHEMA authenticated RENAME TO early"},
-		"a role owns the database for a while":  {"SELECT FROM teams", "", "ALTER DATABASE THIS OWNER TO authenticated", "ALTER DATABASE THIS OWNER TO postgres"},
+		"a role owns the database for a while": {"SELECT FROM teams",
+			"ALTER SCHEMA early OWNER TO pg_database_owner; ALTER DATABASE THIS SET search_path = early, public",
+			"ALTER DATABASE THIS OWNER TO authenticated", "ALTER DATABASE THIS OWNER TO postgres"},
 		"a result's fields swap and swap back":  {"SELECT a FROM two()", "CREATE TYPE duo AS (a int, b int)" + both, "ALTER TYPE duo" + swap, "ALTER TYPE duo" + swap},
 		"a result's columns swap and swap back": {"SELECT a FROM two()", "CREATE TABLE duo (a int, b int)" + both, swapColumns, swapColumns},
 		"a handler meets a passing grant": {"SELECT banned()", `CREATE FUNCTION banned() RETURNS bool LANGUAGE plpgsql STABLE AS $$
@@ -82,7 +84,7 @@ func TestAPartitionsColumnHasNoNullsOnlyIfItsParentsHasNone(t *testing.T) {
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
 	r.exec("ALTER TABLE visits ADD n int")
 	for _, table := range []string{"visits_30", "visits"} {
-		r.exec("ALTER TABLE " + table + " ALTER n SET NOT NULL")
+		r.exec("ALTER TABLE visits_30 ALTER n DROP NOT NULL", "ALTER TABLE "+table+" ALTER n SET NOT NULL")
 		r.findings()
 		if trusted := r.account.catalog.TableNamed("public", "visits_30").Columns[1].NotNull; trusted != (table == "visits") {
 			t.Errorf("with a constraint on %s, the partition's is trusted: %v", table, trusted)

@@ -12,3 +12,12 @@ BEGIN
     UNION ALL SELECT pid FROM pg_stat_get_progress_info('ANALYZE')
     UNION ALL SELECT pid FROM pg_stat_get_progress_info('CLUSTER');
 END $$;
+
+-- Whether a session may be waiting for a synchronous standby. A prepared transaction has none, and the setup's login may not see all.
+CREATE OR REPLACE FUNCTION fanlight.may_await_standby(session int) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN coalesce(
+    (SELECT wait_event IS NOT DISTINCT FROM 'SyncRep' FROM pg_stat_get_activity(session) WHERE pid = session AND state IS NOT NULL),
+    current_setting('synchronous_standby_names') <> '');
+END $$;
