@@ -4,6 +4,6 @@
 
 **Cause.** Nothing counts reloads, and the doubt after one spares queries that another value would only fail: see [reloads](reloads.md).
 
-**Fix.** None was built. The sound one resets, at each reload, restart or switchover amid writes, every query with a bare table name or row security. That contradicts the tests that a switchover resets nobody. To do so for plain reloads alone is the next thing to try.
+**Fix.** Namesakes of every kind now count, so the path can no longer lead to other rows unseen. A value that fails the query is still missed. The sound fix resets, at each reload, restart or switchover amid writes, every query with a bare table name or row security. That contradicts the tests that a switchover resets nobody. To do so for plain reloads alone is the next thing to try.
 
-**Test.** Only the tester's script.
+**Test.** `TestADoubtOfTheServersSettingsSparesARelationWithoutNamesakes`, and for the rest `TestAReloadConcernsThoseWhomAnotherSettingFails`, which is expected to fail.
