@@ -2,7 +2,7 @@
 
 Each entry records one decision or one bug: the problem, the options with their numbers, what failed, and why one won.
 Entries describe the code of their time. [The manual](../README.md#documentation) describes today's, and
-[known issues](../docs/known-issues.md) lists the bugs that are open.
+[known issues](../README.md#known-issues) lists the bugs that are open.
 
 To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its topic here.
 
