@@ -14,6 +14,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/format/protocol"
@@ -56,8 +57,10 @@ type Client struct {
 	tls    *tls.Config
 	stop   context.CancelFunc
 	done   chan struct{}
-	// wake makes the client's goroutine look again at offline, while it has no link.
+	// wake makes the client's goroutine look again at offline and the clock, while it has no link.
 	wake chan struct{}
+	// markDue is when the results turn stale with no more news, or zero once the pulse has seen that pass.
+	markDue atomic.Int64
 	// fetchingToken keeps attempts that overlap from each asking for a token.
 	fetchingToken sync.Mutex
 
@@ -76,6 +79,7 @@ type Client struct {
 	lastID        uint32
 	waiters       []waiter
 	askingAgain   bool
+	expiry        *time.Timer // nil until watchExpiry needs it
 	tokens        tokens
 	link          *link            // nil unless a hello has been sent on an open connection
 	feeds         map[*Client]bool // the connections of Changes
@@ -170,6 +174,10 @@ func (c *Client) setOffline(offline bool) {
 	if offline && c.link != nil {
 		_ = c.link.drop(errOffline)
 	}
+	c.wakeUp()
+}
+
+func (c *Client) wakeUp() {
 	select {
 	case c.wake <- struct{}{}:
 	default:

@@ -5,7 +5,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
+	"io"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -24,12 +27,16 @@ type attempt struct {
 }
 
 // connect makes attempts until one opens a link, and then gives up the others. It fails if the client
-// is closed or taken offline, or with an error that no attempt could mend.
-func (c *Client) connect(ctx context.Context) attempt {
+// is closed or taken offline, or with an error that no attempt could mend. The first is begun, unless that is nil.
+func (c *Client) connect(ctx context.Context, begun *spare) attempt {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer c.nodes.abandon()
 	outcomes := make(chan attempt)
+	if begun != nil {
+		outcomes = begun.outcomes
+		c.nodes.started(begun.node, time.Now())
+	}
 	for {
 		var turnsStale, due <-chan time.Time
 		if left := c.markStaleness(time.Now()); left > 0 {
@@ -45,7 +52,7 @@ func (c *Client) connect(ctx context.Context) attempt {
 		default:
 			c.nodes.started(n, time.Now())
 			// A goroutine of its own also keeps the handshake's large stack out of one that lives long.
-			go c.attempt(ctx, n, outcomes)
+			go func() { c.attempt(ctx, n).offer(ctx, outcomes) }()
 			continue
 		}
 		select {
@@ -65,13 +72,18 @@ func (c *Client) connect(ctx context.Context) attempt {
 	}
 }
 
-func (c *Client) attempt(ctx context.Context, n *node, outcomes chan<- attempt) {
+func (c *Client) attempt(ctx context.Context, n *node) attempt {
 	limited, cancel := context.WithTimeout(ctx, attemptLimit)
 	defer cancel()
 	a := attempt{node: n, err: c.ensureToken(limited)}
 	if a.err == nil {
 		a.link, a.err = c.dial(limited, n)
 	}
+	return a
+}
+
+// offer closes the link if nobody takes it.
+func (a attempt) offer(ctx context.Context, outcomes chan<- attempt) {
 	select {
 	case outcomes <- a:
 	case <-ctx.Done():
@@ -91,7 +103,7 @@ func (c *Client) dial(ctx context.Context, n *node) (*link, error) {
 	dialer := ws.Dialer{NetDial: c.config.Dial, TLSConfig: c.tls, WrapConn: func(conn net.Conn) net.Conn {
 		l.timing.TCP = lap()
 		// A failed handshake gives its error again at the first write.
-		if secure, ok := conn.(*tls.Conn); ok && secure.HandshakeContext(ctx) == nil {
+		if secure, ok := conn.(*tls.Conn); ok && c.shakeHands(ctx, secure) == nil {
 			l.timing.TLS, l.timing.TLSResumed = lap(), secure.ConnectionState().DidResume
 		}
 		return conn
@@ -107,6 +119,20 @@ func (c *Client) dial(ctx context.Context, n *node) (*link, error) {
 		ws.PutReader(buffered)
 	}
 	return l, nil
+}
+
+// shakeHands gives up the client's ticket only if that may be why the handshake failed. One that is
+// abandoned or cut off, as many are when a node is lost, says nothing against it.
+func (c *Client) shakeHands(ctx context.Context, conn *tls.Conn) error {
+	err := conn.HandshakeContext(ctx)
+	_, broke := errors.AsType[*os.SyscallError](err)
+	if err == nil || ctx.Err() != nil || broke || errors.Is(err, io.EOF) {
+		return err
+	}
+	if ticket, ok := c.tls.ClientSessionCache.(*lastTicket); ok {
+		ticket.session.Store(nil)
+	}
+	return err
 }
 
 // withTicket has a configuration resume sessions, unless it has a cache of its own, or a check of
@@ -130,4 +156,9 @@ func (t *lastTicket) Get(string) (*tls.ClientSessionState, bool) {
 	return session, session != nil
 }
 
-func (t *lastTicket) Put(_ string, session *tls.ClientSessionState) { t.session.Store(session) }
+// Put is given nil after any failure, which is for shakeHands to judge.
+func (t *lastTicket) Put(_ string, session *tls.ClientSessionState) {
+	if session != nil {
+		t.session.Store(session)
+	}
+}

@@ -18,19 +18,26 @@ var (
 // run is the client's goroutine. It makes one connection after another until the client ends.
 func (c *Client) run(ctx context.Context) {
 	defer close(c.done)
+	c.joinPulse()
+	defer c.leavePulse()
 	var next *link // the one that the last session moved to
+	var begun *spare
+	defer func() { begun.giveUp() }()
 	for {
 		a := attempt{link: next}
 		if next == nil {
-			a = c.connect(ctx)
+			a = c.connect(ctx, begun)
 		} else {
 			a.node, next = next.node, nil
 		}
+		begun.giveUp()
+		begun = nil
 		n, err := a.node, a.err
 		var s *session
 		if err == nil {
-			s = &session{client: c, node: n, link: a.link}
+			s = &session{client: c, clientLife: ctx, node: n, link: a.link}
 			err = s.serve(ctx)
+			begun = s.spare
 			c.learn(s, err)
 		}
 		if moved, ok := errors.AsType[*move](err); ok {

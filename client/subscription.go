@@ -52,6 +52,7 @@ func (s *Subscription) Result() Result { return s.client.Results(s)[0] }
 func (s *Subscription) Changed() <-chan struct{} {
 	s.client.mu.Lock()
 	defer s.client.mu.Unlock()
+	s.client.watchExpiry()
 	if s.changed == nil {
 		s.changed = make(chan struct{})
 	}

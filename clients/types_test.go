@@ -20,9 +20,14 @@ func TestOneFolderGivesTypesAndNamedQueriesByRole(t *testing.T) {
 	js, dir := jstest.Build(t), t.TempDir()
 	for name, text := range map[string]string{
 		"q.sql": "-- @name tools(ids)\n-- @roles authenticated\nSELECT id, name, price FROM tools WHERE id = ANY($1)",
-		"main.ts": `import type { RowOf } from "@fanlight/client"; import { tools } from "./queries";
+		"r.sql": "-- @name worn(wear, tags, many)\nSELECT wear, ARRAY[wear] AS list FROM tools WHERE ($1::wear IS NULL OR wear = $1) AND $2::jsonb = ANY($3)",
+		"main.ts": `import type { RowOf } from "@fanlight/client"; import { tools, worn } from "./queries";
 			const query = tools({ ids: [1n] });
 			export const row: RowOf<typeof query> = { id: 1n, name: "saw", price: null };
+			const any = worn({ wear: null, tags: ["a"], many: [1] });
+			export const labels = (row: RowOf<typeof any>): ("new" | "old" | null)[] => [row.wear, ...row.list ?? []];
+			// @ts-expect-error
+			worn({ wear: "odd", tags: null, many: null });
 			// @ts-expect-error
 			export const wrong: RowOf<typeof query> = { id: 1n, name: null, price: "1" };`,
 		"tsconfig.json": fmt.Sprintf(`{"files": ["main.ts"], "compilerOptions": {"strict": true, "noEmit": true, "skipLibCheck": true,
@@ -31,7 +36,8 @@ func TestOneFolderGivesTypesAndNamedQueriesByRole(t *testing.T) {
 		testkit.Check(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 	}
 	cluster := startNodes(t, local.Config{Nodes: 1}, map[string]string{"FANLIGHT_ALLOWED_QUERIES": dir})
-	pgtest.Exec(t, cluster.DB, `CREATE TABLE tools (id bigint PRIMARY KEY, name varchar(9) NOT NULL, price numeric(5, 2));
+	pgtest.Exec(t, cluster.DB, `CREATE TYPE wear AS ENUM ('new', 'old');
+		CREATE TABLE tools (id bigint PRIMARY KEY, name varchar(9) NOT NULL, price numeric(5, 2), wear wear);
 		GRANT SELECT ON tools TO anon, authenticated; INSERT INTO tools VALUES (1, 'saw', NULL)`)
 	types := func(flag string) string {
 		output, _ := exec.CommandContext(t.Context(), program.Path(t), "types", "--db", cluster.DB, "--out", filepath.Join(dir, "queries.ts"), "--by-name", flag, dir).CombinedOutput()

@@ -14,7 +14,7 @@ version=$("$stage/fanlight" --version)
 name="fanlight_${version}_$(go env GOOS)_$(go env GOARCH)"
 
 mkdir "$stage/$name"
-cp -R "$stage/fanlight" LICENSE README.md CHANGELOG.md docs deploy workloads "$stage/$name"
+cp -R "$stage/fanlight" LICENSE README.md CHANGELOG.md docs deploy examples workloads "$stage/$name"
 tar -C "$stage" -czf "$out/$name.tar.gz" "$name"
 echo "$out/$name.tar.gz"
 

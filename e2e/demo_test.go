@@ -10,8 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp/kb"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/lab/browsertest"
+	"github.com/fanlight/fanlight/internal/lab/local"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // demoPage is the demo in a browser.
@@ -56,7 +61,7 @@ func (p demoPage) count(name string) int {
 func (p demoPage) addJob(region int, title string, confidential bool) {
 	p.t.Helper()
 	pgtest.Exec(p.t, p.db, fmt.Sprintf(`INSERT INTO jobs (region_id, customer_id, skill, priority, confidential, title, price, due_at)
-		VALUES (%d, %d, 'electrical', 1, %t, '%s', 120.50, now() + interval '3 hours')`, region, (region-1)*800+5, confidential, title))
+		VALUES (%d, %d, 'electrical', 1, %t, '%s', 120.50, now() + interval '3 hours')`, region, (region-1)*800+5, confidential, strings.ReplaceAll(title, "'", "''")))
 }
 
 // shows checks in which of the page's lists a job is.
@@ -93,11 +98,13 @@ func (p demoPage) aim(button string) {
 	p.Click(button)
 }
 
-// act clicks, and waits for the page to say what came of it.
+// act clicks, and waits for the page to say what came of it. Meanwhile the page's clock does not run out on a write.
 func (p demoPage) act(button, outcome string) {
 	p.t.Helper()
+	p.Eval("window.realTimeout = AbortSignal.timeout; AbortSignal.timeout = () => new AbortController().signal; 0", nil)
 	p.aim(button)
 	p.WaitText("#notice", outcome)
+	p.Eval("AbortSignal.timeout = realTimeout; 0", nil)
 	p.settle()
 }
 
@@ -146,6 +153,8 @@ func TestDemoInABrowser(t *testing.T) {
 	p.signIn("460", "1")
 	p.addJob(2, "Elsewhere", false)
 	p.shows("Elsewhere", "#board")
+	p.act("#board tr:first-child button", "Technician 1 has no access to region 2")
+	p.shows("Elsewhere", "#board")
 	p.shows(secret)
 	p.act("#mine li:first-child button", "started")
 	p.act("#mine li:first-child button", "finished")
@@ -160,6 +169,7 @@ func TestDemoInABrowser(t *testing.T) {
 	if left := p.Text("#board") + p.Text("#feed"); left != "" || strings.Contains(p.Text("#mine"), "Road") {
 		t.Fatalf("without access the page shows %q and %q", left, p.Text("#mine"))
 	}
+	p.act("#create", "Dispatcher 10 has no access to region 1")
 	p.Screenshot("demo-revoked")
 	p.act("#dispatcher .access", "Dispatcher 10 regained")
 	p.act("#technician .access", "Technician 1 regained")
@@ -175,8 +185,10 @@ func TestDemoInABrowser(t *testing.T) {
 	t.Log("A stopped node loses nothing.")
 	node, _, _ := strings.Cut(p.Text("#dispatcher footer"), " ")
 	steps = p.count("steps")
-	p.Click("#" + node + " button")
-	eventually(t, cluster.Nodes[node[len(node)-1]-'1'].gone)
+	index := slices.Index(p.Texts("#nodes a"), node)
+	chip := fmt.Sprintf("#nodes li:nth-child(%d)", index+1)
+	p.Type(chip+" button", "\r")
+	eventually(t, cluster.Nodes[index].gone)
 	missed := []string{"Outage one", "Outage two", "Outage three"}
 	for _, title := range missed {
 		p.addJob(1, title, false)
@@ -187,9 +199,9 @@ func TestDemoInABrowser(t *testing.T) {
 	if status := p.Text("#dispatcher footer"); strings.HasPrefix(status, node) || p.count("steps") != steps+len(missed) || p.count("resets") > 0 {
 		t.Fatalf("after %d steps, the end of %s and %d commits, the dispatcher has %q", steps, node, len(missed), status)
 	}
-	p.WaitText("#"+node, "stopped")
-	p.Click("#" + node + " button")
-	p.WaitText("#"+node, "ready")
+	p.WaitText(chip, "stopped")
+	p.Click(chip + " button:focus")
+	p.WaitText(chip, "ready")
 	p.act("#create", "new electrical job in region 1")
 	p.Dark()
 	p.Resize(320, 800)
@@ -213,6 +225,111 @@ func TestDemoInABrowser(t *testing.T) {
 	p.WaitText("#notice", "this page is stale")
 }
 
+func TestDemoSearchesFindsNeighboursAndGoesOffline(t *testing.T) {
+	_, cluster := startDev(t, "--nodes", "1")
+	p := demoPage{browsertest.Open(t, cluster.Demo), t, cluster.DB}
+	p.waitLive()
+	p.act("#traffic", "Only you")
+	pgtest.Exec(t, p.db, "UPDATE region_members SET active = true WHERE NOT active")
+	p.signIn("30", "1")
+	p.WaitText("#nodes", "reader")
+	p.WaitText(fmt.Sprintf("#nodes a[href=%q]", cluster.Nodes[0].Admin), clusterStatus(t, &local.Node{Admin: cluster.Nodes[0].Admin}).Asked)
+
+	t.Log("A search is live, and takes any text.")
+	const job = "O'Brien's doorbell"
+	p.Type("#search", `o'brien & \ DOOR`)
+	p.WaitFor("board.children.length === 0")
+	p.addJob(1, job, false)
+	p.addJob(1, "Smoke alarm", false)
+	p.WaitText("#board", job)
+	p.shows("Smoke alarm", "#feed")
+
+	t.Log("The neighbours follow the technicians and the pin.")
+	p.act("#drive", "9 technicians drove on")
+	pgtest.Exec(t, p.db, "UPDATE technicians SET lon = -99.75, lat = 40.25 + (30 - id) * 1.5 / 111.2 WHERE dispatcher_id = 30")
+	neighbours := func(want string) {
+		t.Helper()
+		p.WaitFor(fmt.Sprintf(`nearby.innerText.replace(/\s+/g, " ") === %q`, want))
+	}
+	neighbours("Technician 29 1.5 km Technician 28 3.0 km")
+	p.Type("#map", kb.ArrowUp)
+	neighbours("Technician 29 0.5 km Technician 28 2.0 km Technician 27 3.5 km")
+
+	t.Log("Without a signal the phone keeps its own rows through a reload, sends nothing, and then catches up.")
+	p.Click("#offline")
+	p.Select("#technician select", "2")
+	p.WaitFor("mine.children.length + feed.children.length === 0")
+	p.Select("#technician select", "1")
+	p.WaitText("#feed", job)
+	p.Navigate(cluster.Demo)
+	p.WaitText("#dispatcher option:checked", "Dispatcher 30")
+	p.WaitText("#technician .state", "Stale")
+	p.aim("#feed li:first-child button")
+	p.WaitText("#notice", "no signal, so nothing was sent")
+	p.aim("#board tr:first-child button")
+	p.WaitText("#notice", "“Smoke alarm” went to Technician 1")
+	p.WaitText("#feed", "Smoke alarm")
+	p.Click("#offline")
+	p.waitLive()
+	p.shows("Smoke alarm", "#mine")
+
+	t.Log("The focus stays in a list, and never passes to another job's button.")
+	p.Type("#board tr:first-child button", "\r")
+	p.WaitText("#mine", job)
+	p.WaitFor("document.activeElement === board.firstChild")
+	p.Type("#mine li:first-child button", "\r")
+	p.WaitText("#mine li:first-child button:focus", "Finish")
+
+	t.Log("On narrower pages all figures show, and a notice is in view and moves nothing.")
+	p.Resize(900, 800)
+	p.WaitFor(`[totals, ...totals.children].every((e) => e.scrollWidth <= e.clientWidth)`)
+	p.Screenshot("demo-900")
+	p.Resize(390, 600)
+	p.addJob(1, "Bank vault alarm", true)
+	p.shows("Bank vault alarm", "#board")
+	p.WaitFor(`[...board.querySelectorAll(".due")].every((e) => e.clientWidth > 0 && e.scrollWidth <= e.clientWidth)`)
+	p.Eval(`board.scrollIntoView(); window.boardTop = board.getBoundingClientRect().top`, nil)
+	p.act("#board tr:first-child button", "is not cleared")
+	p.WaitFor(`board.getBoundingClientRect().top === boardTop`)
+	p.WaitFor(`notice.getBoundingClientRect().top > 0 && notice.getBoundingClientRect().bottom < innerHeight`)
+	p.Screenshot("demo-390")
+
+	t.Log("A click does nothing on a row that another list has pushed.")
+	p.Eval(`scrollTo(0, 0); new MutationObserver((_, observer) => {
+		observer.disconnect();
+		feed.querySelector("button").dispatchEvent(new MouseEvent("click", { detail: 1, bubbles: true }));
+	}).observe(mine, { childList: true })`, nil)
+	pgtest.Exec(t, p.db, "DELETE FROM jobs WHERE title = 'Smoke alarm'")
+	p.WaitText("#notice", "The list moved")
+}
+
+func TestDemoNamesTheNodeWithTheLongerLog(t *testing.T) {
+	_, cluster := startDev(t, "--nodes", "2")
+	p := demoPage{browsertest.Open(t, cluster.Demo), t, cluster.DB}
+	p.waitLive()
+	const first, second = "#nodes li:first-child", "#nodes li:last-child"
+	names := p.Texts("#nodes a")
+	p.Type(first+" button", "\r") // A chip moves whenever its neighbour's text changes, so a click could miss.
+	p.WaitText(first, "stopped")
+	missed := position(t, p.db)
+	conn := pgtest.Connect(t, p.db)
+	testkit.Eventually(t, "the slot has passed the first node's log", func() bool {
+		var text string
+		check(t, conn.QueryRow(t.Context(), "SELECT confirmed_flush_lsn::text FROM pg_replication_slots").Scan(&text))
+		confirmed, err := lsn.Parse(text)
+		check(t, err)
+		return confirmed > missed
+	})
+	p.Type(second+" button", "\r")
+	p.WaitText("#trouble", "All nodes are stopped")
+	p.Type(first+" button", "\r")
+	p.WaitText("#trouble", fmt.Sprintf("%s waits for a node with a longer log. Start %s.", names[0], names[1]))
+	p.Screenshot("demo-waiting")
+	p.Type(second+" button", "\r")
+	p.waitLive()
+	p.WaitFor(`trouble.textContent === ""`)
+}
+
 // TestDemoScreenshot makes the README's picture, if FANLIGHT_TEST_SCREENSHOTS names a directory.
 func TestDemoScreenshot(t *testing.T) {
 	_, cluster := startDev(t)
@@ -224,7 +341,9 @@ func TestDemoScreenshot(t *testing.T) {
 	}
 	p.WaitText("#board", "Fuse box trips")
 	p.WaitFor(`!document.querySelector(".changed")`)
+	p.Resize(1280, 1070)
 	p.aim("#board tr:first-child button")
+	p.WaitText("#notice", "went to")
 	p.WaitText("#log", "my jobs")
 	p.Screenshot("demo")
 }

@@ -53,7 +53,7 @@ func commitOften(ctx context.Context, t *testing.T, db, sql string, took *delays
 	}
 }
 
-// It checks the result, and logs the figures that docs/guide/postgres.md gives.
+// It checks the result, and logs the figures that journal/rewritten-tables.md gives.
 func TestRewriteOfALargeTable(t *testing.T) {
 	t.Parallel()
 	db := pgtest.Start(t).URL()

@@ -13,6 +13,10 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [research](research.md): Research: what we took and what we left
 - [baseline](baseline.md): The baseline
 - [three-interfaces](three-interfaces.md): Three interfaces: reading tables, a job, and rebuilding a subscription
+- [manual](manual.md): The manual: rules in the pages, cases in the journal
+- [rare-cases](rare-cases.md): Rare cases that left the manual in 0.3.0
+- [upgrade-to-0.3.0](upgrade-to-0.3.0.md): Trying the upgrade to 0.3.0
+- [fixes-in-0.2.0](fixes-in-0.2.0.md): Every fix in 0.2.0
 - [postgres-review](postgres-review.md): A review against PostgreSQL
 
 ### Following PostgreSQL
@@ -26,11 +30,15 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [database-events](database-events.md): Measuring the database's everyday events
 - [splitting-source](splitting-source.md): Taking the connections out of `source`
 - [following-from-outside](following-from-outside.md): Following PostgreSQL's catalog from outside
+- [large-catalogs](large-catalogs.md): Reading and logging only what a migration changed
+- [rebuilding](rebuilding.md): Opening everyone's windows again
+- [lost-slot](lost-slot.md): Warning before the slot is lost
 - [partitions](partitions.md): Reading a partitioned table as one
 - [harmless-migrations](harmless-migrations.md): Telling a harmless migration from one that was undone
 - [fence-pace](fence-pace.md): Fewer and cheaper ticks
 - [census](census.md): Passing commits without reading the catalog
 - [path-of-a-commit](path-of-a-commit.md): From a commit to the engine
+- [drafting-ahead](drafting-ahead.md): Drafting a large commit while it is open
 - [doubts](doubts.md): Holding back only what a change of the catalog touches
 - [role-changes](role-changes.md): Changes to roles on PostgreSQL
 - [rewritten-tables](rewritten-tables.md): Rows that change without being logged
@@ -46,6 +54,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [takeover](takeover.md): Shortening a takeover
 - [operating-a-fleet](operating-a-fleet.md): Seeing a cluster, and changing it while it runs
 - [handing-over](handing-over.md): Handing a stopping node's clients over
+- [losing-a-node](losing-a-node.md): Losing a node sooner and more quietly
 - [handshakes-yield](handshakes-yield.md): Why storms made connected users late
 - [storms](storms.md): Storms, and sending load where there is room
 
@@ -62,19 +71,27 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [loops-and-handlers](loops-and-handlers.md): PL/pgSQL's loops and EXCEPTION blocks
 - [extension-types](extension-types.md): Ranges, and the types of extensions
 - [eight-applications](eight-applications.md): Eight more applications
+- [eleven-applications](eleven-applications.md): Eleven more, scored before any fix
+- [recursive-functions](recursive-functions.md): Functions that call themselves
+- [materialized-views](materialized-views.md): Copying one again after each refresh
+- [compact-plans](compact-plans.md): Long PL/pgSQL helpers
 - [search-and-paths](search-and-paths.md): Text search and JSON paths
 - [search-sketches](search-sketches.md): An index for searches that has one entry for a row
 - [derived-columns](derived-columns.md): Derived columns, and other plans that read too much
+- [rare-errors](bug-rare-errors.md): A few rare queries get another error than PostgreSQL's, or none
 
 ### Tables and windows
 
 - [store-layout](store-layout.md): How the store holds versions
 - [partial-tables](partial-tables.md): Tables larger than memory
+- [cold-rows-under-load](cold-rows-under-load.md): What held those tables back under load, packed rows, and `archive`
+- [commits-beyond-memory](commits-beyond-memory.md): Backfills, new keys and tables without a key, within the budget
 - [image-as-checkpoint](image-as-checkpoint.md): A checkpoint that moves on by the rows that changed
 - [automatic-indexes](automatic-indexes.md): Choosing and building indexes without statistics
 - [windows](windows.md): How windows are kept current
 - [inheritance](inheritance.md): Inheritance between a user's windows
 - [what-windows-keep](what-windows-keep.md): Keeping only what a result needs
+- [lookouts](lookouts.md): Keeping nothing for other tenants' rows
 - [unread-columns](unread-columns.md): Columns that a query does not read
 - [shared-work](shared-work.md): Work that is done once for a node
 
@@ -85,10 +102,19 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [forecast](forecast.md): Grouping a large transaction for routing while it is open
 - [inboxes](inboxes.md): Routing fills inboxes, and one pool drains them, in place of lanes and crews
 - [slice-after-lanes](slice-after-lanes.md): The main job after lanes, early heartbeats and the image
+- [peak-on-many-machines](peak-on-many-machines.md): The peak and its faults on many machines
+- [earlier-figures](earlier-figures.md): Figures of earlier builds
 - [socket-writes](socket-writes.md): Who writes to a client's socket
 - [collector](collector.md): The garbage collector sets the p99
+- [other-applications](other-applications.md): What slowed the other applications
+- [literals](literals.md): Literals become parameters
 - [where-the-heap-is](where-the-heap-is.md): Where the heap is, and what a collection costs
+- [catching-up](catching-up.md): Why a late node caught up slowly
 - [visits](visits.md): What a visit costs, and why some wide commits are slower
+- [after-a-bulk-update](after-a-bulk-update.md): Where its time goes on PostgreSQL: a burst of commits, the pool's shares and the kernel's run queue
+- [a-dammed-stream](a-dammed-stream.md): A census lasts through the burst after a bulk update, and batching in the pool gains nothing
+- [less-garbage](less-garbage.md): A node's costs in order, what less garbage and cheaper visits gained, and why there is no profile-guided build
+- [series](series.md): A burst to a hot row is routed once
 - [monitor-thread](monitor-thread.md): A tenth of a node's CPU was Go's monitor thread
 - [cost-of-following](cost-of-following.md): What a node's CPU goes on
 - [waiting-for-memory](waiting-for-memory.md): Waiting for memory
@@ -101,6 +127,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [client-staleness](client-staleness.md): How a client knows that it is stale
 - [merge](merge.md): Every commit as a step, or merged steps
 - [offline](offline.md): Opening offline, and catching up cheaply
+- [demo-and-example](demo-and-example.md): The demo's pages, and an example that is installed
 - [writes-servers-workers](writes-servers-workers.md): Optimistic writes, server rendering and workers
 - [named-queries](named-queries.md): Named queries, roles and types
 - [typescript-client](typescript-client.md): The TypeScript client
@@ -213,6 +240,8 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [silent-first-host](bug-silent-first-host.md): Nodes never followed a promoted standby if the first host died silently
 - [slot-on-former-primary](bug-slot-on-former-primary.md): After a switchover, the old slot kept log and stopped VACUUM
 - [traceless-left-out](bug-traceless-left-out.md): A left-out table that leaves no trace gets published
+- [late-marks](bug-late-marks.md): The Go client announced stale marks late
+- [slot-after-takeover](bug-slot-after-takeover.md): The slot stood still for seconds after a takeover
 - [slow-dial](bug-slow-dial.md): Followers kept hanging up on a new reader
 - [slow-reader](bug-slow-reader.md): A reader with a slow link kept the lease
 - [standby-wants-tls](bug-standby-wants-tls.md): A node stopped if it started during an outage, beside a standby that wants TLS
@@ -397,6 +426,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [flaky-long-read](bug-flaky-long-read.md): A test's read outlasted the server's patience
 - [flaky-running-sender](bug-flaky-running-sender.md): A test could not read the state of a running sender
 - [flaky-socket-dir](bug-flaky-socket-dir.md): A test needed a temporary directory that every account may write in
+- [flaky-split-look](bug-flaky-split-look.md): A look amid three migrations had a table copied
 - [flaky-timed-totals](bug-flaky-timed-totals.md): The test of cost failed on a starved machine
 - [promises-11](bug-promises-11.md): Fault tests and promises were loosened after 4179e33
 
@@ -444,6 +474,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [dump-by-other-role](bug-dump-by-other-role.md): A backup role's dump fails on Fanlight's schema
 - [earlier-2](bug-earlier-2.md): Without a superuser, or beside another slot, nothing capped the slot
 - [leave-out-after-upgrade](bug-leave-out-after-upgrade.md): An upgrade kept publishing tables that `--leave-out` had missed
+- [earlier-setup](bug-earlier-setup.md): The setup of 0.2.0 forgets a later setup's options
 - [libpq-options](bug-libpq-options.md): URLs that psql takes were refused
 - [merge-span-skips-undone](bug-merge-span-skips-undone.md): A merged span started after changes that no position had covered
 - [owner-restore-locks-setup](bug-owner-restore-locks-setup.md): After the owner restored a dump, no login could run or undo the setup

@@ -49,3 +49,38 @@ profile showed 2.4 cores busy of 32: each subscription was judged by one gorouti
 over the busiest region. A step and the time until the next are now judged on their own, in parallel. The check one
 commit earlier is skipped where the filter shows more cheaply that nothing it read has changed. The same 200,000 commits
 then took 3.7 s instead of 8.6 s on a busy machine, of which 3.3 s is applying them to the store on one core.
+
+## The cheapest plan
+
+The executor ran each query's first plan, which for a large tenant may cost a hundred times its best. On four cores, the replay of `issue_board` at `large`
+took 20 s for each 4,096 commits, so over four minutes for a run of 22 s. Now the plans get ever more rows until one ends, and a subscription keeps to that one.
+A whole replay of 39,000 commits then took 34 s. Most of the rest is totals over large tenants, which the executor counts afresh at each step.
+
+A wrong alternative could now agree with itself, as a wrong first plan always could. The primary's own answers still check both.
+
+## The benchmark's method in full
+
+This is the detail that the manual leaves out, as it stood at commit 0a62fa4f.
+
+`--merge`: Has every connection ask for `merge`. A delivery is then one merged step's change to one subscription, and its delay runs from the step's first commit. That commit's time is taken from the next position at which any of the worker's steps ended, so a worker with few steps understates the delay. Replays count, and the figures of timed transactions mean nothing. The audit excuses a change only if it is undone by the connection's next step or progress, and does not come before that step's span.
+
+A script's statements are prepared as with `pgbench -M prepared`, and sent in one round trip. A statement whose
+parameters the database cannot type is sent with its values in the text, as in pgbench's simple mode. A user's claims
+keep their JSON types, except that `sub` is always a string.
+
+`db_connections`: The highest sum of `fanlight_db_connections`, read twice a second from the nodes' start. Under faults it can overstate what the database holds: a node that is cut off counts connections that the database has already ended until it notices, and the nodes are not all read at one instant. `pg_stat_activity` has the true count.
+
+Rows that tie under `ORDER BY` may come in any order, and `LIMIT` may cut them anywhere. The primary may also
+round float sums differently. If breaking the ties inside a query at random changes its answer, as with a `json_agg`
+without an order, only the executor judges it.
+
+Limits:
+
+- The process that runs `bench` holds a copy of the tables and the run's log, which came to 7.8 GB
+  at `slice` for 65 s.
+- The audit's slot outlives a restart of the database, and is dropped at the end. After `kill -9`, drop it by hand.
+- Only the executor judges a query that reads `now()`, and final results if something else writes to the database.
+- Ties inside a subquery must be broken as the executor breaks them, as every node does.
+- If the primary fails a question for a reason of its own, such as a snapshot that is too old, only the executor judges that result, and the log says so.
+- If the login in `--db` has settings of its own, such as `search_path`, they hide the server's, and the executor assumes PostgreSQL's defaults.
+- A run must stay on one history.

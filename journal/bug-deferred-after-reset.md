@@ -1,6 +1,6 @@
 # A subscription ignored every migration after a resume that was reset
 
-**Found by** a tester (a model) of the core, by reading and then on running nodes. It came with this round's sparing of outgrown queries, and is in no release.
+**Found by** a tester (a model) of the core, by reading and then on running nodes. It came with the sparing of outgrown queries, and is in no release.
 
 **How it showed.** A query had outgrown a limit at the position where its client resumed, and the resume ended in the reset `claims` or `mismatch`. The query got a new result.
 From then on it kept its plan through every change of a policy or grant, and delivered forbidden rows with no mark, for as long as the connection lasted.

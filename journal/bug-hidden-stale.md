@@ -31,3 +31,19 @@ With the real client in a background tab, six pauses of its node were each heard
 **Cost.** 64 KiB of memory once a page has been hidden, and a few wake-ups a second. A browser without `waitAsync` gets the fallback's needless marks. Only Chromium was measured, and no standard says that the wait is never held back. A frozen page runs nothing, and is marked before its next event.
 
 **Test.** "a hidden page's listeners hear of a mark within 2 s" in `clients/js/test/freshness.test.ts`, with and without `waitAsync`.
+
+## A frame that is out of sight
+
+The fix assumed that timers are held back only while `document.hidden` is set. A tester (a model) ran seven clients in Chromium for 10 minutes, and paused or cut their links 25 times.
+The times are from a client's last message to its listener's mark.
+
+| client | worst | over 2 s |
+|---|---|---|
+| a background tab: a listener, a hook, two URLs | 1.75 s | 0 of 75 |
+| the same without `waitAsync` | 1.37 s, and 378 needless marks | 0 of 25 |
+| a visible frame | 1.75 s | 0 of 25 |
+| another site's frame in a visible page, with `display: none` or below the fold | 2.67 s | 10 of 50 |
+| those two, once every frame waits on memory (a run of 200 s) | 1.75 s | 0 of 36 |
+
+A frame cannot cheaply tell whether it is out of sight, so all frames wait on memory. Without `waitAsync` such a frame is still up to a second late: the early mark would make every visible frame flicker.
+The test is "in a frame, a short timer does not need the browser's own" in `time.test.ts`.

@@ -9,3 +9,12 @@
 **Cost.** A forged token may wait as long too, unless fetches are failing.
 
 **Test.** `auth`'s `TestTokensThatArriveDuringTheFetchOfTheirKeyWaitForIt`.
+
+## When a node fetches keys
+
+This is the detail that the manual leaves out, as it stood at commit 2557c09d.
+
+| What | How |
+|---|---|
+| The TLS certificate | Replace the two files. New connections use them within 3 seconds, and open ones stay. A pair that does not match is not used, and sets `fanlight_reload_failed`. |
+| A key in the JWKS | Publish it, then sign with it. A node fetches the JWKS every 5 minutes, and when no key that it knows verifies a token, at most every 5 seconds. Tokens that arrive during a fetch wait for it. A key may be replaced under the same `kid`. Between fetches, a token that fails under a known `kid` is told to come back if its `iat` is later than the last fetch, and is refused otherwise. While fetches fail, it is told to come back. A withdrawn key stops working at that fetch, but an open connection lasts until its token expires. An entry that cannot be read, or is not for signatures, is skipped. A fetch that fails sets `fanlight_reload_failed`, and is repeated every 5 seconds. A node that has run before starts even if the key server is down or gives no key set, and is not ready until it has a key or a JWT secret. A 4xx other than 429 stops its start, as a wrong URL. |

@@ -1,60 +1,54 @@
-# Go clients marked results stale late on a starved machine
+# The Go client announced stale marks late
 
-**Found by** a model that ran the recorder of the promises.
+**How it showed.** The promise check, with seed 1011145864 and 508 clients on six cores, found results up to 2.9 s behind before `EventStale` came (P5). Each time, about ten clients whose marks were due at different times
+reported together. `Result` asks the clock, and never called such a result live. With the cores to itself, the same seed still had 6 late marks, of up to 2.73 s.
 
-**How it showed.** Under [the load of slow-recovery](bug-slow-recovery.md), the recorder saw stale marks of the Go client up to 0.5 s past their 2 s. It showed before and after that fix.
+**Wrong guesses.** That the recorder was starved: in that run the runtime sampled no ready goroutine that waited 0.25 s, and the recorder's own timer was at most 0.1 s late.
+That its callbacks queued for a lock: the late events spent 0.1 s at most in theirs.
 
-**Cause.** A client marks its results on its one goroutine, when a read deadline passes or a record arrives. Without a core it does neither, so the event waits for the scheduler.
+**Cause.** A copy of the recorder kept Go's execution trace whenever a mark was late. In the one that it caught, 16 marks were 0.48 to 0.59 s late. The four clients that we traced waited for timers that they had set on the same processor.
+The garbage collector's dedicated worker had held that processor for 0.66 s, while each of the five others logged about 15,000 events or more.
 
-**No slack covers every such wait, and no result is shown unmarked.** A process that does not run can announce nothing, and shows nothing either. The client checks its clock before it applies each record,
-so a step that it reads late follows the mark. `Result` reads the clock too.
+Go keeps a timer on the processor where it was set. Another runs it only when it has nothing else to do, and a dedicated worker keeps its processor until marking ends.
+So in a busy program with four processors or more, some timers wait for a whole collection. Their goroutines are not ready meanwhile, so the scheduler's metric shows nothing.
 
-## Slack
+| Option | Why not, or why |
+|---|---|
+| Mark earlier | A collection's length has no bound, and an idle result is up to 1.2 s old. |
+| One Go timer that looks at all clients | It can be held in the same way. |
+| A thread that sleeps in the kernel | Each sleep holds a processor until the runtime takes it back. |
+| A kernel timer for each client | A second file and a second goroutine for each. |
+| **One kernel timer that looks at all clients** | Chosen. It is a file, so the network poller wakes its reader. That ends an overdue client's wait without any timer. |
 
-Later the recorder saw a Go client 2.29 s behind and unmarked, after the reader was killed at a bulk commit (seed 421985318). The recorder, which shares a process with its clients, was itself up to 215 ms late. Clients set out to mark at exactly 2 s, so any delay broke the promise.
+**Result.** 200 clients fell silent 1.6 s before a collection, beside 16 busy goroutines, on six shared cores. The builds took turns.
 
-**Other causes,** sought by reading the proof from the heartbeat to the client. None lets a proof claim too much:
-
-- A heartbeat's time is taken before its statement is sent, and it counts only once its own term and number come back in a linked stream. A bulk commit ahead of it only delays that.
-- A vouch answers only statuses that came before the proof's time. It is dropped if it was meant for an earlier incarnation, and counts only once its position has arrived.
-- A progress record takes the proof of the position that it sends, and not of the node's newest. A merging session sends what it has held back first.
-- A node sends a pong only for a ping, and a client has one ping in flight, so no pong is paired with a later ping.
-
-One gap was in the Go client. It judged before steps and reads, but not before it reported a connection, its end or a rejection, which is what a client hears when its node is killed. One that had been held up told those first. It now judges before each.
-
-**Fix.** Both clients mark at 1.75 s. A healthy idle result was at most 1.22 s old, on three nodes with PostgreSQL over loopback. Slack alone made needless marks after hiccups, because an idle client hears only every 950 ms, while its node may have had a newer proof for most of that.
-So at 1.5 s a client asks for progress, with an await for its own position, at most twice a second. That needs no change of the protocol. More frequent progress was rejected, since it is a quarter of a busy node's writes.
-
-Marks among 150 idle Go clients of each kind, all on one cluster at once, on three cores. Each cell sums three pauses, or five kills:
-
-| the reader is | at 2 s | at 1.75 s | at 1.75 s, asking at 1.5 s |
+| Heap | Build | Marks over 250 ms late | The latest, ms |
 |---|---|---|---|
-| healthy for 30 s | 0 | 0 | 0 |
-| killed | 0 | 0 | 0 |
-| paused for 0.6 s | 0 | 53 | 5 |
-| paused for 0.9 s | 275 | 363 | 118 |
-| paused for 1.2 s | 397 | 381 | 245 |
+| 50 million objects from 20,000 roots | without | 30, 28, 22 | 1,729, 1,713, 1,641 |
+| | with | 0, 0, 0 | 6, 51, 51 |
+| one list of 20 million | without | 39, 111, 75 | 2,322, 2,270, 1,623 |
+| | with | 0, 28, 32 | 48, 1,388, 1,679 |
 
-The recorder then held on that seed, through three kills of the reader at a bulk commit, with at most 1.72 s unmarked. That was a lighter load, of 64 clients on three cores. The full load did not finish there, so the first sighting was not repeated as it was.
+The last row is not explained. One list cannot be marked in parallel, so a goroutine that allocates may have to wait for the collector. The one run that was traced had no late mark.
 
-**Cost.** One more request and answer for each client at a hiccup.
+The seed's three runs before the fix had 30, 6 and 7 late marks. One after it had none, with 1.85 s at most, although tests shared its cores.
+It still failed, for two [slow recoveries](bug-slow-recovery.md) of 77 and 42 s, which were marked stale. [A second](fault-checker.md#after-the-fixes-for-late-marks-and-slow-takeovers), alone on its cores, had no late mark either.
 
-## Slow links
+**Cost.** One file and one goroutine in a program that has a client, and a look at each client 20 times a second.
 
-A round trip adds its whole length to a result's age: half in the bound on the node's clock, and half on the way. With the slack, idle results on a satellite's link turned stale about every second. Asking at 1.5 s did not help, since the answer came after the mark.
-So if its quickest ping took over 250 ms, a client asks that much sooner, and again every 500 ms while the mark is that near. The quickest, because a node that answers late from overload must not get more requests.
+**What stays.** Only Linux has the kernel timer. An event cannot come while the callback before it runs, or while the process does not. `Result` is right in all those cases.
+A node's own timers can be held in the same way. That was not examined, and can cost only time.
 
-Marks in 30 s among three idle clients of each kind, behind a delaying proxy, on the second of two nodes with PostgreSQL 18. One run each. Messages are those of all six to the node.
+## Slow callbacks
 
-| round trip | marks before, Go and TypeScript | after | messages before | after |
-|---|---|---|---|---|
-| 100 ms | 0 and 0 | 0 | 6 | 6 |
-| 300 ms | 0 and 0 | 0 | 115 | 177 |
-| 450 ms | 0 and 0 | 0 | 142 | 203 |
-| 550 ms | 34 and 53 | 0 | 167 | 363 |
-| 800 ms | 66 and 69 | 0 | 205 | 365 |
-| 1 s | 70 and 76 | 0 | 227 | 361 |
+Reading both clients found three more ways, none of which the recorder had met.
 
-The fake engine's `Expect` had passed over every await, and could take a client's own for that of a `WaitFor`. It now passes over only one for a position that the client has.
+| Client | Fault | Fix |
+|---|---|---|
+| both | After a callback that was slow over the event `live`, the next step or the end of the connection came before the mark. | The clock is asked again after that event. |
+| Go | `Changed` did not fire for the mark while a callback ran. | A client that has both callbacks and a caller of `Changed` has a timer for it. |
+| TypeScript | All listeners of a subscription got the state from before the first was called. | Each reads it anew. |
 
-**Tests.** `client`'s `TestAnIdleClientStaysLiveOnASlowLink`, `TestTheMarkComesAQuarterSecondEarly` and `TestTheMarkComesBeforeTheEndOfAConnection`; `conformance`'s `TestResultsThatAreAboutToTurnStaleAskForProgress`. `e2e`'s `TestAClientThatWasStoppedMarksItsResultBeforeItShowsAnother` stops a client for over 2 s while a step reaches its socket. See also `client`'s `TestAStepBehindASlowOneInItsBatchIsStale`.
+Time in a socket's buffer or in a batch was already covered: freshness is dated by the node's clock, and judged before each step.
+
+**Tests.** `TestTheMarkComesThoughTheClientsTimerNeverFires`, `client/callbacks_test.go`, and the two tests of slow listeners in `freshness.test.ts`.

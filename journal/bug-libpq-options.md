@@ -12,3 +12,14 @@
 **Cost.** A command now stops if its environment has `PGGSSENCMODE=require`, `PGSSLCRL` or `PGSSLCRLDIR` with TLS, or `PGREQUIREPEER` with a socket. It used to connect without that protection.
 
 **Tests.** `TestLoginsGoAsWithLibpq` in `dburl`, and `TestBenchOnARunningClusterTakesLibpqsOptions` in `e2e`.
+
+## Each option
+
+This is the detail that the manual leaves out, as it stood at commit 982cbe97.
+
+For TLS, add `?sslmode=verify-full&sslrootcert=ca.pem` to the URL, as for libpq, whose variables such as `PGSSLMODE` and `PGHOSTADDR` count too. Its options for keepalives, GSS, load balancing, `sslcompression` and `sslkeylogfile` are ignored.
+Those that ask for security which Fanlight lacks are refused, also from the environment: `gssencmode=require`, `sslcrl`, `sslcrldir` and `requirepeer`.
+So are logins by OAuth or SCRAM keys. Nodes must reach
+the primary directly, because a connection pooler does not keep a session's settings. So must every other command. Each login sends its settings in `options` and reads them back,
+so a pooler, or a proxy that changes them, gets an error that says so before anything is set.
+If the URL lists several hosts, every command passes over the standbys, and nodes [follow one by a rule](../docs/operations/failover.md#several-database-hosts).

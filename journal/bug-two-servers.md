@@ -90,3 +90,44 @@ The rule takes it for a switchover, and nothing can show otherwise until the pri
 It now asks each second after the hosts that were down at its last look. Looking at all hosts that often would have cost each healthy standby ten times the logins.
 
 With three nodes on two cores, a subscriber was stale 2.3 to 2.4 s after the primary was back, where it took 9.8 to 10.5 s (three alternating runs). The test is `TestTheReaderOfADrillNoticesThatThePrimaryIsBack`.
+
+## Which server nodes follow
+
+This is the detail that the manual leaves out, as it stood at commit a37bd5b3.
+
+With one address in `--db`, nodes follow whichever primary answers there. Your tools must then never lead that address back to a former primary.
+
+`--db` can also list the primary and its standbys, as in `postgres://…@db1:5432,db2:5432/app`. Spell them alike on all nodes, and give each node `--join`. A former primary has no record of the promotion that replaced it, and a drill looks like a failover. So nodes follow a server only if no other listed host takes writes, and one of these holds:
+
+- It is the one that they followed before: the same host, system and timeline.
+- Every other host answers as its standby. One that receives no log must have reached its timeline.
+- The reader saw its server shut down cleanly, and this one's timeline forks past all that the reader got.
+- You named it with `fanlight follow`.
+
+Otherwise results stay stale, and `fanlight status` and the log say why and print the command.
+
+| Event | What to do |
+|---|---|
+| A switchover: you stop the primary cleanly while nodes run, and promote a standby that has all its log | Nothing. Name the primary if the shutdown spent over 10 s on ending its sessions. |
+| The primary crashes or is cut off, and you promote a standby | Run `fanlight follow`, as from your promotion hook. Nodes also go on once all other hosts are standbys of the new primary. |
+| Two hosts take writes, as in a drill, or when the old primary starts again after a switchover | Name the primary. The reader looks every 10 s, and each second at a host that is down, so results can come from its server for about that long. |
+| One of those two then stops | Name the primary all the same, or make the other its standby. |
+| You restore, upgrade or move the database onto a listed host | Name it, unless all other hosts are its standbys. |
+| A first start, or all nodes have lost their disks, while a listed host is down | Name the primary. |
+| A standby is down, silent or full, or refuses the login | Nothing. Nodes cannot see its promotion meanwhile, and the log warns of one that refuses. |
+
+Take a standby out of `--db` before you promote it for a drill. Otherwise results go stale, or come from the drill if a node's last news of the primary is a clean shutdown and it cannot reach it since.
+
+### `fanlight follow`
+
+`fanlight follow --admin URL HOST` tells any one node that `HOST` is the primary. The port can be left out if that leaves one host. The node waits up to 10 s for that host to take writes, and otherwise fails and changes nothing. When the command succeeds, the word is on that node's disk, and its peers have it a moment later.
+
+Nodes then pass over these, even if they take writes:
+
+- A server on an earlier timeline that they had followed, or that takes writes at the time.
+- The server that they left, if it is of another system, as after an upgrade.
+- Any other that takes writes at the time, until it restarts.
+
+### `--db-fenced`
+
+With this flag, nodes follow the only host that takes writes without the command, if its timeline is later than the one that they followed or they have followed none. Give it only if your tools stop the old primary for good before each promotion of a listed host. A drill would otherwise draw the nodes away whenever they lose the primary. Two hosts that take writes still make results stale.

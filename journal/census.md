@@ -20,7 +20,7 @@ Each ID that has ended since the tick must be in the stream with a commit record
 Once all IDs of a snapshot are ticked off, that snapshot answers for commits as a tick's would.
 
 Anything else ends the census, and a tick follows: an unknown ID, a long record, a reload, or four glances that pass nothing. There is also a tick every 100 ms.
-So built-ins are still scanned after every transaction that could have edited one. A census needs 2,000 commits a second.
+So built-ins are still scanned after every transaction that could have edited one. A census needs 2,000 commits a second. Around a bulk update [it is more patient](a-dammed-stream.md).
 
 Savepoints, writes to unpublished tables and other databases all give unknown IDs. If they spoil a census within 15 ms, the next waits for up to a second,
 and the fence ticks as before. **Such a workload gains nothing.** A commit record's length tells roughly how many subtransactions it has, but not which.

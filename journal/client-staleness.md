@@ -19,7 +19,7 @@ The bound errs in one direction: a result can only seem older than it is. A ping
 
 To a client, a dead primary, a node that is cut off and a silent node all start as silence.
 
-- It pings after 1.4 s. A node that does not answer in another 1.4 s is left.
+- It pings after 1.4 s. A node that does not answer in another 1.4 s is left, or sooner for a link that has opened meanwhile.
 - A node that answers says whether it is ready. If it is not, the client asks another node, before signing in there, and moves only if that one is. So a dead primary causes no storm of resumes, and a node that is cut off does not keep its clients.
 
 ## Measured

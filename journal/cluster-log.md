@@ -36,3 +36,26 @@ One checkpoint at the head would lose the past that clients resume in, and two w
 A checkpoint of 10 million rows is 474 MiB. It took 10 to 11 s at 0.3 cores, and raised a follower's p99 from 7 to 11 ms meanwhile. Syncing it every 1 MiB instead of every 8 shortened the log's own syncs beside it, at the p90, from 2.1 to 0.5 ms.
 
 A first copy of those rows reached 7 nodes in 18 s, of which the copy itself was 9 s. A copy of 10 million narrow rows reached 20 nodes in 15 s, with 5 taking it from the reader and at most 3 from any other. Four nodes were ready 5 s after a restart of all of them, with little log to replay.
+
+## The files on a node's disk
+
+This is the detail that the manual leaves out, as it stood at commit a37bd5b3.
+
+| File | Content |
+|---|---|
+| `node` | Nothing. It marks the directory as a node's. |
+| `checkpoint` | The format of the checkpoint, and which image holds it. |
+| `image-*` | The checkpoint: the tables at one position, compressed, as a [Pebble](https://github.com/cockroachdb/pebble) database. It stays `--history` in the past, so that replaying the log after a restart brings back what clients can resume in. |
+| `timeline` | If `--db` lists [several hosts](../docs/operations/failover.md#several-database-hosts), the server that the cluster follows, and those that are in doubt or ruled out. |
+| `strikes` | A count against the starts that took much memory and did not get through the log, while there are any. |
+| `*.log` | Batches, in segments of 16 MiB, synced every 100 ms. A torn tail is cut off at start. |
+
+The checkpoint moves on after each 32 MiB of log, or a quarter of `--max-log-mib` if that is less, by writing the rows that have changed. A table that is all in memory is written whole after a huge transaction, a change of its key or a dropped column. One without a primary key is also written whole once after a restart. So is a table 64 checkpoints after its first change, which takes its [old values](../docs/operations/security.md#deleted-rows) off the disk.
+
+The checkpoint also moves on `--history` after a table is dropped, emptied or left out, and the log up to there is then deleted, so that its rows leave the disk. A [large table](../docs/operations/large-tables.md) waits until nothing can read it, which takes another `--history` and up to 512 commits. What a node needs to catch up is spared, until 15 to 30 s after it last took any. Writing rows uses at most a third of a core, and merging files at most one. Either can take up to 20 times the largest row in memory. A node whose tables are a whole log behind takes no more batches until they catch up.
+
+Each block of the image has a checksum, which is checked whenever it is read: at a start, for a query, in a merge and when a peer takes the checkpoint. A node that finds damage gives its copy up, and takes a peer's or copies the database.
+
+Every file, the control row and the peer protocol carry a version. A node refuses a later one, and leaves the data alone. It converts the checkpoint of 0.2.0, from its own disk or from a peer. It counts a still earlier release's as none, refuses that release's peers, and takes over its lease, with a new history, once that has stood still for 3 s. So releases that differ in these cannot be upgraded one node at a time. The exception is 0.2.0's peer protocol, which nodes still speak.
+
+Peers use TLS 1.3 with a key derived from the cluster secret, and check each other's in both directions. Connections that have yet to show it may take a 64th of the node's open files, from 8 to 512, and past that the oldest is closed. The secret [can be replaced](../docs/operations/security.md#replacing-keys-and-secrets) one node at a time.

@@ -79,3 +79,37 @@ The counts follow from the rows, so the first copy, the stream, a later copy and
 format. A table gets keys by bytes only while it has a clash. The cost is a rebuild of that table at each end.
 The store's benchmarks moved by less than their noise: `BenchmarkBulk` took 14.4, 18.0 and 17.0 ms before, and
 18.1, 18.1 and 14.9 ms after.
+
+## Resets that could not be spared
+
+This is the detail that the manual leaves out, as it stood at commit 982cbe97.
+
+| change | resets |
+|---|---|
+| an index, `VACUUM`, `ANALYZE`, a comment, a temporary table | nobody |
+| a policy for `INSERT`, `UPDATE` or `DELETE`, a foreign key, a storage option, an empty partition, `TRUNCATE`, `VACUUM FULL` | nobody |
+| a new, renamed, altered or dropped column | queries that take in the table's whole row, as by `*`, or that use that column's name |
+| a grant on a table | its readers who have the grantee's rights, if the grant is of `SELECT` |
+| any other change to a table or view, including a partition that goes, or comes with rows | its readers, and not those of a namesake in another schema |
+| a function, type or operator | queries that use its name, in any schema |
+| a new operator, or an extension's overload for its own new type | only those uses of the name whose arguments could fit it |
+| installing an extension | as for each of its objects. `hstore`, `ltree`, `cube`, `isn` and `intarray` also drop an operator `~` as they install, so that name counts |
+| a schema | queries that use it, or the name of anything in it. A table's name counts only where it is written without a schema. |
+| a role or its memberships | queries that run with its rights |
+| `ALTER ROLE … SET`, `ALTER DATABASE … SET` | nobody for a setting that no query can read, such as `work_mem` or `statement_timeout`; otherwise all that run under it |
+| a cast between existing types, an edit of one of the server's own functions, operators, types, casts or collations | everyone |
+| a reload of the configuration, a restart, a promotion | queries that depend on a changed setting. Amid writes, also [those that another value could change](../docs/reference/settings.md#reloads-and-restarts). |
+
+Two grants or options for one table in quick succession, as in one transaction, look like a change that was undone, and reset all its readers. So do two settings
+for one role or database, and resetting its last one. A change during a takeover or an outage
+resets all readers of that table, or all that run under that setting.
+
+A deleted catalog row stays for as long as a slot or an old snapshot needs it, which is about 30 s unless one lags. Three kinds
+look like a change that was undone, and can reset their subscriptions again meanwhile, as at a takeover. One is a table or type that has
+moved to another schema, or whose name another has too. The others are a membership on version 15 and the last setting of a role or
+database, if the reader did not see them come and go one by one, the server has restarted since, or no slot keeps them.
+A dropped function or operator can do so when another one changes. One that is not yet committed looks the same, so the reader holds commits for
+up to 0.75 s while such rows keep coming. An extension whose transaction stays open beside another change can still reset all uses of its names, such as `=`. A new reader that starts before a change which the last one
+had delivered also repeats that change's reset.
+
+A subscription that changes of several kinds touch in one span gets the reason `roles` if one is to its roles, and otherwise `schema`. A whole outage is one span.

@@ -100,3 +100,33 @@ Nothing was wrong or reset. The noise is larger than the 1 ms that we allowed ou
 - A change to a table's row in `pg_class` cannot be told from a revoked and restored grant. So `TRUNCATE` and `VACUUM FULL`
   reset its readers, as a new column did until [its updates were counted](harmless-migrations.md). An index, `VACUUM` and `ANALYZE` do not.
 - A grave [without an OID](bug-promises-2.md) can cause a second reset while a slot keeps it.
+
+## What the setup does in full
+
+This is the detail that the manual leaves out, as it stood at commit 982cbe97.
+
+| flag | does |
+|---|---|
+| `--db URL` | Names the database, with its owner's login or a superuser's. Later runs need the same login. |
+| `--leave-out SCHEMA.TABLE,…` | [Never publishes](../docs/guide/publishing.md#which-tables-are-published) those tables. `*` stands for any text. A name matches letter for letter, and as SQL reads it, so `public.ApiKey` and `public."ApiKey"` both work. The setup lists what each part matches, and warns of one that matches nothing. It replaces the last list, and `''` clears that. The stand-in refuses it. |
+| `--setting`, `--fixed-setting` | Say what subscribers have for [a custom setting](../docs/reference/settings.md). The setup lists the settings that still need one of them. |
+| `--engine-password S` | Sets the engine role's password. Without it, the first run makes a random one, and later runs keep it and print a URL without it. |
+| `--uncapped-slot` | Goes on though `max_slot_wal_keep_size` is unlimited and the setup cannot set it. It is for a service that bounds the log in its own way, and `status` then does not report it. |
+| `--print` | Prints the SQL and runs nothing. If you run it yourself, also set the role's password and `max_slot_wal_keep_size`. |
+| `--undo` | Removes everything in the next table, except the last three lines. Stop the nodes first. If objects of yours are in Fanlight's schema or depend on it, it names them and changes nothing. A role that has privileges in another database stays, without a login. If the schema is already gone, it finds the role only under the database's present name, and one with such privileges keeps its login, with a warning. With `--print`, prints that SQL. |
+
+It locks none of your tables, and is safe to run again, also while nodes run. It needs version 15.14, 16.10, 17.6 or 18.0, or a later minor
+release, because older ones can send outdated rows. Nodes check that too. It also needs `wal_level = logical`,
+the encoding UTF8, a free replication slot and a free WAL sender. It refuses a schema, publication or role that has one of
+the names below and is not its own.
+
+| Fanlight adds | why |
+|---|---|
+| the role `fanlight_<database>` | Nodes log in as it. It has `REPLICATION`, `BYPASSRLS`, `pg_read_all_data` and a connection limit. It can write only Fanlight's control row, and have tables published. If built-in functions were revoked from `PUBLIC`, a superuser's setup grants them to it, so run that again after such a change. Treat its password as access to all data on the server, as with any replication role. |
+| the schema `fanlight` | It holds the control row, and the functions that describe and publish your tables. Those that publish run as the login that ran the setup. The row's table is unlogged, so it reaches no standby and no publication. The sequence `fanlight.lease` and its comment keep the nodes' peer addresses and history across a crash. Any login can read both, for `pg_dump`. |
+| the publications `fanlight` and `fanlight_by_index` | The second has the tables whose replica identity is `USING INDEX`, and the first has the rest. |
+| the empty publications `fanlight_options_<n>` | The newest has the setup's options as its comment, where an older dump cannot replace them. Each change of options, and each rename of a table that is left out, adds one. The old ones stay, since `pg_restore --clean` expects them. |
+| the slot `fanlight_<database>_<n>` | A node creates it. Each new copy of all tables takes the next number. A hash stands for a name of over 32 characters, or with any but small letters, digits and `_`. Nodes drop the slot that a renamed database leaves behind. |
+| `REPLICA IDENTITY FULL` on published tables that have no replica identity | PostgreSQL would otherwise refuse your updates of them. It stays when the table gets a primary key, since Fanlight cannot tell whether you have asked for it since. `REPLICA IDENTITY DEFAULT` then saves log. The reader sets that itself only [where `FULL` fails your updates](../docs/guide/publishing.md#postgresqls-rules-for-a-published-table). |
+| a search path without `"$user"` for the database | Only if you have a role named `fanlight`, whose tables would otherwise land in Fanlight's schema. If the setup cannot do that safely, it says what to run. Restart open sessions afterwards, and run the setup again if you make the role later, or restore a dump into another database. |
+| `max_slot_wal_keep_size = 10GB` | Only if there was no limit, the server has no other slots and the login may set it. Otherwise the setup fails until you do. Run it again after `pg_upgrade` or a failover, which can lose the setting, as `status` then says. It keeps the disk from filling while all nodes are down. Past it, the nodes copy the tables again and subscribers get a reset. |

@@ -43,6 +43,8 @@ has it computed again. An allowance that is counted in advance would have ended 
 
 Writing staged rows into slabs before the commit, which may save 5 of `Apply`'s 8 ms, [came later](path-of-a-commit.md).
 
+Grouping has since [left the goroutine that applies commits](drafting-ahead.md).
+
 ## A forecast that never ended
 
 The first full run of the suite failed `TestEveryStepOfForeseenCommits`: one of its eight commits was foreseen. No step was wrong. On many cores it failed 150 of 150 times.
@@ -53,3 +55,14 @@ The first full run of the suite failed `TestEveryStepOfForeseenCommits`: one of 
   Each client now sends one. The test's bound is unchanged.
 
 The first guess, that routes in rear lanes were not counted, was wrong: all lanes share one index.
+
+## Trying to break it
+
+A model that had written neither the forecast nor [drafting ahead](drafting-ahead.md) found no wrong answer in them. The random writer's entries nearly always insert, so the older random tests seldom used a guess. Two new ones do:
+
+- `TestGuessesAmidEvictionsMigrationsAndRestarts` compares each commit with that of a store which never guesses. It fails without the check of the view, of the gaps, of the count, of a claimed slot or of `Prefetch`'s header.
+- `TestInterleavedLargeTransactions` keeps three open on PostgreSQL, amid savepoints, new keys, TOASTed values, odd dates and numbers, migrations, kills and ended senders. It compares every step of 300 users.
+  Seven seeds ran 62 rounds, one of them on version 15 and one with the race detector. In two that were counted, the nodes took 247 tables whole, picked 14, netted 112 and used 64 forecasts.
+  A round takes about 10 s, so it runs only with `-interleaved-rounds`.
+
+Reading found one leak, which has no test. If a dial could not make its timer, it closed the socket that `WrapQuiet` had replaced, and left the new one open.

@@ -65,3 +65,35 @@ checks that each field listed for SQL has a reader. What the PL/pgSQL parser lea
 Keys were matched by their bound expressions, in which a subquery's columns are already expanded. Computing those columns
 below the group would tell them apart, but would evaluate `10 / b` for rows that a `CASE` in an aggregate guards. So they
 get stand-in variables while the query is bound, and the expressions are put back afterwards.
+
+## The exact rules for functions
+
+This is the detail that the manual leaves out, as it stood at commit a37bd5b3. [Some of these refusals have gone since](eleven-applications.md#what-was-added).
+
+A function's body becomes part of the plan, so a change to a table that it reads reaches the result
+at that commit. Overloads, defaults, named, variadic and polymorphic arguments, `STRICT`, `SECURITY DEFINER`,
+`SET search_path`, and results that are sets or rows all work. A function may be declared
+`VOLATILE` if its body is not. A function is refused if it calls itself, even through a policy, other than as `RETURN f(…)` in PL/pgSQL. So is one that takes a row or a default for a polymorphic argument.
+
+On PostgreSQL, a function may take a row of a table or view, as in `USING (may_read(docs))`, and be called as a computed
+field, `d.caption`. The stand-in cannot create such a function.
+
+| language | supported | refused |
+|---|---|---|
+| `sql` | one `SELECT`, as text, `RETURN` or `BEGIN ATOMIC` | several statements, writes |
+| `plpgsql` | variables, also `record`, `%TYPE` and `%ROWTYPE`; nested blocks; assignment, also to a field; `SELECT … INTO [STRICT]`, `PERFORM`, `FOUND`, `IF`, `CASE`; `LOOP`, `WHILE`, `FOR`, `FOREACH`, `EXIT`, `CONTINUE`; `RETURN`, `RETURN NEXT`, `RETURN QUERY`; `RAISE`, `ASSERT`, `EXCEPTION`, `GET STACKED DIAGNOSTICS`; `OUT` parameters, `NOT NULL`, `#variable_conflict` | cursors, `EXECUTE`, `GET DIAGNOSTICS`; `FOREACH` with `SLICE` or several variables; assigning to an element, or to a field of a parameter; `ALIAS`, `COLLATE` or a `record`'s default in a declaration; a record's field whose type depends on the branch taken or the round of a loop. When they are reached: `SQLERRM` outside a `RAISE`, and catching an error amid the rows of `RETURN QUERY` or `FOR` |
+
+A loop fails with `54000` after 100,000 rounds. No handler catches Fanlight's own refusals and limits. While a handler
+catches the error of a subquery, every change to that subquery's tables runs it again.
+
+PostgreSQL prints the parameters of a `RETURN` or `BEGIN ATOMIC` body by name, and a call is refused if that has two meanings. So it is
+if the function has the name of a table or alias in its body and a parameter that of one of its columns, or if two parameters lack a name
+beside others that have one. So too with an `OUT` parameter before an input, if it is a row or has an input's name. Rename it, or quote the body.
+
+Guards work as in PostgreSQL. Each statement that is reached is run, and may fail, even if nothing reads its
+result. Arguments, variables and results take the modifiers, constraints and collations of their domains. A
+statement that PostgreSQL would reject, as for an ambiguous name, fails only when it is reached. Inside a policy,
+`RAISE` prints `<hidden>` for a value that comes from a row.
+
+A helper keeps its [probes](../docs/guide/scaling.md#queries-that-scale) unless a row and a subquery together decide whether it raises an error, or it
+sets a variable to an expression of the row that can fail and is not [simple](../docs/guide/scaling.md#simple-expressions). A subquery that may fail only on bad data, as by a division, is run on the rows that the probes find, [like any condition](../docs/reference/sql.md#errors-that-depend-on-rows).

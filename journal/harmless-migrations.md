@@ -48,7 +48,7 @@ One run each on PostgreSQL 18, side by side on three busy cores, beside 200 sche
 | the same names | 4.0 s | 2.1 s |
 | new names | 2.0 s | 1.6 s |
 
-The rest is work that grows with the whole catalog, which is still read and shipped at each change.
+The rest was [work that grew with the whole catalog](large-catalogs.md).
 
 ## What it gains
 
@@ -70,7 +70,7 @@ In 1,482 commits on PostgreSQL 18 and 706 on 15, no result was wrong and no step
 ## Columns
 
 A column's row is counted as its table's is. Each gets one of three answers: unchanged, changed (straight from one description to the next), or unknown. `history.go` judges the counts, and does no I/O.
-An unknown column is doubted by its old and new names. A dead row under any other name doubts the table, and a former name is doubted for as long as it has one.
+An unknown column is doubted by its old and new names. A dead row under any other name doubts the table unless that name [can be spelt out](bug-promises-8.md#a-column-that-comes-and-goes), and a former name is doubted for as long as it has one.
 A new file is no longer a reason for doubt, so `TRUNCATE` is one step, and `VACUUM FULL` is nothing.
 
 A new reader cannot count, but the stamp now has each namesake's own digest. A relation that still has its digest is spared.
@@ -100,7 +100,7 @@ Renaming labels in the nodes' own rows would cover the other tables too. It was 
 
 ## What is left
 
-- Two updates of a table's row that do not explain themselves, within one look, reset its readers. Two grants in one transaction do. So does a next migration that commits during the look.
+- Two updates of a table's row that do not explain themselves, within one look, reset its readers. Two grants in one transaction do.
 - A takeover or an outage resets all readers of the tables that changed in it.
 - Functions, types and a table's row type still go by bare name. [Partitions](partitions.md#limits) have their own limits.
 

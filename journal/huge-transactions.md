@@ -62,3 +62,17 @@ differed less between the versions than between the runs, which was up to twofol
   heartbeats on a slow link. So over a link of 200 MB/s these 886 MiB add about 5 s for each level of the tree.
 - Applying later commits on other tables first. They would have to be hidden from every query that reads both.
 - A change of a table's key, or a clash of keys, still copies that table through memory.
+
+## What an operator can meet
+
+This is the detail that the manual leaves out, as it stood at commit a37bd5b3.
+
+A transaction of any size is one step, and takes a few hundred MiB of memory beyond its rows, and for a moment two or three copies of its largest row. The rows that it replaces stay in memory for `--history`, as always.
+
+- Past 16 MiB it waits in an unnamed file in `--dir`, on the reader and then on each node that receives it. With its place in the log, the reader needs disk for about three times its compressed size, and other nodes for twice. The files go about two minutes after its end. The log may pass `--max-log-mib` by one such transaction.
+- A node writes it to the tables in slices, which no query sees before the last. Later commits wait, and all results are marked stale meanwhile.
+- From about a million changed rows, or 256 MiB, the queries on its most changed tables are computed afresh, within [the limits for starting one](../docs/reference/limits.md#limits). Their subscribers get the difference as an ordinary update.
+- A node that dies in it applies it again from its own log, or gets it from a peer. If the reader dies before any other node has it, or a migration ran while it was open, the database sends it again.
+- If the reader is replaced soon after it, PostgreSQL decodes it again before it sends anything, which takes about as long as the first time.
+
+The rows that commits replace stay in memory for `--history`. Those of over 16 KiB share the large values that did not change. Together they may take a quarter of the node's memory, which is the least of the machine's, its control group's, its `ulimit` and `GOMEMLIMIT`. Past that the node logs a warning and keeps a shorter history, so a client that was away for longer gets the reset `expired`.

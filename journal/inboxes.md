@@ -63,7 +63,7 @@ in three alternating runs. They include the later changes below.
 | 500 users open and close a query | 64, 62, 61 | 24, 23, 27 |
 
 **Inboxes lose twice.** Moving a route costs about a fifth more, probably since it is added twice. And a burst's letters are all made before a bystander's,
-where a rear lane routed for itself. In a profile, a third of that routing walks the routes, and a third grows the lists of letters.
+where a rear lane routed for itself. [Series](series.md) have mended that since. In a profile, a third of that routing walks the routes, and a third grows the lists of letters.
 
 On PostgreSQL 18, `slice` with `history=2` ran once with each, for 43 s at 12,000 tx/s on one node of 4 cores. **That pair shows no gain.** The host withheld 6 CPU-seconds
 from the first and 11 from the second. Only the second was audited, and none of its 125,765 results was wrong. A run at 20,000 tx/s was not valid on 16 cores.
@@ -124,6 +124,19 @@ We had expected seated routes to save half a core there, and **they saved nothin
 - **A full inbox's routes are evicted** by the router, so watchers who are behind stop costing it anything. `scale-hot-row-stalls-everyone` did not show a gain:
   its bystander waits 0.3 s either way, and waited 0.1 s with lanes. A write carries over 170 steps, against 17.
 - **A runner grows its stack at once.** Growing it by steps was 2% of the 8-core node's time. We did not measure again.
+
+### Large nodes
+
+A wide commit that moves routes gained almost nothing from further cores. Shards queued its visits one after another, so all workers were among one shard's users at a time,
+and waited for that shard's lock. Now each shard has a line in that rank, and the lines take turns. These are ms in `BenchmarkDelivery`, as means of 10, in alternating runs.
+
+| cores | moving routes, before | with lines | moving none, before | with lines |
+|---|---|---|---|---|
+| 4 | 180, 201 | 126, 126 | 41, 40 | 37, 46 |
+| 8 | 138 | 61 | 19 | 19 |
+| 13 | 160, 136, 157 | 42, 37, 44 | 14, 13, 14 | 15, 12, 15 |
+
+We have not run that on 16 cores, or at `slice`.
 
 ### The targets for the 40,000-row update are missed
 

@@ -18,4 +18,4 @@ with a time to retry, and its resumes are judged.
 **Null.** Calling every column nullable is right and tiresome. The plan shows which outputs are a table's `NOT NULL` column with no outer join
 between, and any node that it does not know counts as nullable.
 
-Not done: bounds on parameters, a mode that only records, and unions of an enum's labels.
+Not done: bounds on parameters, and a mode that only records.

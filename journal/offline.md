@@ -97,3 +97,25 @@ None of 1,558 saves held another's row, and no new subscription was given one.
 ## Not done
 
 The Go client has no storage, patches or compression. A storm of browsers with large results was not measured with compression.
+
+## What is saved, and what catching up costs
+
+This is the detail that the manual leaves out, as it stood at commit a37bd5b3.
+
+- **Whose rows.** They are kept under the role and all claims but `exp`, `iat`, `nbf` and, beside a `sub`, `jti`. A token with any other claim finds none, so a provider that changes one at each refresh costs a whole load. If such a token is set while no node serves the client, its results go back to `loading`. The four sets of claims that were saved last keep their rows.
+- **One position.** All queries are saved together, at most once a second, and when the page is hidden or the client closed. A result that a migration holds up is left out. Of several tabs, the last to save counts.
+- **Closed queries.** The last 16 stay subscribed and saved, so that their screens open offline too. They count towards [the node's limits](../docs/reference/protocol.md#limits), and are in no event. A new subscription to one starts at the client's position, unless it has `after`. Until 10 seconds after a node has first served the client, all that were restored stay as well.
+- **Erasing.** A query's error erases its rows, and a client that gives up erases all of its own. `client.signOut()` closes the client and erases every user's rows. Clients in other tabs then save no more. `storage.clear()` erases without a client.
+- **No protection from the device's owner.** Rows are not encrypted, and the token's signature is not checked offline. A revoked row stays until the device next reaches a node.
+- **A store that fails** gives the event `unsaved`, and the client works on. If a save fails, the one before it is erased too. A connection waits at most 3 seconds for the saved rows.
+
+These are the bytes in both directions, handshake included, until Chromium has caught up past the history. The result is 4,400 rows, which are 201 kB
+without compression. `TestAnAppOpensOfflineAndCatchesUpPastTheHistory` in `clients` logs them.
+
+| While away | Bytes |
+|---|---|
+| Nothing saved, as at a first load | 61,000 |
+| No row changed | 2,500 |
+| One row changed | 2,800 |
+| 44 rows changed, evenly spread | 14,000 |
+| All rows changed | 62,000 |

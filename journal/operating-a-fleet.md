@@ -58,3 +58,27 @@ it was ready, which costs them a retry of 500 ms. The last run's figures are pro
 
 They could be a second `delivery.Sink`, with its own copy of applying edits, staleness, token expiry and quotas. They are
 instead a Go client of the node's own gateway. That triples the sockets, which is fine for trying a query.
+
+## What status counts
+
+This is the detail that the manual leaves out, as it stood at commit 2557c09d.
+
+If a table's results have waited about 4 s for something in the database, the problems name the table, the cause and the remedy. So do the dashboard and the
+reader's log. Causes are a lock, an open transaction, a restore, a copy that keeps failing, and a busy table without a key. A transaction that holds up the first copy is named too, and so is a stopped node whose longer log the reader awaits.
+Notes are no problems: they say [what a failover would cost](../docs/operations/failover.md#a-failover-without-a-copy). In JSON they are the reader's `notes`.
+
+| Figure | Meaning |
+|---|---|
+| state | `ready`; `behind` while it starts or is more than 2 s behind; `draining`; or `down` if the node that was asked cannot reach it. A node that is down leaves the list after a minute, unless it is in the `--join` of the node that was asked. |
+| role | The [reader](../docs/internals/replication.md#the-lease), the standby or a follower. |
+| commits | Those that changed a published table. Heartbeats do not count. |
+| delay | From a commit until the node has written its steps to the sockets, over the last 10 s. Each batch of commits counts once, however many users it reaches, so a bulk change weighs less here than in [`bench`](../docs/internals/bench.md). It includes the difference between the database's clock and the node's. |
+| lag | How far behind the database a result may be, by the last heartbeat. It compares no clocks, and is up to about 400 ms when all is well. |
+| unconfirmed log | The database's log that the reader has read, and that a majority does not yet have on disk. PostgreSQL keeps this, what it has not yet sent, and the log back to the slot's restart point. |
+| log | The node's own log on disk. |
+| pool | Connections to the database. |
+| windows, children | Live results, and those of them that [inherit](../docs/internals/architecture.md#inheritance). |
+| costliest queries | Time spent on first results and on applying commits, over about the last minute. Queries that differ only in their literals count as one. A parent pays for the rows that its children take. Matching, encoding and sending are not included. Rows are those looked at, once for each operator, and memory is what the live windows took when they opened. All three include the policies. A query with over a fifth of that memory is listed however little time it takes. |
+
+The time on commits is an estimate: each node times about 256 users' shares of a commit a second, drawn
+at random. A node tells 1,024 queries apart, and counts further ones as `(other queries)`.

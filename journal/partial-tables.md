@@ -36,7 +36,7 @@ Other inserts trust the database, so a log that inserts a key twice is not notic
 
 **Pebble's overlapping files are the runs of the merge sort.** A first copy stops its merges, ingests sorted runs, and then replaces each table and index by one scan of itself. That needs no format for spilled runs.
 
-**A peer gets the files.** Entries ran at the pace of Pebble's file writer. `DB.Checkpoint` writes to a directory that is only in memory, whose links are open files. The sender checks every block. A transfer still cannot resume.
+**A peer gets the files.** Entries ran at the pace of Pebble's file writer. `DB.Checkpoint` writes to a directory that is only in memory, whose links are open files. The sender checks every block. Whole files are kept under their hashes, and the next request names them.
 
 **Whole tables have no cap of 2 GiB,** which the plan had for the sake of restarts. A database that fits should not meet the disk at all.
 
@@ -128,16 +128,29 @@ Its first version slept for up to 3 s a round, and a look showed most rows still
 
 `TestATransferIsWholeOrNothing` had become weaker with the transfer of files: it changed only a checksum, and its bad name came with no image, which fails anyway. Both are mended.
 
+A second attempt, on packed rows and resumed transfers, found no wrong answer either, and these faults:
+
+- **A dropped column's values could outlast the save that was to remove them,** until another came. Only a save planned a scrub, and only if none was pending. So a restart forgot it, and
+  a second drop was passed over. No rows were packed meanwhile. Now a load plans one too, and a later drop replaces the plan.
+- **A peer whose files had the receiver's names and other contents hashed them all in silence,** and a receiver gives up after 5 s. We found that by reading, since it takes gigabytes. Each now gets a line.
+- **The manual promised too much.** With a history of 1 s on a quiet database, a dropped table's rows were all on disk after 10 s, and gone after 70. The engine forgets 512 heartbeats at a time. The manual now says so.
+
+These held. All six workloads passed their audits at `small` with 1 MiB and a killed reader, in 530,000 results. `TestColdRowsStayRight` ran 66 rounds, and `TestPackedRowsThroughPowerCuts` is new.
+With 300,000 wide rows, a transfer resumed from another peer, began again once its kept files were damaged, and a later copy survived the loss of the reader that had its rows on disk.
+That copy took 260 MB on three nodes against a budget of 1 MiB each, for under 30 s: **a table that is copied again is whole until a checkpoint has it.**
+
 ## Not done
 
-- Huge transactions, later copies of a table, a new key and a first clash are not within the budget. They need saves between slices, with their progress in the record.
-- Tables without a key are always whole. A large table's deleted rows leave the disk only when merged.
+[Cold rows under load](cold-rows-under-load.md) has the later work, and `archive`. [Commits beyond memory](commits-beyond-memory.md) has huge transactions, new keys and tables without one.
+
+- A first clash is not within the budget.
+- A large table's deleted rows leave the disk only when merged.
 - Each use of memory has its own bound, and nothing bounds their sum.
-- Any slow read can ask for an index on the disk, even one for a rival plan or a common parent. Which reads asked for the two further indexes is not known.
-- No run at full load has lasted 15 minutes, or had 100 million rows.
-- One table is copied over one connection, and no time left is shown.
-- Equal fetches are not shared, and the ranges of one read wait one after another.
-- Merges are not paced, and took 0.23 core under that load.
+- Any slow read can ask for an index on the disk, even one for a rival plan.
+- No run at full load has lasted 15 minutes.
+- One table is copied over one connection. A query by `ctid` would be planned, and so run the functions of the table's indexes.
+- A later copy's unsent rows wait on the disk, but its peak memory was not measured.
+- Fetches that overlap are not shared, and a join's lookups wait one after another.
 
 ## Wrong guesses
 

@@ -80,5 +80,7 @@ With the update every 3 s on such a host, it took 9 to 11 ms from the start of i
 | Find why the commits behind one large update in ten were read on time, and then waited 60 ms in the fence. | A guess is a look after autovacuum's `ANALYZE`. |
 | Read every 0.5 ms, and not every 1. | Taking turns in one run, the median was advanced after 2.5 ms against 3.5, for 1.60 cores against 1.46. We kept 1 ms for the cores. |
 
+[A later entry](drafting-ahead.md) takes up most of those.
+
 Three last runs were to repeat that and the sizes of blocks, and to time an idle follower. None counts: the primary missed its rate in each, and in two the host was seen to withhold 3.5 and 7 cores.
 The follower took 0.32 and 0.35 core in two seconds of its run, as it did before, where the target is 0.2. Nothing here touched its hand-overs.

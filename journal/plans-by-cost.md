@@ -96,3 +96,70 @@ The times differ by less than the noise. An opening makes 2.8 more allocations.
 
 What is left: in the generated test, 24 of 240 queries still have a spelling beyond its bound, by up to about four times. A rival must be twice as
 cheap to win, so two spellings can settle on different plans, and a tenant filter that no policy implies does give a walk that the plain spelling lacks.
+
+## The exact rules of cost
+
+This is the detail that the manual leaves out, as it stood at commit a37bd5b3.
+
+`x IS NOT DISTINCT FROM $1`, `$1 IS NULL OR x = $1` and `x = coalesce($1, x)` count as `x = $1` unless `$1` is NULL.
+A subquery or a joined table with only a broad condition, such as `id IN (SELECT post_id FROM tags WHERE name = $1)`,
+supplies the keys if that is [the cheapest plan](../docs/guide/scaling.md#plans).
+
+Other conditions only filter, such as `<>`, `@>`, regular expressions and a pattern that starts with `%`.
+A `LIKE` on a column is tested before a policy that runs a subquery for each row.
+
+`ORDER BY … LIMIT` holds little more than the rows that it returns if the order starts with columns or
+simple expressions of one table, in any collation. Any other order holds every matching row. That also goes for a
+`GROUP BY` or `DISTINCT` over a join, if the order is by one table's columns and includes its primary key.
+
+A row that `EXISTS`, `IN` or a policy's subquery rejects costs about 200 bytes, to notice when that changes. It costs a few
+kilobytes if the subquery reads hundreds of rows or `now()`, or depends on the row only through an expression such as `lower(email)`.
+
+`GROUP BY` over a join holds the groups and not their rows, if the aggregates read one table, which is joined by equalities on
+integers, text, UUIDs or booleans. Their arguments must be unable to fail, so `sum(price * quantity)` holds the rows. So does a join inside a view that reads with
+its owner's rights, if you add a condition that can fail or reads `now()`. Unless each group comes
+from one value of the joined columns, only `count`, `min`, `max`, `bool_and`, `bool_or` and an integer's or `numeric`'s `sum` qualify, without `DISTINCT`.
+
+A node builds the indexes that probes and orders need by itself, up to 12 for a table. Together they may take
+256 MiB and half the size of all rows. What a key has beyond 256 bytes counts eight times, and an index that outgrows the budget is dropped. The first
+subscriber to need one waits for it, unless its own rows are a small part of the table.
+
+An aggregate over 256 rows or more of one table, also before a join, is [added up once for all users](../docs/internals/architecture.md#shared-work) who ask
+with the same parameters. Each further user pays only for the groups, so a tenant's dashboard opens at once, and a bulk
+update costs little more than the results that it changes. That holds for `count`, `sum`, `avg`, `min`, `max`, the
+variances, the boolean and bit aggregates, and any aggregate with `DISTINCT`. Each user counts the rows alone if:
+
+- an aggregate's argument or a grouping key reads a claim, or a column of an outer query. `WHERE` and `FILTER` may;
+- a condition compares a column with a time that moves within a second, as `at > now() - interval '30 days'` does. That also keeps about 1 KiB for
+  each row. `current_date - 30` and `date_trunc('hour', now())` are shared, and keep nothing;
+- a policy or a view hides rows, and a condition, key or argument uses more than comparisons, `CASE`, `LIKE`, arithmetic and a few cheap functions such as `date_trunc`
+  and `->>`, with constants of up to 64 bytes. The time of anything else could tell of a hidden row;
+- the query has another aggregate, such as `array_agg`;
+- the columns that the policy and such conditions read, the keys and the `DISTINCT` values make nearly as many groups as there are rows.
+
+These are made of a table's columns with `lower`, `upper`, `btrim`, `length`, `->`, `->>`, `#>`, `#>>`, `date_trunc`,
+`abs`, `+`, `-`, `*`, `/`, casts, comparisons, `COALESCE` and `CASE`, in about 20 parts at most. They have no parameter, no
+claim and no `numeric` arithmetic. Numbers may stand only as a result of `CASE` or `COALESCE`. So `likes - dislikes` is one, and
+`abs(x - 7)` is not, since each user might want an index of their own.
+
+Six of a table's 12 indexes may be on such expressions, on enums, on collated text or [for searches](../docs/reference/search.md#cost), with keys of up to 512 bytes on
+average. Without an index the answer is the same, and each read goes through all the rows that the other probes leave.
+
+A query has up to 12 plans, and each subscription runs the one that is cheapest for its user and
+parameters. The plans differ in the table that a join starts from and the order of the others, in which
+subquery, joined table or `OR` narrows a scan, and in which policy is tried first. So you need not arrange a query's
+tables, name its policies or leave out a tenant filter to suit Fanlight. There are no statistics to collect.
+
+- A subscription that costs under about a millisecond and 48 KiB keeps the plan that it starts on. Past that, the
+  other plans are tried beside it, and one takes over if it costs less than half. Trying them can make the start take a few times as long.
+- A live subscription that has doubled in size, or does much work that changes nothing, chooses again. Its client notices nothing.
+- All plans give the same rows in the same order, ties included.
+- A unique index can make a plan cheaper, but no result depends on one. Only a table's key is taken to mean one row.
+- A query fails only if every plan does, or once its first plan has and the failures have used up the limit on time. So a division by zero on a row that is not in the result may go unnoticed, as it may in PostgreSQL.
+
+A query has only one plan if it calls a function that has a `RAISE`, or must sort rows of a table that has no primary key, or limit or number rows whose key the user may not read. A join keeps its order if it
+has over 12 tables, or if one is itself a join under a `GROUP BY`, a `UNION` or a window function. Of many independent choices in one query, at most two or three are changed together.
+
+The first plan comes from the schema. It takes a column to be selective if it is
+part of a key or a foreign key, is a UUID, is an integer that leads an index, has a name that ends
+in `_id` or `Id`, or is compared with a claim or with another table's column.

@@ -88,3 +88,52 @@ explains only the first 2.7 s. A paused node reads nothing, so its sender's sock
 sender, it blocks in sending its last error, and keeps the slot. The reader waited 2 s for the slot, gave up, and evicted
 again, and only that second signal freed it. `TestEvictionEndsASenderWhoseSocketIsFull` failed on 15 and 18. Eviction now signals
 again every 10 ms. That fits the recorded case, whose logs I did not have.
+
+## Generated columns that are refused
+
+This is the detail that the manual leaves out, as it stood at commit 982cbe97.
+
+From version 18 nodes get stored generated columns from the log, whatever their type. Before 18 they compute them, and a query
+that reads one that they cannot compute, such as a `tsvector` in [another language than English](../docs/reference/search.md#text-search) or one that calls your function or operator, is refused. That is also so on 18 if the table's indexes or
+statistics call a function whose owner lacks the rights of the setup's login, because the copy would run it.
+
+A stored column that nodes compute is also refused, with `0A000` and its name, in these cases. The table's other columns are still answered.
+
+| The column | Remedy |
+|---|---|
+| has a stored value that its expression does not give, as after `numeric(10,2)` was widened. Each copy checks that, with one more scan of the table. | Compute it again with `UPDATE t SET a = a`, for a column that it depends on. Then run `ALTER TABLE t ALTER c TYPE …` with the type that it has, which starts a copy. |
+| cannot be checked, since that could run a function of such an owner. An index on `f(column)` is no obstacle. One that calls such a function on constants, through another, as an operator or with default arguments is, and so is one in the column's domain or cast. | Run `ALTER FUNCTION f OWNER TO` the setup's login, and start a copy in the same way. |
+| has a check that fails, as for a schema that the nodes' login may not use. | Mend what the reader's log names, and start a copy. |
+| names a time zone that is no constant, or that has no slash and is not `UTC` or `GMT`. An abbreviation depends on the writer's settings. | Use a name such as `'Europe/Paris'`. |
+| names a zone whose rules have changed since the server started. Older sessions write by the old ones. | Restart the server. |
+| has the text of a float or a `bytea`. That depends on the writer's settings. | Cast through `numeric`, or use `encode`. |
+
+If someone edits a publication, the reader puts it right, and the tables that may have missed a change are copied again.
+
+## Reach, left-out tables and locks
+
+This is the detail that the manual leaves out, as it stood at commit 982cbe97.
+
+Nodes hold a table only if a role in their [`--roles`](../docs/reference/node.md) can reach it, so give all nodes the same list. A table is reached if:
+
+- one of those roles may select any of its columns;
+- a view, a policy or a function that is reached reads it. For a function whose body is a string, any mention of its name counts;
+- a `SECURITY DEFINER` function that one of those roles may call mentions it;
+- it is a partition or a child of a table that is reached.
+
+A table that a pattern of `--leave-out` has matched stays out when it or its schema is renamed, when it moves to another schema, and when it is
+detached. To publish one after all, run the setup without that pattern. To keep the pattern, stop the nodes first, and add it again in a second run.
+
+A table that is made and then renamed, moved or detached before the setup or the reader sees it is judged by its traces. It stays out if its primary key is
+named after a matching name. It also stays out if its former name, schema or parent is unknown and could have matched.
+[Further changes can erase the traces](bug-traceless-left-out.md), so list a table's final name too.
+
+| rule | what to do |
+|---|---|
+| `UPDATE` and `DELETE` fail while a table has no replica identity, as after its primary key is dropped. The reader ends that within about a quarter of a second of the commit, but not inside your transaction or while all nodes are down. If an index build or a `VACUUM` has the table by then, that takes another half second, and all tables are copied again. | Replace the key in one statement, or set `REPLICA IDENTITY FULL` before you drop it. |
+| They also fail while a table's identity is `FULL` and a publication of yours leaves out a column, by a list or, from version 18, as generated. If the table has a primary key, the reader sets `DEFAULT` within about a quarter of a second. | Set `REPLICA IDENTITY DEFAULT` with the key. |
+| From version 18 they fail after a table whose identity is `FULL` gets a virtual generated column, until the reader has dropped it from the publication. | Give it a primary key and `REPLICA IDENTITY DEFAULT` first. |
+| `DROP DATABASE`, also `WITH (FORCE)`, `ALTER DATABASE … RENAME` or `SET TABLESPACE`, and `CREATE DATABASE … TEMPLATE` fail while nodes run. | Stop the nodes first. |
+| `ALTER TABLE … SET UNLOGGED` fails. | Leave the table out first. |
+| From version 18, `ALTER TABLE … SET EXPRESSION` fails for a virtual generated column. | Drop the column and add it again in one statement, or leave the table out first. |
+| Adding or dropping a table takes its `SHARE UPDATE EXCLUSIVE` lock, for which only DDL and `VACUUM` wait. Setting the replica identity takes `ACCESS EXCLUSIVE`, which can cancel a standby's query on that table. Before 18 it can fail a `GRANT` on that table in the same millisecond, so there it waits until the table has not been altered for a second. | Nothing. The reader holds those locks for milliseconds, queues for one for at most 20 ms, and tries again later. It does not queue behind a dump. Behind autovacuum it waits until PostgreSQL cancels that, at most three times for a table. Your own `VACUUM`, one against wraparound, or a dump or overlapping queries on a table without a key, delay that table's results, and [`status` says so](../docs/operations/monitoring.md#fanlight-status). Create a table or partition that has no key with `REPLICA IDENTITY FULL`, in one transaction. |

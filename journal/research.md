@@ -1,6 +1,6 @@
 # Research: what we took and what we left
 
-The brief asks for research into three fields. This is what we opened, how much of it we could read,
+We looked into three fields. This is what we opened, how much of it we could read,
 and what became of it. We drafted the design from the project's background notes and checked it
 against these afterwards. For the papers only abstracts, introductions or patent claims were
 available, so each rule that we took from them is checked by a property test and not trusted.
@@ -9,7 +9,7 @@ available, so each rule that we took from them is checked by a property test and
 
 | Source | Read | Took | Left |
 |---|---|---|---|
-| Budiu, McSherry, Ryzhyk, Tannen, [DBSP](https://ar5iv.labs.arxiv.org/html/2203.16684) | abstract, start of the introduction, and a [summary of its join rule](https://engineered.at/articles/wcoj-dbsp-zsets-and-datalog) | A transaction is one delta over multisets. The join rule, in its two-term form: old left with the right's change, then the left's change with the new right. | One circuit for each statement, with users as data. It shares operator state between users, which the brief forbids, and it keeps whole inputs where a top-10 needs twenty rows. |
+| Budiu, McSherry, Ryzhyk, Tannen, [DBSP](https://ar5iv.labs.arxiv.org/html/2203.16684) | abstract, start of the introduction, and a [summary of its join rule](https://engineered.at/articles/wcoj-dbsp-zsets-and-datalog) | A transaction is one delta over multisets. The join rule, in its two-term form: old left with the right's change, then the left's change with the new right. | One circuit for each statement, with users as data. It shares operator state between users, which Fanlight must not, and it keeps whole inputs where a top-10 needs twenty rows. |
 | [Adapton](https://docs.rs/adapton/0.3.8/adapton/macros/index.html) | the module's worked example | Mark dirty on the way up, recompute on demand on the way down. Its example is a division guarded by a test for zero, which is our problem exactly: a subquery must not fail a window that no longer reads it. | Named thunks and a general graph. Ours has one kind of node, the cell. |
 | Yi, Yu, Yang, Xia, Chen, [Efficient maintenance of materialized top-k views](https://experts.illinois.edu/en/publications/efficient-maintenance-of-materialized-top-k-views) | abstract | Hold between k and some more rows, and refill only below k. | Tuning the upper bound at run time. Their refill is a query on a remote table. Ours is a read of local memory, so a small fixed slack does. |
 | Zero's `take.ts` (rocicorp/mono) | most of the file | The order must be total, and a limit needs only a bound on its input. | Keeping only a size and a bound. Each removal, and each insertion into a full window, then fetches from upstream. Pushing one row at a time: its edit handling has a branch for each way that two rows can lie around the bound, where netting a whole transaction needs none. |

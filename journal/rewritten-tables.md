@@ -146,3 +146,33 @@ The last two are from a later build, with another store and scheduler. Their res
 
 I expected the overlap with the read to matter, and it hardly did. Once steps overlapped, the limit was the writer's random inserts into the second index, and other commits queued behind those.
 Three steps are quicker still, but keep the writer so busy that others miss their 20 ms, and a slower node would fall behind.
+
+## When and how a table is copied
+
+This is the detail that the manual leaves out, as it stood at commit 982cbe97.
+
+The log has no rows for a rewrite that computes values, a new key, a renamed enum label, a changed or newly used composite type, `CREATE TABLE AS`, `SET LOGGED`, or the time before a table was published.
+A key that moves to an existing unique index needs no copy, nor does a label if the database shows within 250 ms that no row has it.
+A table can be copied if it is written during or just after migrations that both add and drop columns, as when one takes another's name. It is if nodes compute one of its stored generated columns, after any change of that column's type, of glibc or ICU, or of the rules of a zone that it names.
+
+The reader marks the table, and copies it while the others go on:
+
+1. It waits for the open transactions that have written the table, because the log may lack their changes. New ones do not wait for it.
+2. It reads the table with `COPY` at one snapshot, and holds the rows in memory. If DDL or `TRUNCATE` wants the table,
+   the read gives way within about 50 ms and starts again.
+3. Meanwhile it adds the rows to the nodes' log. Tables of up to 256 KiB go many to a commit. Larger ones go one at a time beside those, 4,096 rows to
+   a commit, with two commits under way. Nodes build the table's indexes afterwards.
+4. The table's changes since the snapshot, which nodes have kept meanwhile, are applied, and the mark is cleared.
+
+`fanlight_tables_copying` counts the marked tables, and the reader logs the start and end of each large copy. A copy starts again after a second
+rewrite or a change of reader, and once if the node switches to whole commits. So a table stays stale while the first two, or exclusive locks during step 2, keep coming sooner than it can be copied.
+
+`ALTER COLUMN … TYPE` on a table of a million rows, six columns and two indexes, with 200 writes a second to it and to another table:
+
+| the migration | the other table's worst delay | its p99 during the copy | from the commit to the reset |
+|---|---|---|---|
+| 1.3 to 1.5 s | 0.14 to 0.18 s | 15 to 17 ms | 2.0 s |
+
+The worst delay comes before the copy starts, while PostgreSQL's sender works through the rows that the rewrite logged.
+The query reads by the key. One that needs the other index also waits for that to be built.
+These are two runs of `go test ./e2e -run RewriteOfALargeTable -v -rewrite-rows 1000000`, with PostgreSQL 18 and 3 nodes on 16 cores of one virtual machine.

@@ -54,8 +54,11 @@ moved the verdict: a search of 300 visible rows needed a limit of 302 rows alone
 A commit has no exact second run. Its failure rebuilds all the user's windows, which hidden rows must not bring about, so under a policy a commit's reads use no sketches. They cost what they did in 0.2.0.
 Nor does a read use them while its expressions hold over half of their limit on memory, since judging one more row could pass that.
 
-Time is measured, so it cannot be made equal: a search that is too slow without sketches can pass with them. That tells what any clock does, that its ranges hold a 32nd of the table.
-The error needs visible rows that alone take too long, so hidden rows can only turn it into the right answer. The one equal verdict would be to use no sketches under a policy, which gives up their gain.
+The limit on time had the same leak for longer. A search that was too slow without sketches passed with them, so `54000` or an answer told whether its ranges held a 32nd of the table.
+We first excused that as a clock, believing that the one equal verdict was to use no sketches under a policy. But it is an error that hidden rows decide, which the guarantees forbid,
+and the verdict can be made equal from the other side. A search that runs out of time is now always run again exactly. That run makes each row's sketch itself, and a visible row that
+it rules out counts as a row and not as time. `TestRowsThatSketchesRuleOutTakeNoneOfTheLimitOnTime` failed before. The price is that such a search now answers late where it
+failed, and that a true `54000` takes twice as long. Twelve times the limit still ends any work with `53000`, which is to be retried and follows all that the node spends.
 
 ## What a review found to hold
 
@@ -73,3 +76,52 @@ On 18 alone, 50 conditions gave the same rows or error with and without 5,400 hi
 - Searches from outside a view's barrier. Their hints give probes, and could give sketches.
 - Routing writes by word. Each open search is tested on each write in its ranges.
 - `ORDER BY … <->` alone, and `@>` on arrays and `jsonb`, whose elements could be terms.
+
+## What is refused, and what gets no index
+
+This is the detail that the manual leaves out, as it stood at commit 09c8dded.
+
+The configurations are `simple` and `english`. One may be written out, come as a parameter or from a `regconfig` column, or be
+left to `default_text_search_config`. These are refused:
+
+- any other configuration, and either of those two once it or its dictionaries are altered, or another has its name
+- comparing, grouping or sorting values of `tsvector` or `tsquery`
+- `ts_headline` of JSON, or with both `HighlightAll` and `MaxFragments`
+- more than 28 negations in a row, and a phrase that spans more than 16,384 words
+- `ts_rank` of a query of seven words or more that has one both whole and as a prefix. PostgreSQL's sort decides that rank.
+
+Before PostgreSQL 18 the log leaves out a generated `tsvector`, so a node [computes it](../docs/guide/publishing.md#which-tables-are-published) with one of those
+configurations, and each copy of the table compares all stored vectors first. One that a trigger fills is in the log on every release, and may come from any configuration.
+
+A node indexes a search by itself, once one has gone through 2,048 rows and a 32nd of its table. That search does not wait for the index.
+The index has a sketch of each row: up to 224 bytes that show which words or trigrams it surely lacks. Later searches test all sketches,
+and judge only the rows that remain. So their time still grows with the table, and a [probe](../docs/guide/scaling.md) such as a tenant still helps.
+
+| a condition has an index if it is | and its other side has |
+|---|---|
+| `@@` on a `tsvector`, or on `to_tsvector`, `setweight` and `\|\|` of texts | up to 16 words, of which some must be there. A prefix needs 3 bytes, and so does a stem if the vector is computed. |
+| `LIKE` or `ILIKE`, other than on `citext` or `char(n)` | 3 bytes in a row without a wildcard |
+| `%`, or `<%`, `<<%` and their mirrors with the row as the longer text | a threshold above 0 |
+| up to 8 of those, joined by `OR` | |
+
+The other side is the same for all rows, and has at most 256 bytes. The searched text is a column or a [simple expression](../docs/guide/scaling.md#simple-expressions), which here may also use
+`||` and `unaccent`. These get no help:
+
+- a row whose searched columns have more than 4 KiB, or 1 KiB for `pg_trgm`. It is judged by every search.
+- a search that follows a condition which can fail, or that has a subquery. Write the search first.
+- a search from outside a view that reads with its owner's rights and hides rows. Use `security_invoker`.
+- `ORDER BY title <-> $1` alone, and `similarity(title, $1) > 0.3`. Add `title % $1`.
+- under a policy, what a commit has to read again, as when a `LIMIT` runs short of rows, and a start that may pass a limit on work. So hidden rows cannot change how many rows count.
+- a fifth way to search one table, while four are in use.
+
+As with `LIKE`, the time of a search can depend on rows that a policy hides, since those help to decide whether the index is used. Its verdict cannot: a row that its sketch rules out takes none of `--max-query-time`, with the index or without. A write is tested by each subscription whose probes hold its row.
+
+| 200,000 rows, of which 10 match | first search, ms | with the index, ms |
+|---|--:|--:|
+| `@@` on a stored vector of 30 words | 62 to 108 | 7.8 to 8.6 |
+| `@@` on `to_tsvector` of 30 words | 273 to 291 | 17 to 20 |
+| `ILIKE '%…%'` on 30 words | 1,276 to 1,337 | 19 to 24 |
+| `%` on 5 words | 367 to 541 | 10 to 15 |
+
+These are three runs of `go test ./internal/live/window -run '^$' -bench RareSearch -benchtime 30x`, with the seeds 1 to 3, on three cores of a busy AMD EPYC.
+`fanlight bench-features --only 'search|JSON path'` [times them through a node](../docs/internals/timings.md).

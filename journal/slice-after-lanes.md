@@ -11,7 +11,7 @@ No run had a wrong result or a reset. "Withheld" is the CPU-seconds for which th
 | dfe8a741: the fixes alone | 121, 141, 147 | 391, 26, 8 | 344, 144, 115 | 74, 61, 88 |
 | f95e084e: all of the above | 2,716, 50, 114 | 151, 6, 529 | 264, 152, 105 | 108, 97, 11 |
 
-[The page on performance](../docs/performance.md#on-postgresql-18) has the second row's other figures.
+[The page on performance](earlier-figures.md#on-postgresql-18) has the second row's other figures.
 
 **What it shows.**
 
@@ -63,3 +63,21 @@ The last six runs watched for the temporary file of a new segment. In the one on
 
 The other five agree in direction. A server that has passed a few checkpoints reuses old segments and should not pay this, but the benchmark's is new.
 The method stays as it is, so that figures compare with earlier ones. It leaves little room: commits were already 10.7 ms old at p99 when PostgreSQL sent them.
+
+## After inboxes, the census and partial tables
+
+Three audited runs of b3c56ee2 alternated with three of 0.2.0, for 65 s each, now with a node of 4 cores. All were valid, with nothing wrong, reset or refused.
+
+| ms | b3c56ee2 | 0.2.0 |
+|---|---|---|
+| p50 | 5.3, 5.0, 5.1 | 7.6, 6.7, 8.7 |
+| p99 | 87, 116, 79 | 224, 110, 105 |
+| p99.9 | 186, 254, 245 | 305, 157, 188 |
+| the 40,000-row update's last delivery | 214, 394, 317 | 354, 151, 196 |
+| other users meanwhile | 199, 222, 200 | 327, 187, 223 |
+| first result, p99 | 28, 26, 28 | 256, 151, 157 |
+| resume, p99 | 18, 19, 18 | 45, 33, 41 |
+| engine cores | 2.27, 2.17, 2.20 | 2.18, 2.10, 2.16 |
+| CPU-seconds withheld | 14, 4, 12 | 23, 9, 54 |
+
+The median, first results and resumes gained. The ranges of the p99 overlap, and the cores did not fall.

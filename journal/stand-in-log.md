@@ -51,3 +51,65 @@ by time. With a sync every 1 MiB it took 0.5 ms, and the file took 30% longer.
 
 Encoding needs the catalog at the stream's position, which may be older than the checkpoint. Each slot
 stores the catalog at its own restart position. That keeps records small and needs no history of catalogs.
+
+## Recovery and the stream in full
+
+This is the detail that the manual leaves out, as it stood at commit 09c8dded.
+
+A commit is confirmed, visible and sent only after its log records are synced, whatever
+`synchronous_commit` says. Commits that arrive together share one sync. Its timestamp is taken when
+it gets its place in the log, before that sync. Recovery syncs what it reads before it serves.
+If the disk fails or fills, the process exits, and the next start recovers.
+
+Each commit is tried against the tables before it is logged, and one that does not fit fails by itself.
+If recovery meets such a commit all the same, that was never confirmed. It is left out, and the slots
+are dropped, so that nodes copy the tables again.
+
+While a large transaction is applied to the tables, later commits are synced and streamed, and only
+their confirmation waits. Those wait sooner that change the schema, truncate, have over 65,536 changes,
+or update or delete rows without a primary key.
+
+A checkpoint is written in the background once the log has grown by 256 MiB and by the size of the
+last checkpoint, or on `CHECKPOINT`. Every file has a format version and checksums.
+
+Damage to the log before the checkpoint loses no commit. The files up to there are renamed to `*.damaged`, which you may delete, and slots that need them are lost.
+If other synced records are damaged or missing, or the header of the checkpoint's own, the stand-in refuses to start and erases nothing. Restore a backup then. Where cutting
+the log's end would let it start, it says how to give those commits up. So copy its directory only while it is stopped. Damage to the last write before a crash
+looks like an unfinished write. That is cut off with a warning, and kept in the file `cut-tail`.
+
+The commands are `IDENTIFY_SYSTEM`, `CREATE_REPLICATION_SLOT … [TEMPORARY] LOGICAL pgoutput`,
+`DROP_REPLICATION_SLOT` and `START_REPLICATION`. The stream is `pgoutput` with text values, and
+holds every table, whichever publication is named. A new slot exports a snapshot for `SET TRANSACTION SNAPSHOT`.
+
+With `streaming 'on'`, which nodes ask for, a large transaction is sent in blocks of 1,024 changes while it runs.
+That holds for up to four at a time, and up to 64 MiB each. If one outgrows that, rolls back a block, truncates or
+changes the schema, its blocks are aborted and it is sent whole at its commit.
+
+In a transaction of 1,024 changes or more, an update sends only the key and the values that it changes.
+The others are marked as unchanged. PostgreSQL uses that mark only for large values, so it sends a bulk
+update in about twice the bytes.
+
+A schema change arrives as an update of `fanlight.catalog`, at its place in the transaction. One that
+rewrites a table arrives as a truncate, the new catalog and an insert of each row.
+
+A slot retains the log after its `restart_lsn`, which follows `confirmed_flush_lsn` at once and reaches
+the disk within a second. Past `--max-slot-mib` its `wal_status` becomes `lost`, its reader is
+disconnected, and the log is freed.
+
+## Speed under Tallyhouse
+
+This is the detail that the manual leaves out, as it stood at commit 09c8dded.
+
+These figures are for Tallyhouse at size `slice`, 10 million rows, at commit 5b3f869 or earlier, on a 32-core AMD EPYC virtual machine
+that other work kept busy (load average 15 to 60). They come from `psql` with `\timing`, and from
+`pgbench -M prepared -c 200` on the same machine, with the scripts and weights of `workloads/tallyhouse`.
+
+| what | measured |
+|---|---|
+| seeding | 16 s, with a peak of 4.7 GB of memory |
+| 20,000 transactions/s, with `-R 20000` | held, at a mean latency of 1.1 ms, on 4.6 cores |
+| the same with `GOMAXPROCS=4` | held, at 12 ms, on 3.0 cores. The most was 21,000 to 24,000 a second. |
+| the 40,000-row update under that load, on all cores, with `history` 1 and `fanlight bench` | about 150 ms up to its commit, and 4 ms from then until a node's reader has decoded it |
+| any commit under that load, until the reader has decoded it | p50 1.5 ms, p99 10 ms |
+| a node's first copy | 6.5 s |
+| recovery from a checkpoint and about 500,000 later commits, with `GOMAXPROCS=4` | 12 s |

@@ -51,3 +51,73 @@ definition again, and whatever no longer plans depended on the dropped object. T
 
 - A name can find another meaning. A subquery's column that is dropped or added would silently mean, or stop meaning, the outer table's. So references are qualified when a definition is made.
 - A policy that calls a function with a broken body would count as a dependent, and `CASCADE` would drop it, a restrictive one too. So the check plans with bodies that only return NULL. PostgreSQL does not look into bodies either.
+
+## Stored definitions that are refused
+
+This is the detail that the manual leaves out, as it stood at commit 09c8dded.
+
+Views, policies, constraints and function bodies in the `RETURN` or `BEGIN ATOMIC` form are stored as text,
+with their columns qualified and their stars spelled out. A generated column is computed when its row is
+written, and again when it is read. So these statements, which PostgreSQL allows, get `0A000` or `2BP01`.
+Drop the definition first, and make it again afterwards.
+
+- A new column or name that a name in a definition would then stand for, such as a table's new name that is an alias there.
+- A new function that a stored call would choose over the present one.
+- Dropping a column that comes before one that was renamed while a definition joined it with `USING`.
+- A change to what a generated column's functions compute. Those functions may also read no table.
+
+An index or a generated column that is not immutable gets `42P17`, as in PostgreSQL. It gets `0A000` where the stand-in cannot tell, as for `now() < NULL` or some `STRICT` functions that are not marked `IMMUTABLE`.
+Those that an earlier release made stay.
+
+A directory of any release opens with all its rows. The releases before 0.2.0 stored some different definitions alike, and let migrations
+change what others meant. Nothing tells their definitions from those of 0.2.0. So at the first start, each one that may not mean what you wrote
+is logged, and from then on gets `0A000` until you make it again, even if it was right. The error names it and says how.
+
+| definition | is refused if | remedy |
+|---|---|---|
+| any stored expression or query | it may have lost parentheses, as `a OR b IN (false)` may if `b` is boolean, or it is too long to tell | make it again |
+| the same | it calls a function that has an overload for as many arguments, or a built-in's name | make it again |
+| view, or policy with a subquery | it has `USING`, `NATURAL JOIN`, a join with an alias or `ON true`, an alias that is a table's name, or a name that could not be tied to a table, as beside a function in `FROM` | `CREATE OR REPLACE VIEW`, or `ALTER POLICY` with all its conditions |
+| function | it is from 4179e33 or has no parameters, and takes or returns a type that some domain is over | `CREATE OR REPLACE FUNCTION` |
+| function | its body may have been `RETURN` or `BEGIN ATOMIC`, and takes text or names a table or a function | `CREATE OR REPLACE FUNCTION` |
+| column in `ucs_basic` or `pg_c_utf8`, from before 0.2.0 | a query needs the case or class of its letters | `ALTER COLUMN … TYPE … COLLATE` |
+| `NOINHERIT` role | it inherits from a role all the same | `GRANT` that role again |
+| constraint that may be `NOT VALID` | a column's new type would break it | `VALIDATE CONSTRAINT`, or drop it and add it again |
+| unique index over plain columns, from before 0.2.0 | `DROP INDEX` names it, since it may be a constraint's | `ALTER TABLE … DROP CONSTRAINT` |
+
+A refused policy refuses the statements on its table that it applies to, so the owner can still read and write. A refused check, default or unique index refuses the writes that need it.
+A table that `CREATE TABLE AS` made before 0.2.0 has plain columns, without the query's collations and domains. It stays as it is.
+
+## Locks in full
+
+This is the detail that the manual leaves out, as it stood at commit 09c8dded.
+
+Readers never wait. A writer waits only for writers of the same row or unique key, and then checks
+its condition again on the row's newest version. A deadlock is found at once, and the statement
+that would close it gets `40P01`. `FOR UPDATE` and the three weaker locks conflict as they do in PostgreSQL.
+
+Where checking again is not enough, the statement runs again on a newer snapshot. It keeps its locks and what `set_config` has set,
+and the sequence values that it had taken are skipped. That happens if:
+
+- A row was deleted or got a new key while the statement waited for it. The first two attempts give back that row's lock. If nine more each find that another row has taken such a key, the statement gets `40001`.
+- A locking `SELECT` has an outer join or a lateral subquery that reads a row which changed meanwhile.
+- The statement calls a volatile function that reads a table, and both its row and the schema changed meanwhile.
+
+In a statement that writes or locks rows, a volatile function sees what the statement has written, and under `READ COMMITTED` the commits up to
+its last lock. So `UPDATE orders SET n = total(id)` counts the items of a transaction that it waited for. Such a call runs for each row, and gets
+`0A000` where `random()` would. Declare a function `STABLE` if it only reads, as one in a policy does: large writes are then faster.
+In any other statement it reads the statement's snapshot.
+
+In these cases the stand-in waits or fails where PostgreSQL does not:
+
+- Those who wait for one row may get it in another order, which can make a deadlock.
+- `ON CONFLICT DO NOTHING` waits for `FOR UPDATE` on a row that foreign keys can refer to.
+- Transactions that update, delete or lock rows of a table without a primary key take turns, also with `SKIP LOCKED` or a shared lock.
+- Transactions that change the schema take turns, and `TRUNCATE … RESTART IDENTITY` counts as that. Each also waits for the writers of the tables that it changes.
+- `SERIALIZABLE` transactions may only read.
+- Under `REPEATABLE READ`, a write gets `40001` after any schema change since the snapshot. A read gets it after a change to what it reads, except for a superuser or a replication role.
+- Under `REPEATABLE READ`, `FOR KEY SHARE` gets `40001` even after an update that kept the keys, if the table has no primary key.
+- A `REPEATABLE READ` transaction that outlasts writes to about 500,000 rows may get `40001` for any row of a table that others have written to.
+- An update may not duplicate a primary key even for a moment. If that is `DEFERRABLE`, the error is `0A000`.
+
+A unique index over an expression costs one scan of the table for each statement that adds keys.

@@ -97,3 +97,32 @@ nobody is sent anywhere unless half of the peers are calm.
   tunnel and the machine's own services take another. That sets the 5-node figure, and the others' p99.
 - The reader takes its share of a failover like any node, and in two runs then lost thousands of its own users.
 - A client that dials a node which is still starting is refused, which `bench` counts.
+
+## The thresholds of balancing and storms
+
+This is the detail that the manual leaves out, as it stood at commit 2557c09d.
+
+| A node | What happens |
+|---|---|
+| has 10% and 50 connections fewer than the mean of the ready nodes, for 2 s | It asks for clients until it is within 2%. The fuller nodes send them, at the rate that would fill it in 30 s. |
+| has deliveries more than 2 s late, for half a second | It is **overloaded** until they are within 0.5 s, and fails `/readyz`. If at least half of the others are ready and not late at all, it refuses newcomers with a time to retry, and sends those a tenth of its clients a second. Afterwards it asks for none for 5 minutes. While a migration makes most nodes late, this starts only after half of `--history`. |
+| has a client over three quarters of `--history` behind | That client stays, since another node would reset it, if this one is ready or at its recent pace will catch up within `--history`. Otherwise it may move, and then gets the reset `expired`. |
+| has stale tables, and still hears most nodes | Its clients stay for 8 s, marked stale, since such a stall usually passes. |
+| is stale or overloaded, and most others are late too | Its clients stay, marked stale. |
+
+Deliveries count as late if [a shard or the pool](../docs/internals/architecture.md#who-does-the-work) is, or a quarter of the node's users and at least eight. So a few costly users cannot make a node overloaded.
+
+A node names another by its advertised host and the port of `--listen`, or by `--public-url`. A client that knows the nodes by
+other names, or only a load balancer, tries several until one wants it. That costs more handshakes, and a balancer that picks
+the node with the fewest connections needs the fewest.
+
+Shares are equal and count connections, so give all nodes the same cores. Clients that do not ask for advice move only when their
+node fails or is not ready.
+
+- Handshakes take at most half of the cores. One holds a place only while it computes, so idle and slow sockets hold none.
+  Those that have begun go first.
+- Once the queue is half a second long, the newest is next, so that even clients with a short timeout get through. On Linux, one
+  that has hung up is dropped before its handshake.
+- While deliveries are 50 ms late or the tables are 0.4 s old, handshakes get at most a quarter of it, and resumes and new
+  subscriptions about a quarter of the cores. New subscriptions are also held back like that while handshakes wait.
+- While 128 resumes wait, handshakes all but stop. The clients in the queue then try other nodes too, so a slow node gets fewer.

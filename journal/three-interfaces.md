@@ -236,10 +236,20 @@ whose verdicts are not accepted leaves its scope, which closes its windows.
 `withdraw.go` stays, as do the flags `marked` and `deferred`. The windows that survive a migration still put their edits straight into the step, by the path of an ordinary commit, and a withdrawal must undo that.
 
 **Readiness.** A changed policy makes all nodes late at once, and they all failed `/readyz`, which left clients nowhere to go. Lateness that includes a migration's rebuilds now counts only after half
-of `--history`, or once half of the peers are calm. Results are still marked stale. The rebuilds themselves are no faster than before.
+of `--history`, or once half of the peers are calm. Results are still marked stale. Costly rebuilds [go one after another](rebuilding.md).
 
 **The option that lost:** a rebuild that changes *nothing* before its verdict, with new windows beside the old. It breaks rule 3, and both would count towards the
 user's limit, so a migration could fail a query that fits.
+
+## What each change deleted
+
+| Change | Deleted | Left |
+|---|---|---|
+| A. [Routing apart from running](inboxes.md) | `crew.go`, `arrivals.go`, `absent.go`, `solitary.go` and `Set.Attach` | |
+| B. One rebuild | Seven helpers, listed above, and 35 of `move.go`'s 154 lines | `withdraw.go`, for the reason above. The states have no names: a nil `view`, `unknown`, `marked` and `deferred` imply them |
+| C. [Storage as a contract](image-as-checkpoint.md) | `writeCheckpoint`, `checkpointTarget` and `window.positioned` | `Store.Slab`, which lost. `Snapshot.Patient`, and the strikes in `cluster/replay.go` |
+| D. One job, one account | The exported fields of `Pass`, `insist`, and the separate ledgers | `excuse` and `resume`, in 13 files. `uncharged` and `as` did not lose: they were never built or measured |
+| E. [Splitting `source`](splitting-source.md) | Eight fields of `Source`. `survey.go`, `sameserver.go` and `ration.go` gave way to the pure `choice`, `hosts` and `connect` | Copying and streaming share a package. `fence` has the one `answer` and a pure judge only for rows' histories: `known.go`, `buried.go` and `unseen.go` still query as they judge. There is no catalog feed, so the checks for the stand-in stay. None of that was tried |
 
 ## Who has which file of `engine`
 

@@ -39,6 +39,7 @@ Allocating letters' lists takes 2 ms a second, and Go's scheduler 41. Seating ro
 ## Each change by itself
 
 **None of these is in the product yet.** The kept ones are commits 9cf92f1c to c50fed98, which were taken out again until they are tested whole and show a gain in the p99.
+[Two of those for windows came back later](less-garbage.md#wide-visits).
 
 Windows were timed in one process, on `BenchmarkShare`'s users with the cache flushed: `Advance` for each user of an update, as medians of ten, the variants taking turns.
 The base is 13.8 µs, and the middle half of its runs span 13.4 to 17.0. The other figures are from the four runs, old against new.

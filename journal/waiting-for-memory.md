@@ -59,3 +59,42 @@ The collector is still in the tail: it marked for 0.40 and 0.43 s with 2.4 GB li
 `source/holdback.go` estimates the offset between the primary's clock and the node's from each read. A full read's last message has waited behind others, so
 a backlog moved the estimate, and later holds were longer by as much. Only reads of under half a window now raise it. In `TestABacklogDoesNotLengthenTheHold`,
 a message that had already waited 20 ms was held for 8 more, and now is not held. Its effect on the p99 was not measured.
+
+## Every bound of a full node
+
+This is the detail that the manual leaves out, as it stood at commit a37bd5b3.
+
+A value of about 128 bytes or more takes no memory in a query that does not read its column, if the table has a key and the rest of the row is below 64 KiB.
+
+A live query may grow past the last limit. It then has eight times as much to outlive a resume, a refresh, a migration or the failure of another query.
+Computing is time on a core, so a node that is short of CPU is late, or [refuses for now](../docs/reference/limits.md#when-a-node-is-full).
+
+Rows that a policy hides count towards none of these limits, and nor does what the policy itself reads
+or computes. To be sure of that, a query that passes the last limit may be run again, so its error can
+take twice as long, and a few times as long if it has other [plans](../docs/guide/scaling.md#plans) to try. Hidden rows can decide which plan
+is cheapest, and plans differ in the rows that they hold. So they can move a user's queries *together* nearer to the limit on memory.
+Hidden rows do take time, at the lowest priority. So, as on PostgreSQL, a user who
+can send any SQL can learn about them with a clock. A clock can also tell that someone on the node has lately asked
+for the same [total](../docs/guide/scaling.md#totals-over-many-rows).
+
+A node refuses work that it has no room for, with `53000` and a time to retry. The clients retry by
+themselves, and a refused resume tries another node. All users' queries may keep 2 GiB together
+(`--max-windows-mib`). The collector can double that. A user is *large* above a 256th of it.
+
+| The node holds | Refused |
+|---|---|
+| over 3/4 of the bound | a large user's new queries |
+| over the bound | all new queries, and the largest live query of a large user that grows |
+| over 5/4 of the bound | also that of any user that grows while it holds more than the average |
+
+A user also starts nothing more once the node holds for it, over all its connections, both a quarter of the bound and twice `--max-user-mib`. Any work is
+refused after twelve times `--max-query-time`. These refusals follow what the node really spends, on other users and on hidden rows too.
+
+The plans of live queries may take as much again as the bound, and one of over 128 KiB, as for a list of 6,000 literals, starts only
+while they take less than a quarter of it. A plan counts for the user who asked for it first, or for the connection if that has no `sub`.
+One who has more than a sixteenth of the bound adds none once all take an eighth. Plans that nobody holds are cached, up to 96 MiB. A result of over 128 KiB
+does not start while the node has 768 MiB of [unsent output](../docs/reference/protocol.md#limits).
+
+Work that makes over 64 KiB of rows waits in line, the oldest first and one piece for each user at a time. A line's work in progress takes
+at most about a third of the bound beside its oldest large piece. Starts and resumes have one line, and are refused after 15 seconds in it. Commits and migrations have another, and only wait.
+Users without a `sub` have their own two. Work of a few hundred KiB passes larger work, unless hundreds of users are ahead of it.

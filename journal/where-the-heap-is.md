@@ -1,7 +1,7 @@
 # Where the heap is, and what a collection costs
 
 **Question.** Which objects make marking slow, and how late does it make users? This is a survey of 720cfd48, before
-[inboxes](inboxes.md). **Nothing was changed for it, so the collector is still in the tail.**
+[inboxes](inboxes.md). [Other applications](other-applications.md) has what came of it.
 
 **Method.** One run of each workload on the stand-in, with one node of 4 cores, on a machine whose other cores were busy. Collections were forced through
 the admin address. Counts are from Go's sampled heap profile, which misses small objects: at `slice` it had 1.9 million, and the runtime 2.9.
@@ -37,7 +37,7 @@ Moving routes took 6 to 10% of the CPU, and `Index.Costlier` 11% of `school`'s. 
 
 `checks/query-costs` passed for 32 of 32 queries.
 
-## What to try, none of it measured
+## What we meant to try
 
 1. **Fewer objects for a cell.** Its key, its one row and its `joinGroup` are each an allocation beside it: 1.1, up to 2.0 and 0.6 million in `school`.
 2. **Links in blocks.** `dependent.link` makes one object for each further cell, 2.1 million in all.

@@ -35,7 +35,7 @@ type cli struct {
 }
 
 // version is the release that this source builds.
-const version = "0.2.0"
+const version = "0.3.0"
 
 func newParser(ctx context.Context) *kong.Kong {
 	return kong.Must(&cli{},

@@ -70,3 +70,15 @@ func TestBadFlagsAreRefusedByName(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheDefaultBoundOnWindowsGrows(t *testing.T) {
+	for _, test := range []struct {
+		flag                         *int
+		memoryGiB, leastMiB, mostMiB int
+	}{{nil, 4, 2048, 2048}, {nil, 16, 2048, 4096}, {new(1000), 16, 1000, 1000}, {new(1), 16, 512, 512}} {
+		command := nodeCommand{MaxWindowsMiB: test.flag, MaxUserMiB: 256}
+		if least, most := command.windowBounds(int64(test.memoryGiB) << 30); least != test.leastMiB<<20 || most != test.mostMiB<<20 {
+			t.Errorf("%+v: got %d to %d MiB", test, least>>20, most>>20)
+		}
+	}
+}

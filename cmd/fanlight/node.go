@@ -7,9 +7,11 @@ import (
 	"log/slog"
 	"net/url"
 	"os"
+	"runtime/debug"
 	"strings"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/collector"
 	"github.com/fanlight/fanlight/internal/base/hugepages"
 	"github.com/fanlight/fanlight/internal/follow/cluster"
 	"github.com/fanlight/fanlight/internal/live/summary"
@@ -69,7 +71,7 @@ type nodeCommand struct {
 	MaxResultRows        int           `group:"Limits" default:"10000" help:"The rows of a result."`
 	MaxResultMiB         int           `group:"Limits" name:"max-result-mib" default:"16" help:"The size of a result."`
 	MaxUserMiB           int           `group:"Limits" name:"max-user-mib" default:"256" help:"The size of the rows that one user's queries read and keep."`
-	MaxWindowsMiB        int           `group:"Limits" name:"max-windows-mib" default:"2048" help:"What all users' queries may keep together, past which new ones must wait. It is raised to twice --max-user-mib."`
+	MaxWindowsMiB        *int          `group:"Limits" name:"max-windows-mib" placeholder:"INT" help:"What all users' queries may keep together, past which new ones must wait. It is raised to twice --max-user-mib. The default is 2048, or if that is more, 1 for each user up to a quarter of the node's memory."`
 	MaxExaminedRows      int           `group:"Limits" default:"20000000" help:"The rows that a query may look at, to start or for one commit."`
 	MaxQueryTime         time.Duration `group:"Limits" default:"5s" help:"How long a query may compute, to start or for one commit. Waiting for its turn does not count."`
 	Inherit              bool          `group:"Limits" default:"true" negatable:"" help:"Let a user's narrower windows take their rows from wider ones."`
@@ -124,7 +126,9 @@ func (c *nodeCommand) Validate() error {
 	limit("max-result-rows", int64(c.MaxResultRows))
 	limit("max-result-mib", int64(c.MaxResultMiB))
 	limit("max-user-mib", int64(c.MaxUserMiB))
-	limit("max-windows-mib", int64(c.MaxWindowsMiB))
+	if c.MaxWindowsMiB != nil {
+		limit("max-windows-mib", int64(*c.MaxWindowsMiB))
+	}
 	limit("max-examined-rows", int64(c.MaxExaminedRows))
 	if c.History <= 0 || c.MaxQueryTime <= 0 || c.DrainTime <= 0 {
 		problems = append(problems, errors.New("--history, --max-query-time and --drain-time must be above zero"))
@@ -157,6 +161,8 @@ func (c *nodeCommand) Validate() error {
 
 func (c *nodeCommand) Run(ctx context.Context) error {
 	hugepages.Request(cluster.MemoryLimit())
+	collector.AllowPostponing(cluster.MemoryLimit())
+	keepHeapWithin(cluster.MemoryLimit())
 	slog.SetLogLoggerLevel(c.LogLevel)
 	if c.LogFormat == "text" {
 		return node.Run(ctx, c.config())
@@ -180,13 +186,14 @@ func (c *nodeCommand) config() node.Config {
 		Auth: auth.Config{JWKSURL: c.JWKSURL, Issuer: c.JWTIssuer, Audiences: c.JWTAudience, DefaultRole: c.JWTDefaultRole, Roles: c.Roles},
 		WindowLimits: window.Limits{
 			ResultRows: c.MaxResultRows, ResultBytes: c.MaxResultMiB << 20, HeldBytes: c.MaxUserMiB << 20, ExaminedRows: c.MaxExaminedRows,
-			Time: c.MaxQueryTime, NodeBytes: max(c.MaxWindowsMiB, 2*c.MaxUserMiB) << 20,
+			Time: c.MaxQueryTime,
 		},
 		GatewayLimits: gateway.Limits{
 			SQLBytes: c.MaxSQLBytes, Subscriptions: c.MaxSubscriptions, UserConnections: c.MaxUserConnections, UserSubscriptions: c.MaxUserSubscriptions,
 			DrainTime: c.DrainTime,
 		},
 	}
+	config.WindowLimits.NodeBytes, config.WindowLimits.MostNodeBytes = c.windowBounds(cluster.MemoryLimit())
 	if c.Share {
 		config.Summaries = summary.Limits{MinRows: c.ShareFromRows, MaxBytes: config.WindowLimits.NodeBytes / 8}
 	}
@@ -199,4 +206,26 @@ func (c *nodeCommand) config() node.Config {
 		config.Cluster.MaxTablesBytes = *c.MaxTablesMiB << 20
 	}
 	return config
+}
+
+// By default windows may take defaultWindowsMiB, and for many users one part in windowsShare of the memory.
+const defaultWindowsMiB, windowsShare = 2048, 4
+
+// windowBounds gives the bytes that windows may take on a node with few users, and with many.
+func (c *nodeCommand) windowBounds(memoryBytes int64) (least, most int) {
+	if c.MaxWindowsMiB != nil {
+		least = max(*c.MaxWindowsMiB, 2*c.MaxUserMiB) << 20
+		return least, least
+	}
+	least = max(defaultWindowsMiB, 2*c.MaxUserMiB) << 20
+	return least, max(least, int(memoryBytes/windowsShare))
+}
+
+// keepHeapWithin has the collector run before memory runs out, unless GOMEMLIMIT does that already. Tables and
+// windows together may take over half of the memory, and the collector's usual headroom would double that.
+func keepHeapWithin(memoryBytes int64) {
+	const outsideShare = 16
+	if debug.SetMemoryLimit(-1) > memoryBytes {
+		debug.SetMemoryLimit(memoryBytes - memoryBytes/outsideShare)
+	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // inRoot makes a sample start in the repository.
-func inRoot(code string) string { return fmt.Sprintf("cd %q\n%s", doctest.Root(), code) }
+func inRoot(code string) string { return fmt.Sprintf("cd %q\n%s", testkit.Root(), code) }
 
 // relocate gives a free address to each of those that samples name, and returns the first.
 func relocate(t *testing.T, sh *doctest.Shell, addresses ...string) string {

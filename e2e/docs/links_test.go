@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/lab/doctest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 var (
@@ -30,7 +30,7 @@ func TestLinksOfTheManualLeadSomewhere(t *testing.T) {
 			if file != "" {
 				target = path.Join(path.Dir(page), file)
 			}
-			if _, err := os.Stat(filepath.Join(doctest.Root(), target)); err != nil {
+			if _, err := os.Stat(filepath.Join(testkit.Root(), target)); err != nil {
 				t.Errorf("%s links to %s, which is missing", page, link)
 			} else if anchor != "" && !slices.Contains(anchors(source[target]), anchor) {
 				t.Errorf("%s links to %s, which is no heading there", page, link)

@@ -38,7 +38,7 @@ func newClone(t *testing.T) *doctest.Shell {
 // readSource reads the repository's files by their paths. It leaves out what is built, which other
 // tests may be rebuilding.
 func readSource(t *testing.T) map[string]string {
-	root, files := os.DirFS(doctest.Root()), map[string]string{}
+	root, files := os.DirFS(testkit.Root()), map[string]string{}
 	check(t, fs.WalkDir(root, ".", func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/lab/doctest"
 	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // requirePrograms skips the test if a program that its samples call is missing. Under CI it fails instead.
@@ -48,7 +49,7 @@ func shrink(code string) string {
 
 func benchShell(t *testing.T) *doctest.Shell {
 	sh := newShell(t)
-	check(t, os.Symlink(filepath.Join(doctest.Root(), "workloads"), filepath.Join(sh.Dir, "workloads")))
+	check(t, os.Symlink(filepath.Join(testkit.Root(), "workloads"), filepath.Join(sh.Dir, "workloads")))
 	return sh
 }
 
@@ -88,8 +89,8 @@ func TestPerformancePage(t *testing.T) {
 	}
 }
 
-func TestGuaranteesPage(t *testing.T) {
-	page, sh := doctest.Open(t, "docs/reference/guarantees.md"), newShell(t)
+func TestFaultTestsPage(t *testing.T) {
+	page, sh := doctest.Open(t, "docs/internals/fault-tests.md"), newShell(t)
 	cluster := startDemo(t, sh)
 	sh.Set("OWNER_URL", cluster.DB)
 	sh.Set("SECRET", cluster.JWTSecret)

@@ -36,7 +36,7 @@ func wantPrinted(t *testing.T, output string, parts ...string) {
 
 func readFile(t *testing.T, path string) string {
 	t.Helper()
-	text, err := os.ReadFile(filepath.Join(doctest.Root(), path))
+	text, err := os.ReadFile(filepath.Join(testkit.Root(), path))
 	check(t, err)
 	return string(text)
 }
@@ -95,7 +95,7 @@ func TestEachAlertFiresAndIsInTheRunbook(t *testing.T) {
 	for _, alert := range alerts {
 		wantPrinted(t, readFile(t, cases), `alertname="`+alert+`"`)
 	}
-	newShell(t).Run(testkit.Need(t, "promtool") + " test rules '" + filepath.Join(doctest.Root(), cases) + "'")
+	newShell(t).Run(testkit.Need(t, "promtool") + " test rules '" + filepath.Join(testkit.Root(), cases) + "'")
 }
 
 func TestSecurityPage(t *testing.T) {

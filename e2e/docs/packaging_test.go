@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/doctest"
+	"github.com/fanlight/fanlight/internal/lab/jstest"
 	"github.com/fanlight/fanlight/internal/lab/local"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
@@ -17,7 +18,8 @@ func TestRunningPageAndPackages(t *testing.T) {
 	testkit.Need(t, "git")
 	testkit.Need(t, "curl")
 	page, sh := doctest.Open(t, "docs/operations/running.md"), newClone(t)
-	sh.Set("ELSEWHERE", t.TempDir())
+	elsewhere := t.TempDir()
+	sh.Set("ELSEWHERE", elsewhere)
 
 	// The repository's URL leads to this copy, and other modules come from those that are downloaded.
 	sh.Run(`git init -q && git add -A && git -c user.name=test -c user.email=test@example.invalid -c commit.gpgsign=false commit -qm source
@@ -32,8 +34,23 @@ func TestRunningPageAndPackages(t *testing.T) {
 	sample := strings.SplitAfterN(page.Take("package.sh"), "\n", 2)
 	sh.Run(sample[0])
 	buildAsDockerWould(t, sh)
+	if _, err := exec.LookPath("npm"); err == nil {
+		sh.Run(`(cd clients/js && npm ci --ignore-scripts && npm pack && mv *.tgz "$ELSEWHERE/client.tgz")`)
+	}
+	sh.Run(`git clone -q --bare . "$ELSEWHERE/fanlight.git"`)
 	sh.Run(`mv dist deploy "$ELSEWHERE" && cd "$ELSEWHERE" && rm -rf "$OLDPWD"`)
 	wantPrinted(t, sh.Run(sample[1]), "p99")
+
+	example := filepath.Join(elsewhere, "unpacked", "examples", "offline")
+	t.Run("packages", func(t *testing.T) {
+		jstest.Require(t)
+		runOfflineExample(t, filepath.Join(elsewhere, "unpacked", "fanlight"), example, filepath.Join(elsewhere, "client.tgz"))
+	})
+	fromURL := strings.TrimSpace(sh.Run(`echo "$GOBIN/fanlight"`))
+	t.Run("git", func(t *testing.T) {
+		jstest.Require(t)
+		runOfflineExample(t, fromURL, example, "git+file://"+filepath.Join(elsewhere, "fanlight.git"))
+	})
 
 	cluster := startDemo(t, sh) // This is the one from the URL, which is first on the PATH.
 	sh.Replace("http://127.0.0.1:7401", cluster.Nodes[0].Admin)
@@ -89,7 +106,7 @@ func runAsSystemdWould(t *testing.T, sh *doctest.Shell) {
 func TestTheDeployFilesNameOnlySettingsThatExist(t *testing.T) {
 	t.Parallel()
 	help := newShell(t).Run("fanlight node --help")
-	files, err := filepath.Glob(filepath.Join(doctest.Root(), "deploy", "*"))
+	files, err := filepath.Glob(filepath.Join(testkit.Root(), "deploy", "*"))
 	check(t, err)
 	for _, file := range files {
 		for _, variable := range matches(readFile(t, filepath.Join("deploy", filepath.Base(file))), `(FANLIGHT_\w+)`) {

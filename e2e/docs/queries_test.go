@@ -10,9 +10,9 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
-func TestSQLPage(t *testing.T) {
+func TestCheckingPage(t *testing.T) {
 	t.Parallel()
-	db, page, sh := pgtest.Start(t).URL(), doctest.Open(t, "docs/reference/sql.md"), newShell(t)
+	db, page, sh := pgtest.Start(t).URL(), doctest.Open(t, "docs/guide/checking.md"), newShell(t)
 	pgtest.Exec(t, db, `
 		CREATE ROLE staff;
 		CREATE TABLE regions (id int PRIMARY KEY);
@@ -34,7 +34,11 @@ func TestSQLPage(t *testing.T) {
 	if out := sh.Run(page.Take("fanlight explain")); !strings.Contains(out, "assigned") {
 		t.Errorf("explain names no policy:\n%s", out)
 	}
-	listTests(t, newShell(t), page.Take("go test"))
+}
+
+func TestTestingPage(t *testing.T) {
+	t.Parallel()
+	listTests(t, newShell(t), doctest.Open(t, "docs/internals/testing.md").Take("go test"))
 }
 
 func TestFunctionsPage(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/browsertest"
 	"github.com/fanlight/fanlight/internal/lab/doctest"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 func TestReadme(t *testing.T) {
@@ -20,7 +21,7 @@ func TestReadme(t *testing.T) {
 	}
 
 	// This sample runs this very test, so CI runs it in its place.
-	if script, err := os.ReadFile(filepath.Join(doctest.Root(), ".ci", "run")); !strings.Contains(string(script), samples[".ci/test"]) {
+	if script, err := os.ReadFile(filepath.Join(testkit.Root(), ".ci", "run")); !strings.Contains(string(script), samples[".ci/test"]) {
 		t.Errorf(".ci/run lacks the README's test command (%v)", err)
 	}
 

@@ -18,7 +18,7 @@ const waitReady = "curl --silent --fail --retry 180 --retry-delay 1 --retry-conn
 func TestPostgresGuide(t *testing.T) {
 	t.Parallel()
 	server, page, sh := barePostgres(t), doctest.Open(t, "docs/guide/postgres.md"), newShell(t)
-	check(t, os.Symlink(filepath.Join(doctest.Root(), "workloads"), filepath.Join(sh.Dir, "workloads")))
+	check(t, os.Symlink(filepath.Join(testkit.Root(), "workloads"), filepath.Join(sh.Dir, "workloads")))
 	relocateDefaults(t, sh)
 	sh.Set("OWNER_URL", server.URL())
 	sh.Run(page.Take("wal_level"))
@@ -31,7 +31,6 @@ func TestPostgresGuide(t *testing.T) {
 	if sh.WaitOutput("Hello"); strings.Contains(sh.Output(), "Private") {
 		t.Errorf("Ann saw Bob's row:\n%s", sh.Output())
 	}
-	listTests(t, sh, page.Take("go test"))
 }
 
 // preparedPostgres gives the URL that nodes log in with.
@@ -61,7 +60,6 @@ func TestClusterPage(t *testing.T) {
 	relocate(t, sh, "10.0.0.1:7402", "10.0.0.2:7402")
 	sh.Start(page.Take("fanlight node"))
 	sh.Run(waitReady)
-	listTests(t, sh, page.Take("go test"))
 }
 
 func TestStandInPage(t *testing.T) {

@@ -2,12 +2,14 @@ package faults
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,6 +36,32 @@ func (r *rig) stop(node *local.Node) {
 	if err := node.ExitError(); !strings.Contains(err.Error(), "(exit status 0)") {
 		r.t.Error(err)
 	}
+}
+
+// stopAmidClients stops a node that has a client with nowhere else to go, and one that knows all nodes. It counts
+// only what that node does to them once it is stopping, so no move for the sake of balance can pass for it.
+func (r *rig) stopAmidClients(node *local.Node) {
+	r.t.Helper()
+	var stopping atomic.Bool
+	count := func(e *client.Event) {
+		if e.Kind != client.EventDisconnected || e.URL != node.URL || !stopping.Load() {
+			return
+		}
+		closed, _ := errors.AsType[*client.Error](e.Err)
+		if closed != nil && closed.Code == "57P01" {
+			r.toldOfStop.Add(1)
+		} else if errors.Is(e.Err, client.ErrMoved) {
+			r.handedOver.Add(1)
+		}
+	}
+	others := slices.DeleteFunc(r.URLs(), func(url string) bool { return url == node.URL })
+	for _, alternatives := range [][]string{nil, others} {
+		v := r.viewNow(client.Config{URLs: append([]string{node.URL}, alternatives...), OnEvent: count}, "SELECT 1")
+		defer v.Close()
+		defer eventually(r.t, "the end of a connection", func() bool { return len(v.seen(string(client.EventDisconnected))) > 0 })
+	}
+	stopping.Store(true)
+	r.stop(node)
 }
 
 var extraTPS = flag.Float64("extra-tps", 0, "also run the small Tallyhouse workload's writes at this rate, in TestEachOfFourNodesFailsInTurn")
@@ -70,7 +98,7 @@ func TestEachOfFourNodesFailsInTurn(t *testing.T) {
 			r.start(node)
 		},
 		"stopped": func(r *rig, _ *checker.Run, node *local.Node) {
-			r.stop(node)
+			r.stopAmidClients(node)
 			r.start(node)
 		},
 	} {
@@ -91,8 +119,11 @@ func TestEachOfFourNodesFailsInTurn(t *testing.T) {
 				if report.Replayed == 0 {
 					t.Error("no client resumed")
 				}
-				if name == "stopped" && report.Moves+report.Closes["57P01"] == 0 {
-					t.Error("no client was sent on by a node that was shutting down")
+				if name == "stopped" && r.toldOfStop.Load() == 0 {
+					t.Error("no client was told that its node was shutting down")
+				}
+				if name == "stopped" && r.handedOver.Load() == 0 {
+					t.Error("no client was handed over by a node that was shutting down")
 				}
 			})
 		})

@@ -150,6 +150,12 @@ func (r *rig) expectStepsOrResets(v *viewer, results ...string) {
 		check(r.t, result.Err)
 		return result.Position >= position
 	})
+	r.judgeStepsOrResets(v, results)
+}
+
+// judgeStepsOrResets is expectStepsOrResets for a viewer that has caught up.
+func (r *rig) judgeStepsOrResets(v *viewer, results []string) {
+	r.t.Helper()
 	check(r.t, v.WaitFor(bounded(r.t), v.Position()+1)) // An event is recorded after its result shows.
 	v.mutex.Lock()
 	log := slices.Clone(v.log)

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +31,8 @@ type rig struct {
 	binary string
 	db     database
 	past   chronicle
+	// These count the clients of stopAmidClients.
+	toldOfStop, handedOver atomic.Int32
 }
 
 // prepare starts the database, and leaves the nodes to start.

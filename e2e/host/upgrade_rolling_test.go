@@ -11,7 +11,8 @@ import (
 func TestARollingUpgradeCopiesNothingFromTheDatabase(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, `CREATE TABLE bulk (id int PRIMARY KEY, body text); GRANT SELECT ON bulk TO authenticated;
-		INSERT INTO bulk SELECT i, md5(i::text) FROM generate_series(1, 5000) i`)
+		INSERT INTO bulk SELECT i, md5(i::text) FROM generate_series(1, 5000) i;
+		CREATE MATERIALIZED VIEW kept AS TABLE notes; GRANT SELECT ON kept TO authenticated`)
 	current := s.binary
 	s.binary = buildReleased(t, optionsInSchema)
 	s.start(3)
@@ -36,6 +37,7 @@ func TestARollingUpgradeCopiesNothingFromTheDatabase(t *testing.T) {
 			t.Errorf("%s should take a checkpoint only for an empty directory:\n%s", node.Name, log)
 		}
 	}
+	s.view("TABLE kept") // The earlier reader saw the new setup, and kept only the fields that it knew.
 	if got := s.sql(slots); got != slot {
 		t.Errorf("the slot %s became %s", slot, got)
 	}

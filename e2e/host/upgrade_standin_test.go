@@ -31,7 +31,7 @@ func (s *site) watchWithTypeScript(binary, query string) (await func(rows string
 // The stand-in and the nodes get the new binary and keep their directories. The release's own clients stay connected.
 func TestAnUpgradeOfTheStandInAndItsNodes(t *testing.T) {
 	t.Parallel()
-	for _, released := range []string{eventTriggers, leaseInARow} {
+	for _, released := range []string{eventTriggers, leaseInARow, optionsInSchema} {
 		t.Run(released[:7], func(t *testing.T) {
 			t.Parallel()
 			old := buildReleased(t, released)
@@ -77,5 +77,9 @@ func upgradeStandIn(t *testing.T, old string, stop func(*local.Process), watch f
 	await("1 first; 2 before; 4 meanwhile")
 	s.sql("UPDATE notes SET body = 'after' WHERE id = 3; DELETE FROM bulk WHERE id % 100 = 1")
 	await("1 first; 2 before; 3 after; 4 meanwhile")
+	watch(s, old, notesQuery)("1 first; 2 before; 3 after; 4 meanwhile")
 	bulk.agree()
+
+	stop(cluster.Primary)
+	wantRefusedDirectory(t, cluster.Primary, old)
 }

@@ -1,4 +1,4 @@
--- Each form of "Queries that scale" in docs/reference/sql.md, over awkward values.
+-- Each form of "Queries that scale" in docs/guide/scaling.md, over awkward values.
 CREATE EXTENSION citext;
 CREATE TYPE mood AS ENUM ('z', 'a', 'm');
 CREATE FUNCTION me() RETURNS int LANGUAGE sql STABLE RETURN (auth.jwt() ->> 'sub')::int;

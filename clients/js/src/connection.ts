@@ -111,11 +111,21 @@ export class Connection {
         await this.owner.results.keeper?.restored;
         if (this.attempt === attempt) this.dial(node);
       } catch (error) {
-        if (this.attempt === attempt) this.ended(node, { why: "broken", error: asError(error) });
+        if (this.attempt === attempt) this.attemptFailed(node, asError(error));
       }
     };
     const attempt = { timer: setTimer(dial, Math.max(waitMs, 0)), waitMs };
     this.attempt = attempt;
+  }
+
+  /**
+   * Dials beside a session whose node may be silent. The client leaves that early only for a link that has opened,
+   * so a hiccup of its own network costs it nothing. A balancer's URL may lead to the same node.
+   */
+  private dialSpare(suspect: Node): void {
+    if (this.nodes.all.length === 1) return;
+    [this.nodes.preferred] = this.nodes.others(suspect, 1);
+    this.plan();
   }
 
   private dial(node: Node): void {
@@ -123,18 +133,24 @@ export class Connection {
       opened: () => {
         this.dialing.delete(link);
         this.abandon();
-        this.begin(link);
+        if (this.session) this.session.silent(link);
+        else this.begin(link);
       },
       broke: (error, timedOut) => {
         if (timedOut) this.nodes.timeouts++;
         this.dialing.delete(link);
         node.dialing--;
-        this.ended(node, { why: "broken", error });
+        this.attemptFailed(node, error);
       },
     });
     this.dialing.add(link);
     this.nodes.started(node);
-    this.plan();
+    if (this.session) this.cancel();
+    else this.plan();
+  }
+
+  private attemptFailed(node: Node, error: Error): void {
+    if (!this.session) this.ended(node, { why: "broken", error });
   }
 
   private begin(link: Link): void {
@@ -151,6 +167,7 @@ export class Connection {
         owner.results.keeper?.accepted();
         owner.results.onOutdated?.();
       },
+      overdue: (is) => (is ? this.dialSpare(node) : this.abandon()),
       ended: (ending) => this.ended(node, ending),
     });
     this.session = session;

@@ -134,7 +134,10 @@ export class Nodes {
     node.failures++;
     node.notBefore = at + (silent && this.all.length > 1 ? silentBackoffMs : jitter(firstBackoffMs));
     node.refusedUntil = at + (retryAfterMs ?? 0);
-    if (served) {
+    if (served && this.dialing > 0) {
+      // An attempt began beside the session, and is given its time.
+      this.due = at + firstHedgeMs * (1 + Math.random() / 2);
+    } else if (served) {
       // A node that fails loses all its clients at once, but one that sends them away paces them itself.
       if (retryAfterMs === undefined) this.due = at + Math.random() * failoverSpreadMs;
     } else if (this.dialing === 0) {

@@ -62,9 +62,12 @@ export class Overlay {
       return result;
     }
     const last = this.#last;
-    if (last?.[0] !== result || last[1].length !== own.length || own.some((patch, i) => patch !== last[1][i])) {
+    const holds = last?.[0] === result && last[1].every((patch, i) => patch === own[i]);
+    if (!holds || last[1].length < own.length) {
+      // A new write need not repeat the earlier ones.
+      const [base, done] = holds && !last[2].error ? [last[2], last[1].length] : [result, 0];
       try {
-        this.#last = [result, own, { ...result, rows: this.#apply(result.rows, own) }];
+        this.#last = [result, own, { ...result, rows: this.#apply(base.rows, own, done) }];
       } catch (error) {
         this.#last = [result, own, { ...result, ...loading, state: "error", error: asError(error) }];
       }
@@ -72,7 +75,7 @@ export class Overlay {
     return this.#last![2] as R;
   }
 
-  #apply(real: readonly unknown[], patches: Patch[]): readonly unknown[] {
+  #apply(base: readonly unknown[], patches: Patch[], done: number): readonly unknown[] {
     const { params } = this.query;
     // Later patches met rows with a failed write in them.
     let without: readonly unknown[] | undefined;
@@ -85,9 +88,9 @@ export class Overlay {
       }
       if (!patches.includes(patch)) this.#before.delete(patch);
     }
-    return patches.reduce((rows, patch) => {
+    return patches.slice(done).reduce((rows, patch) => {
       if (!this.#before.has(patch)) this.#before.set(patch, rows);
       return patch.change(rows, this.#before.get(patch)!, params);
-    }, real);
+    }, base);
   }
 }

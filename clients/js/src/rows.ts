@@ -3,6 +3,12 @@ import { hashResult } from "./hash.js";
 import type { RowMaker } from "./query.js";
 import type { Column, Edit, Reset } from "./records.js";
 
+/** From this many edits that shift rows, it pays to put the rows in order once. See journal/demo-and-example.md. */
+const manyShifts = 16;
+
+/** Hears of each row that an edit takes out of a result, or puts in. */
+export type EditListener = (out: boolean, cells: readonly Cell[], row: unknown) => void;
+
 /**
  * A result that the client holds. The cells are kept beside the rows made from them, because a
  * resume must hash the exact text, and an edit names only the cells that changed.
@@ -10,8 +16,8 @@ import type { Column, Edit, Reset } from "./records.js";
 export class HeldRows {
   readonly columns: readonly Column[];
   cursor: Uint8Array;
-  readonly cells: Cell[][];
-  readonly rows: unknown[];
+  cells: Cell[][];
+  rows: unknown[];
   /** The application's copy of `rows`. Edits go by place, so they must not meet an array that it may have sorted. */
   private shared: unknown[] | undefined;
 
@@ -52,35 +58,46 @@ export class HeldRows {
   }
 
   /** Applies edits that fit. If the application's parser throws, the result is spoilt. */
-  apply(edits: readonly Edit[]): void {
+  apply(edits: readonly Edit[], listener?: EditListener): void {
+    const { cells, rows } = this;
+    const shifts = edits.filter((edit) => edit.kind !== "change" || edit.from !== edit.to).length;
+    // Where each place's row is. Shifting numbers is far quicker than shifting objects, which the collector must track.
+    const order = shifts < manyShifts ? undefined : cells.map((_, i) => i);
     this.shared = undefined;
     for (const edit of edits) {
+      let own: Cell[];
+      let row: unknown;
       if (edit.kind === "insert") {
-        this.insert(edit.to, edit.cells, this.makeRow(edit.cells));
-      } else if (edit.kind === "remove") {
-        this.remove(edit.from);
+        own = edit.cells;
+        row = this.makeRow(own);
       } else {
-        const cells = this.cells[edit.from]!;
-        for (const [column, cell] of edit.cells) cells[column] = cell;
-        const row = edit.cells.length > 0 ? this.makeRow(cells) : this.rows[edit.from];
-        if (edit.from === edit.to) {
-          this.rows[edit.to] = row;
-        } else {
-          this.remove(edit.from);
-          this.insert(edit.to, cells, row);
+        const at = order?.[edit.from] ?? edit.from;
+        own = cells[at]!;
+        row = rows[at];
+        listener?.(true, own, row);
+        if (edit.kind === "change" && edit.cells.length > 0) {
+          own = [...own]; // A worker's earlier cursors still need the cells as they were.
+          for (const [column, cell] of edit.cells) own[column] = cell;
+          row = this.makeRow(own);
+          if (edit.from === edit.to) {
+            cells[at] = own;
+            rows[at] = row;
+            listener?.(false, own, row);
+            continue;
+          }
         }
+        for (const list of order ? [order] : [cells, rows]) list.splice(edit.from, 1);
+        if (edit.kind === "remove") continue;
       }
+      const at = order ? cells.length : edit.to;
+      order?.splice(edit.to, 0, at);
+      cells.splice(at, 0, own);
+      rows.splice(at, 0, row);
+      listener?.(false, own, row);
     }
-  }
-
-  private insert(at: number, cells: Cell[], row: unknown): void {
-    this.cells.splice(at, 0, cells);
-    this.rows.splice(at, 0, row);
-  }
-
-  private remove(at: number): void {
-    this.cells.splice(at, 1);
-    this.rows.splice(at, 1);
+    if (!order) return;
+    this.cells = order.map((at) => cells[at]!);
+    this.rows = order.map((at) => rows[at]);
   }
 
   /** A result may hold equal rows. Each list has them last first. */

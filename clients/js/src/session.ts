@@ -2,6 +2,7 @@ import { asError, type FanlightError } from "./errors.js";
 import { NodeClock } from "./freshness.js";
 import type { Link } from "./link.js";
 import type { Scout } from "./move.js";
+import { failoverSpreadMs } from "./nodes.js";
 import { Decoder, type NodeRecord, type Progress, type Step } from "./records.js";
 import { ping } from "./requests.js";
 import type { Results } from "./results.js";
@@ -14,6 +15,8 @@ const minPatienceMs = 1400;
 const maxPatienceMs = 15_000;
 /** How many round trips it may take instead, on a slow link. */
 const patientTrips = 4;
+/** The least time for which a pinged node is silent before the client dials another beside it. */
+const spareAfterMs = 400;
 /** After this long on one socket, earlier silences are forgotten. */
 const settledAfterMs = 60_000;
 /** The time between pings while results are stale. A better bound on the node's clock may be all that they need. */
@@ -40,6 +43,8 @@ export interface SessionOwner {
   /** Throws a Violation, and changes nothing, if the record does not fit. */
   advance(record: Step | Progress): void;
   accepted(lifetimeMs: number): void;
+  /** A ping's answer is overdue, or the node has spoken after all. */
+  overdue(is: boolean): void;
   ended(ending: Ending): void;
 }
 
@@ -59,6 +64,8 @@ export class Session {
   private pinging = false;
   /** When the node was found quiet, unless it has spoken since. */
   private suspected: Moment | undefined;
+  private overdue = false;
+  private readonly spreadMs = Math.random() * failoverSpreadMs;
   private readonly started = performance.now();
   /** The least of how long connecting took and some pings. The first alone may have been a wait in a storm. */
   private tripMs = 0;
@@ -108,14 +115,17 @@ export class Session {
     this.owner.ended(ending);
   }
 
-  private silent(): void {
+  /** Gives the node up for its silence, perhaps in favour of an open link. */
+  silent(to?: Link): void {
     this.silences++;
-    this.end({ why: "silent", error: new Error(`${this.link.node.url} is silent`) });
+    const error = new Error(`${this.link.node.url} is silent`);
+    this.end(to ? { why: "left", error, to } : { why: "silent", error });
   }
 
   private received(message: unknown): void {
     this.heard = now();
     this.suspected = undefined;
+    this.setOverdue(false);
     try {
       for (const record of this.decoder?.records(message) ?? []) {
         this.handle(record);
@@ -201,7 +211,21 @@ export class Session {
     const patienceMs = Math.max(Math.min(minPatienceMs * 2 ** this.silences, maxPatienceMs), this.tripMs);
     const waitMs = this.suspected ? this.suspected.monotonic + patienceMs - at.monotonic : quietLimitMs - quietMs;
     if (waitMs <= 0) this.silent();
-    else this.timer = setTimer(() => this.tick(), waitMs);
+    else this.timer = setTimer(() => this.tick(), Math.min(waitMs, this.watchPing(at)));
+  }
+
+  /** Gives the time until the ping is overdue. After an earlier silence none is, since the link may only be slow. */
+  private watchPing(at: Moment): number {
+    if (!this.suspected || !this.served || this.silences > 0) return Infinity;
+    const leftMs = this.suspected.monotonic + Math.max(spareAfterMs, this.tripMs) + this.spreadMs - at.monotonic;
+    this.setOverdue(leftMs <= 0);
+    return leftMs > 0 ? leftMs : Infinity;
+  }
+
+  private setOverdue(is: boolean): void {
+    if (is === this.overdue) return;
+    this.overdue = is;
+    this.owner.overdue(is);
   }
 
   private pingIfDue(at: Moment): void {

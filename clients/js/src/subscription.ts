@@ -5,7 +5,7 @@ import type { Overlay, Patch } from "./optimistic.js";
 import { formatPosition, type Position } from "./position.js";
 import type { Compiled, RowOptions } from "./query.js";
 import type { Column, Item, Place } from "./records.js";
-import { HeldRows } from "./rows.js";
+import { type EditListener, HeldRows } from "./rows.js";
 import { clearTimer, setTimer, type Timer } from "./time.js";
 
 /**
@@ -82,7 +82,7 @@ export class LiveQuery implements Subscription<unknown> {
   private history: bigint | undefined;
   private cached: Result<unknown> | undefined;
   private notified: Result<unknown> = loading;
-  private readonly listeners = new Listeners<Result<unknown>>();
+  private readonly listeners = new Listeners<void>();
 
   constructor(
     private readonly registry: Registry,
@@ -114,7 +114,8 @@ export class LiveQuery implements Subscription<unknown> {
 
   onChange(listener: (result: Result<unknown>) => void): () => void {
     if (this.listeners.size === 0) this.notified = this.result;
-    return this.listeners.add(listener);
+    // The result is read for each listener, since the one before may have been slow.
+    return this.listeners.add(() => listener(this.result));
   }
 
   ready(): Promise<Result<unknown>> {
@@ -149,7 +150,7 @@ export class LiveQuery implements Subscription<unknown> {
   }
 
   /** `before` is the client's position before the step. An item that says nothing new gives no change. */
-  apply(item: Item, before: bigint): Change | undefined {
+  apply(item: Item, before: bigint, listener?: EditListener): Change | undefined {
     if (item.kind === "stale" && this.frozenAt !== undefined) return undefined;
     this.cached = undefined;
     if (item.kind === "stale") {
@@ -172,7 +173,7 @@ export class LiveQuery implements Subscription<unknown> {
           this.after = 0n;
           return { subscription: this, kind: "reset", reason };
         }
-        this.held?.apply(item.edits);
+        this.held?.apply(item.edits, listener);
       } catch (error) {
         // The application's parser failed. That must not hold up its other subscriptions.
         return this.end(asError(error));
@@ -199,7 +200,7 @@ export class LiveQuery implements Subscription<unknown> {
     const { result } = this;
     if (result === this.notified) return;
     this.notified = result;
-    this.listeners.emit(result);
+    this.listeners.emit();
   }
 
   private end(error: Error): Change {

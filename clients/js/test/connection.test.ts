@@ -158,6 +158,27 @@ test("clients of a dead node spread over the others", async (t) => {
   assert.ok(at("ws://b") > 50 && at("ws://c") > 50 && at("ws://b") + at("ws://c") === 200);
 });
 
+for (const outcome of ["the node speaks", "the dial fails", "the link opens", "the link opens late"]) {
+  test(`a silent node is left early only for an open link: ${outcome}`, async (t) => {
+    const world = fakeWorld(t);
+    world.client({ url: ["ws://a", "ws://b"] }).subscribe(query);
+    const node = await world.connect();
+    node.step(reset(node.ids[0]!));
+    await world.pass(1750);
+    assert.equal(world.sockets.length, 1);
+    await world.pass(500);
+    const spare = world.sockets[1]!;
+    assert.deepEqual([spare.url, node.closed], ["ws://b", false]);
+    const moves = outcome.startsWith("the link opens");
+    if (outcome === "the dial fails") spare.onclose();
+    await world.pass(outcome === "the link opens late" ? 1500 : 300);
+    if (moves) assert.deepEqual(spare.accept().requests, ["ping", "hello", "resume"]);
+    else node.pong();
+    await world.pass(1000);
+    assert.deepEqual([node.closed, spare.closed, world.sockets.length], [moves, !moves, 2]);
+  });
+}
+
 test("a message that takes 5 seconds gets through in the end", async (t) => {
   const world = fakeWorld(t);
   const jobs = world.client().subscribe(query);

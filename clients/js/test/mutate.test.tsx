@@ -137,3 +137,16 @@ test("a write that follows another at once counts from its outcome", async (t) =
   await world.pass(40);
   assert.equal(app.page.textContent, "live[a++]live[]");
 });
+
+test("a new write runs only its own patch", async (t) => {
+  const { client, seen } = await tally(t);
+  let runs = 0;
+  for (const letter of "abc") {
+    const append = (_: unknown, [row]: readonly Job[]) => {
+      runs++;
+      return [{ id: 1n, title: row!.title + letter }];
+    };
+    begin(client, ({ patch }) => patch(list("open"), append));
+  }
+  assert.deepEqual([seen, runs], [["Ia", "Iab", "Iabc"], 3]);
+});

@@ -2,6 +2,8 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { hashResult } from "../src/hash.js";
 import { sql } from "../src/index.js";
+import type { Edit } from "../src/records.js";
+import { HeldRows } from "../src/rows.js";
 import { fakeWorld, insert, move, reset } from "./fake.js";
 
 const query = sql<{ id: bigint; title: string | null }>`SELECT id, title FROM jobs`;
@@ -96,4 +98,37 @@ test("an application that sorts its rows in place spoils no later result", async
     jobs.result.rows.map((job) => job.title),
     ["B", "a"],
   );
+});
+
+test("few edits and many give what a plain list does, and tell of each row", () => {
+  let state = 1;
+  const random = (below: number) => {
+    state = (state * 48271) % 2147483647;
+    return state % below;
+  };
+  const empty = { id: 1, reason: "initial", cursor: new Uint8Array(), columns: [{ name: "n", type: "text" }] };
+  const held = new HeldRows({ kind: "reset", ...empty, rows: [] }, ([text]) => text, undefined);
+  const want: string[] = [];
+  const told = new Set<unknown>();
+  for (let step = 0; step < 100; step++) {
+    const edits = Array.from({ length: random(60) }, (_, i): Edit => {
+      const [choice, text] = [want.length > 0 ? random(6) : 0, `${step}.${i}`];
+      if (choice < 2) {
+        const to = random(want.length + 1);
+        want.splice(to, 0, text);
+        return { kind: "insert", to, cells: [text] };
+      }
+      const from = random(want.length);
+      const [old] = want.splice(from, 1);
+      if (choice === 2) return { kind: "remove", from };
+      const to = choice === 3 ? from : random(want.length + 1);
+      want.splice(to, 0, choice === 5 ? old! : text);
+      return { kind: "change", from, to, cells: choice === 5 ? [] : [[0, text]] };
+    });
+    held.apply(edits, (out, [text], row) => {
+      assert.equal(text, row);
+      assert.ok(out ? told.delete(row) : told.add(row));
+    });
+    assert.deepEqual([held.share(), held.cells.flat(), told], [want, want, new Set(want)]);
+  }
 });

@@ -40,8 +40,6 @@ type Report struct {
 	// Closes counts the disconnects that a node explained, by SQLSTATE.
 	Closes                           map[string]int
 	Disconnects, StaleMarks, Refused int
-	// Moves counts the disconnects of Go clients that followed their node's advice.
-	Moves int
 	// LongestPause is the longest time between two steps of a client that every commit concerns.
 	LongestPause time.Duration
 	// LongestUnmarked is the longest that a client lacked a confirmed commit and was not marked stale.

@@ -25,12 +25,6 @@ func send(fd int, p []byte) (int, error) {
 	return outcome(unix.RawSyscall6(unix.SYS_SENDTO, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0))
 }
 
-func setLowWater(fd, bytes int) error {
-	value := int32(bytes)
-	_, err := outcome(unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0))
-	return err
-}
-
 // Ready takes the events that an epoll set has now.
 func Ready(epoll int, events []unix.EpollEvent) (int, error) {
 	return outcome(unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(unsafe.SliceData(events))), uintptr(len(events)), 0, 0, 0))

@@ -18,10 +18,6 @@ func send(fd int, p []byte) (int, error) {
 	return max(n, 0), err
 }
 
-func setLowWater(fd, bytes int) error {
-	return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, bytes)
-}
-
 // Timer sleeps for short times, by the kernel's clock. While the garbage collector has the idle cores,
 // Go's own timers fire 10 to 20 ms late.
 type Timer struct{}

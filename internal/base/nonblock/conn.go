@@ -30,24 +30,27 @@ func Send(fd int, p []byte) (int, error) { return send(fd, p[:min(len(p), maxByt
 // Conn is a socket whose Read and Write wait as a net.Conn's do.
 type Conn struct {
 	net.Conn
-	raw     syscall.RawConn
 	in, out transfer
 }
 
 // Wrap takes over a socket of package net. If it fails, it closes the socket.
 func Wrap(conn net.Conn) (*Conn, error) {
-	socket, ok := conn.(syscall.Conn)
-	if !ok {
-		return nil, errors.Join(errors.New("the connection is not a socket"), conn.Close())
-	}
-	raw, err := socket.SyscallConn()
+	raw, err := rawOf(conn)
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	c := &Conn{Conn: conn, raw: raw}
+	c := &Conn{Conn: conn}
 	c.in.bind("read", Read, raw.Read)
 	c.out.bind("write", Send, raw.Write)
 	return c, nil
+}
+
+func rawOf(conn net.Conn) (syscall.RawConn, error) {
+	socket, ok := conn.(syscall.Conn)
+	if !ok {
+		return nil, errors.New("the connection is not a socket")
+	}
+	return socket.SyscallConn()
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
@@ -78,12 +81,6 @@ func (c *Conn) describe(t *transfer, err error) error {
 		err = waiting.Err
 	}
 	return &net.OpError{Op: t.name, Net: c.LocalAddr().Network(), Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: err}
-}
-
-// SetLowWater sets how many bytes must have arrived for the socket to wake a reader.
-func (c *Conn) SetLowWater(bytes int) (err error) {
-	closed := c.raw.Control(func(fd uintptr) { err = setLowWater(int(fd), bytes) })
-	return errors.Join(closed, err)
 }
 
 // transfer is one direction of a descriptor. It holds the argument and the results of attempt, which is

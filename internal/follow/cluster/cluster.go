@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/progress"
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/changelog"
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
@@ -56,8 +57,12 @@ type Cluster struct {
 	wanted   wantedProof
 	wake     *time.Timer // the member's WakeAfter
 	replay   replay
+	// transfer follows a checkpoint that arrives.
+	transfer progress.Meter
 	// undecided spaces out the warnings that the primary is not known.
 	undecided rate.Sometimes
+	// outdatedPeer spaces out the warnings that a peer cannot read the checkpoint.
+	outdatedPeer rate.Sometimes
 	// stored is the timeline on disk. Its lock is held while that is written.
 	stored struct {
 		sync.Mutex
@@ -105,7 +110,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 		return nil, err
 	}
 	c := &Cluster{config: config, consumer: consumer, started: time.Now(), dir: vfs.Watch(dir), done: make(chan struct{})}
-	c.undecided.Interval = warnEvery
+	c.undecided.Interval, c.outdatedPeer.Interval = warnEvery, warnEvery
 	c.wanted.raised, c.wake = make(chan struct{}, 1), time.NewTimer(0)
 	defer func() {
 		if err != nil {
@@ -122,7 +127,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 	c.database, err = source.Open(source.Config{
 		URL: config.DB, AlternatePassword: config.AlternateDBPassword, Node: config.Advertise, Roles: config.Roles,
 		Registerer: config.Registerer, Applied: c.applied, Dir: c.dir, Timeline: timeline, Fenced: config.Fenced,
-		Secret: config.Secret, AlternateSecret: config.AlternateSecret,
+		Secret: config.Secret, AlternateSecret: config.AlternateSecret, MayEdit: c.allReadEdits,
 	})
 	if err != nil {
 		return nil, err
@@ -148,7 +153,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 func (c *Cluster) replicaOptions() replica.Options {
 	tables := store.Options{Retain: c.config.Retain, MaxPastBytes: MemoryLimit() / pastShare, MaxBytes: c.config.MaxTablesBytes, ShareCatalogs: true}
 	images := image.Pebble{CacheBytes: c.config.cacheBytes()}
-	return replica.Options{MaxLogBytes: c.config.MaxLogBytes, Store: tables, Images: images}
+	return replica.Options{MaxLogBytes: c.config.MaxLogBytes, Store: tables, Images: images, Transfer: &c.transfer}
 }
 
 // recover returns nil if the disk has nothing to use.

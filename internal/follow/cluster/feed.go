@@ -15,7 +15,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/cluster/replica"
 	"github.com/fanlight/fanlight/internal/follow/source"
 	"github.com/fanlight/fanlight/internal/follow/stages"
-	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/tables/image"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
 
@@ -80,8 +80,8 @@ func awaitRoom(ctx context.Context, held *holding) (err error) {
 }
 
 // open asks the feed's peer for something, and reports large things as they arrive.
-func (c *Cluster) open(ctx context.Context, f *feed, kind peer.Kind, meter *meter) (*peer.Receiver, error) {
-	return c.network.Open(ctx, f.Peer, peer.Request{Kind: kind, History: f.History, After: f.After}, func(bytes int) {
+func (c *Cluster) open(ctx context.Context, f *feed, kind peer.Kind, meter *meter, arrived ...string) (*peer.Receiver, error) {
+	return c.network.Open(ctx, f.Peer, peer.Request{Kind: kind, History: f.History, After: f.After, Arrived: arrived, ReadsEdits: true}, func(bytes int) {
 		c.receiving(f, meter, bytes)
 	})
 }
@@ -145,6 +145,7 @@ func (c *Cluster) stream(ctx context.Context, f *feed, held *holding) error {
 		}
 		c.tell(func(m *member.Member, now time.Duration) { m.Streamed(now, f.ID, run) })
 		c.metrics.delays.NoteEntries(stages.Logged, time.Now(), entries...)
+		stream.Recycle()
 		if stream.Growing() {
 			flush.Reset(flushAfter)
 		}
@@ -154,15 +155,23 @@ func (c *Cluster) stream(ctx context.Context, f *feed, held *holding) error {
 	}
 }
 
+func (c *Cluster) allReadEdits() (all bool) {
+	c.tell(func(m *member.Member, _ time.Duration) { all = m.AllReadEdits() })
+	return all
+}
+
 // openStream returns neither a stream nor an error if the slot is good but has moved past this node.
 func (c *Cluster) openStream(ctx context.Context, f *feed, held *holding) (*source.Stream, error) {
 	head, document := held.Head()
-	tables, err := catalog.Decode(document)
+	tables, err := document.Decode()
 	if err != nil {
 		return nil, err
 	}
 	if err := c.database.Evict(ctx); err != nil {
 		return nil, err
+	}
+	if f.WholeCommits {
+		c.database.TakeWholeCommits()
 	}
 	stream, err := c.database.StreamAfter(ctx, f.Generation, f.Skip, head.Position, tables, held.Offer)
 	if err == nil {
@@ -223,7 +232,11 @@ func (c *Cluster) reopen(f *feed) (*replica.Replica, error) {
 }
 
 func (c *Cluster) fetch(ctx context.Context, f *feed) (*replica.Replica, error) {
-	upstream, err := c.open(ctx, f, peer.Checkpoint, c.newMeter("receiving a checkpoint"))
+	arrived, err := image.Arrived(c.dir)
+	if err != nil {
+		return nil, err
+	}
+	upstream, err := c.open(ctx, f, peer.Checkpoint, c.newMeter("receiving a checkpoint"), arrived...)
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/base/frugal"
+	"github.com/fanlight/fanlight/internal/base/collector"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/changelog"
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
@@ -108,9 +108,12 @@ func (h *holding) keepSynced() error {
 
 func (c *Cluster) useTables(h *holding, tables *store.Store, workers *sync.WaitGroup) (err error) {
 	if tables == nil {
-		end := frugal.Begin()
+		end := collector.BeFrugal()
 		tables, err = h.Load(c.newMeter("loading the checkpoint").progress(h.ctx))
-		if end(); err != nil {
+		if end(); err == nil {
+			err = h.Warm(tables, c.newMeter("reading the rows that the log changes").progress(h.ctx))
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -124,21 +127,29 @@ func (c *Cluster) useTables(h *holding, tables *store.Store, workers *sync.WaitG
 func (c *Cluster) apply(h *holding, tables *store.Store) error {
 	cursor := h.Cursor(tables.Head())
 	defer cursor.Close()
+	defer context.AfterFunc(h.ctx, tables.Abandon)()
 	advance := func(commits []entry.Commit) {
 		c.metrics.delays.NoteCommits(stages.Applied, time.Now(), commits)
 		c.consumer.Advance(commits)
 		c.metrics.delays.NoteCommits(stages.Advanced, time.Now(), commits)
-		c.metrics.commits.Add(float64(len(commits)))
+		c.metrics.countCommits(commits)
 	}
 	applier := replica.Applier{Spill: advance}
 	replayed := c.newMeter("catching up with the log")
+	stager := replica.Stager{Tables: tables, Foresee: c.consumer.Foresee}
+	defer stager.Close()
 	return cursor.Each(h.ctx, func(batches []*chain.Batch) error {
+		tables.TakeTurn()
+		defer tables.EndTurn()
+		stager.Forget(batches)
 		last := batches[len(batches)-1]
 		if last.Bytes() > largeBatchBytes {
 			c.config.Logger.Info("applying a large transaction", "position", last.Last.Position, "mib", last.Bytes()>>20)
 		}
 		if slices.ContainsFunc(batches, func(b *chain.Batch) bool { return !entry.Joinable(b.Parts) }) {
-			defer frugal.Begin()()
+			defer collector.BeFrugal()()
+		} else if slices.ContainsFunc(batches, func(b *chain.Batch) bool { return len(b.Parts) > 0 }) {
+			collector.Postpone()
 		}
 		commits, err := applier.Apply(tables, batches)
 		if err != nil {
@@ -159,8 +170,10 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 		}
 		return nil
 	}, func(parts []*entry.Part) error {
-		tables.FetchAhead(parts)
-		c.consumer.Foresee(tables.Stage(parts))
+		collector.Postpone()
+		tables.TakeTurn()
+		defer tables.EndTurn()
+		stager.Add(parts)
 		return nil
 	})
 }
@@ -175,7 +188,7 @@ func (c *Cluster) maintain(h *holding, tables *store.Store) error {
 		began := time.Now()
 		rested := began
 		wrote, err := h.Maintain(tables, func(int) (err error) {
-			if !hurries && time.Since(rested) > checkpointBurst && !h.Backlogged() {
+			if !hurries && time.Since(rested) > checkpointBurst && !h.Backlogged() && !tables.Overfull() {
 				err, rested = wait.Sleep(h.ctx, checkpointRest), time.Now()
 			}
 			return errors.Join(err, h.ctx.Err())

@@ -49,7 +49,7 @@ func (h host) Disk() (disk member.Disk) {
 		disk.Start, disk.Durable = held.Bounds()
 		disk.Backlogged = held.Backlogged()
 	}
-	disk.Call = h.dir.Oldest()
+	disk.Call, disk.WholeCommits = h.dir.Oldest(), h.database.TakesWholeCommits()
 	if stream := h.feed.stream; stream != nil {
 		disk.Costly, disk.Choked = stream.Costly(), stream.Choked()
 	}

@@ -15,3 +15,10 @@ func (c *Cluster) PeerLoads() (loads []member.Load, majority bool) {
 	defer c.mu.Unlock()
 	return c.member.PeerLoads()
 }
+
+// TakingOver reports whether the whole cluster waits for this node to open the slot.
+func (c *Cluster) TakingOver() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.member.TakingOver()
+}

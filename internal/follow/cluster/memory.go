@@ -26,11 +26,26 @@ const tablesShare, cacheShare = 3, 32
 func (c *Config) cacheBytes() int64 { return min(MemoryLimit()/cacheShare, c.MaxTablesBytes) }
 
 // leaveRoomForCache keeps Go's heap from taking all memory, once the image's cache is in use. That is outside
-// the heap, and so is about as much again that its allocator holds.
+// the heap, and so is what its allocator wastes, which grows with time.
 func (c *Config) leaveRoomForCache() {
-	const touchedAheadShare = 16
-	heap := MemoryLimit() - MemoryLimit()/touchedAheadShare - 2*c.cacheBytes()
-	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), heap))
+	debug.SetMemoryLimit(heapLimit(MemoryLimit(), c.cacheBytes(), residentBytes()-memoryUsed()))
+}
+
+// heapLimit leaves room for what is outside the heap now, or else for what a full cache and the pages that are touched ahead will take.
+func heapLimit(limit, cache, outside int64) int64 {
+	const marginShare = 32
+	margin := limit / marginShare
+	return max(limit-margin-max(outside, 2*cache+margin), limit/2)
+}
+
+// residentBytes is zero if the system does not tell.
+func residentBytes() int64 {
+	self, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	stat, _ := self.Stat()
+	return int64(stat.ResidentMemory())
 }
 
 // tableAccounts is one replica's part of the node's memory.
@@ -45,7 +60,7 @@ func (c *Config) openAccounts() *tableAccounts {
 
 func (a *tableAccounts) count(tables *store.Store) {
 	a.tables.Resize(tables.Stats().MemoryBytes)
-	if tables.ReadsDisk() && a.cache.Counted() == 0 {
+	if tables.ReadsDisk() {
 		a.cache.Resize(a.config.cacheBytes())
 		a.config.leaveRoomForCache()
 	}

@@ -11,11 +11,13 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 	"github.com/fanlight/fanlight/internal/follow/cluster/replica"
 	"github.com/fanlight/fanlight/internal/follow/stages"
+	"github.com/fanlight/fanlight/internal/format/entry"
 )
 
 type metrics struct {
 	delays                          *stages.Delays
 	commits, checkpoints, sentBytes prometheus.Counter
+	writes                          prometheus.Counter
 	feeds                           map[member.FeedKind]prometheus.Counter
 }
 
@@ -58,6 +60,7 @@ func newMetrics(c *Cluster) *metrics {
 		}
 		return 0
 	})
+	gauge("fanlight_slot_cap_used_ratio", "On the reader, the share of max_slot_wal_keep_size that the slot keeps.", func() float64 { return c.database.CapUsed() })
 	gauge("fanlight_slot_uncapped", "1 on the reader while max_slot_wal_keep_size is unlimited.", func() float64 { return one(c.SlotUncapped()) })
 	gauge("fanlight_log_bytes", "Size of the node's log on disk.", held(func(h *holding) float64 { return float64(h.LogBytes()) }))
 	gauge("fanlight_log_backlogged", "1 while the node takes no more log, because its disk or its tables are behind.",
@@ -68,6 +71,7 @@ func newMetrics(c *Cluster) *metrics {
 	return &metrics{
 		delays:      stages.New(c.config.Registerer),
 		commits:     counter("fanlight_commits_applied_total", "Commits applied to the tables, heartbeats included."),
+		writes:      counter("fanlight_writes_applied_total", "Those of the applied commits that changed a published table."),
 		checkpoints: counter("fanlight_checkpoints_written_total", "Periodic checkpoints written."),
 		sentBytes:   counter("fanlight_relay_sent_bytes_total", "Bytes of log and checkpoints sent to peers."),
 		feeds: map[member.FeedKind]prometheus.Counter{
@@ -84,8 +88,21 @@ func (c *Cluster) SlotUncapped() bool {
 	return c.Status().Role == member.RoleReader && c.database.Uncapped()
 }
 
-// Waits says what holds up results on the database's side, with the remedy. Only the reader knows.
-func (c *Cluster) Waits() []string { return c.database.Waits() }
+// Waits says what holds up results here or on the database's side, with the remedy or the time left. Only the reader knows of the database.
+func (c *Cluster) Waits() []string {
+	waits := c.appendJob(c.database.Waits(), c.transfer.String())
+	if tables := c.tables(); tables != nil {
+		waits = c.appendJob(waits, tables.Rewriting())
+	}
+	return waits
+}
+
+func (c *Cluster) appendJob(sentences []string, job string) []string {
+	if job == "" {
+		return sentences
+	}
+	return append(sentences, c.config.Advertise+" is "+job+".")
+}
 
 // Notes says what a failover of the database would cost, and how to avoid that. Only the reader knows.
 func (c *Cluster) Notes() []string { return c.database.Notes() }
@@ -95,6 +112,15 @@ func one(condition bool) float64 {
 		return 1
 	}
 	return 0
+}
+
+func (m *metrics) countCommits(commits []entry.Commit) {
+	var writes float64
+	for i := range commits {
+		writes += one(len(commits[i].Changes) > 0 || len(commits[i].Reshaped) > 0)
+	}
+	m.commits.Add(float64(len(commits)))
+	m.writes.Add(writes)
 }
 
 func (m *metrics) countFeed(kind member.FeedKind) {

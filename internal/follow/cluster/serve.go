@@ -21,6 +21,9 @@ func (h handler) Receive(status member.Status) {
 	if !h.hearTimeline(status) {
 		return
 	}
+	if status.Polling && status.Term == 0 { // It is next in line.
+		h.network.Expect(status.From)
+	}
 	h.tell(func(m *member.Member, now time.Duration) { m.Receive(now, status) })
 }
 
@@ -32,6 +35,11 @@ func (h handler) Serve(ctx context.Context, request peer.Request, sender *peer.S
 	if request.Kind == peer.Question {
 		return h.answer(ctx, request.Question, sender)
 	}
+	if request.Kind == peer.Checkpoint && !request.ReadsEdits { // It would erase its own for one that it cannot open, and ask again.
+		const refusal = "a peer of release 0.2.0 cannot read this node's checkpoint, so upgrade it"
+		h.outdatedPeer.Do(func() { h.config.Logger.Warn(refusal) })
+		return errors.New(refusal)
+	}
 	held := h.holding.Load()
 	if held == nil || held.History() != request.History {
 		return errors.New("this node does not hold that history")
@@ -42,10 +50,10 @@ func (h handler) Serve(ctx context.Context, request peer.Request, sender *peer.S
 	if request.Kind == peer.Checkpoint {
 		err = held.Send(io.MultiWriter(sender, replica.Progress(func(bytes int) error {
 			h.metrics.sentBytes.Add(float64(bytes))
-			return ctx.Err()
-		})))
+			return errors.Join(ctx.Err(), sender.Flush()) // A file that is left out takes time, and only a line.
+		})), request.Arrived...)
 	} else {
-		err = h.relay(ctx, held.Cursor(request.After), sender)
+		err = h.relay(ctx, held.Cursor(request.After), request, sender)
 	}
 	if errors.Is(err, changelog.ErrCorrupt) {
 		h.react(held, err)
@@ -53,7 +61,7 @@ func (h handler) Serve(ctx context.Context, request peer.Request, sender *peer.S
 	return err
 }
 
-func (c *Cluster) relay(ctx context.Context, cursor *replica.Cursor, sender *peer.Sender) error {
+func (c *Cluster) relay(ctx context.Context, cursor *replica.Cursor, request peer.Request, sender *peer.Sender) error {
 	defer cursor.Close()
 	writer := chain.NewWriter(func(header, body []byte) error {
 		c.metrics.sentBytes.Add(float64(len(header) + len(body)))
@@ -61,6 +69,9 @@ func (c *Cluster) relay(ctx context.Context, cursor *replica.Cursor, sender *pee
 	})
 	return cursor.Each(ctx, func(batches []*chain.Batch) error {
 		for _, batch := range batches {
+			if !request.ReadsEdits && batch.EndsWithEdit() {
+				return errors.New("the log is in a newer format than that node reads, so upgrade it")
+			}
 			if err := writer.Batch(batch); err != nil {
 				return err
 			}

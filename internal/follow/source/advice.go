@@ -15,17 +15,23 @@ type board struct {
 
 // post replaces a topic's sentences, and logs those that are new. So they must not hold figures that keep changing.
 func (b *board) post(topic string, sentences ...string) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
+	before := b.show(topic, sentences...)
 	for _, sentence := range sentences {
-		if !slices.Contains(b.topics[topic], sentence) {
+		if !slices.Contains(before, sentence) {
 			slog.Warn(sentence)
 		}
 	}
+}
+
+// show is post without the log.
+func (b *board) show(topic string, sentences ...string) (before []string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	if b.topics == nil {
 		b.topics = map[string][]string{}
 	}
-	b.topics[topic] = sentences
+	before, b.topics[topic] = b.topics[topic], sentences
+	return before
 }
 
 func (b *board) read() (sentences []string) {
@@ -37,7 +43,7 @@ func (b *board) read() (sentences []string) {
 	return sentences
 }
 
-// Waits says what holds up results on the database's side, while this node copies the tables or reads the log.
+// Waits says what holds up results on the database's side, or is about to, while this node copies the tables or reads the log.
 func (s *Source) Waits() []string { return s.waits.read() }
 
 // Notes says what a failover would cost and how to avoid that, while this node reads the log.

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/exec"
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -25,32 +26,32 @@ const annsClaims = `{"sub": "ann", "role": "authenticated"}`
 
 // Each file in testdata/answers has one statement on each line. A line "? query" is planned on the
 // catalog that PostgreSQL logged, and must give PostgreSQL's rows or SQLSTATE. A line
-// "! words ? query" must be refused, with those words in the message. With "!17", that is so only up
+// "! words ? query" must be refused, with those words in the message. With "!17" and the like, that is so only up
 // to version 17, and later ones must answer it.
 func TestAnswersOnPostgres(t *testing.T) {
 	t.Parallel()
-	checkAnswers(t, pgtest.Start(t, "max_prepared_transactions=1"), "testdata/answers/*.sql")
+	checkAnswers(t, pgtest.Start(t, "max_prepared_transactions=1"), "testdata/answers/*.sql", follow)
 }
 
 func TestAnswersWithInstalledExtensions(t *testing.T) {
 	t.Parallel()
-	checkAnswers(t, pgtest.StartWithExtensions(t), "testdata/answers/installed/*.sql")
+	checkAnswers(t, pgtest.StartWithExtensions(t), "testdata/answers/installed/*.sql", followAndSurvey)
 }
 
-func checkAnswers(t *testing.T, server *pgtest.Server, files string) {
+func checkAnswers(t *testing.T, server *pgtest.Server, files string, start func(t *testing.T, ownerURL, schema string) *mirror) {
 	for _, path := range must(filepath.Glob(files))(t) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			if strings.HasPrefix(filepath.Base(path), "icu") {
 				needICU(t, server)
 			}
-			m := follow(t, server.NewDatabase(t), "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO authenticated")
+			m := start(t, server.NewDatabase(t), "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO authenticated")
 			for line := range strings.Lines(string(must(os.ReadFile(path))(t))) {
 				switch word, rest, _ := strings.Cut(strings.TrimSpace(line), " "); word {
 				case "", "--":
 				case "?":
 					wantEqual(t, rest, outcome(m.answer(rest)), outcome(m.databaseAnswer(rest)))
-				case "!", "!17":
-					if words, sql, _ := strings.Cut(rest, " ? "); word == "!17" && m.catalog().Release > 17 {
+				case "!", "!15", "!16", "!17":
+					if words, sql, _ := strings.Cut(rest, " ? "); word != "!" && fmt.Sprint("!", m.catalog().Release) > word {
 						wantEqual(t, sql, outcome(m.answer(sql)), outcome(m.databaseAnswer(sql)))
 					} else {
 						m.wantRefusal(sql, words)
@@ -122,6 +123,20 @@ func TestACastReadsOnlySoManyTexts(t *testing.T) {
 	}
 }
 
+func TestAFunctionsRowHasItsBitStringsLength(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), `CREATE TYPE flags AS (id int, bits bit(4));
+		CREATE FUNCTION too_short(id int) RETURNS flags LANGUAGE sql STABLE AS 'SELECT id, id::bit(3)'`)
+	const sql = "SELECT too_short(1)"
+	want := outcome(m.databaseAnswer(sql))
+	wantEqual(t, sql, want, []string{"error 22026"})
+	var wrong error
+	if got := outcome(m.answer(sql)); !slices.Equal(got, want) {
+		wrong = fmt.Errorf("got %v, want %v", got, want)
+	}
+	testkit.KnownBug(t, "rare-errors", wrong)
+}
+
 func (m *mirror) wantRefusal(sql, words string) {
 	m.t.Helper()
 	rows, err := m.answer(sql)
@@ -151,8 +166,8 @@ func (m *mirror) answer(sql string) (texts []string, err error) {
 	return m.run(pin.Snapshot(), q)
 }
 
-func (m *mirror) run(tables access.Reader, q *plan.Query) (texts []string, err error) {
-	session := must(q.Subscriber(nil, "authenticated", annsClaims, value.TimestampTZ(time.Now())))(m.t)
+func (m *mirror) run(tables access.Reader, q *plan.Query, params ...*string) (texts []string, err error) {
+	session := must(q.Subscriber(params, "authenticated", annsClaims, value.TimestampTZ(time.Now())))(m.t)
 	args, err := q.Arguments(session)
 	if err != nil {
 		return nil, err

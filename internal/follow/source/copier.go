@@ -6,8 +6,6 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -23,11 +21,8 @@ import (
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
 
-const (
-	// copyChunkBytes is how much of a table's text one goroutine decodes at a time.
-	copyChunkBytes = 256 << 10
-	progressEvery  = 2 * time.Second
-)
+// copyChunkBytes is how much of a table's text one goroutine decodes at a time.
+const copyChunkBytes = 256 << 10
 
 // copier reads all tables at one exported snapshot, several at a time. A table that cannot be read
 // there is marked instead, and the stream copies it.
@@ -39,7 +34,7 @@ type copier struct {
 	// for the writers that were open then. It is nil on the stand-in.
 	published map[catalog.TableID]string
 	loader    *store.Loader
-	rows      atomic.Int64
+	progress  copyProgress
 
 	mu      sync.Mutex
 	missed  []catalog.TableID
@@ -55,17 +50,22 @@ func (c *copier) run(ctx context.Context, position lsn.Position, options store.O
 		return nil, err
 	}
 	c.loader, c.drifted = store.NewLoader(cat, position, options), map[catalog.TableID][]int{}
-	workers, ctx := errgroup.WithContext(ctx)
-	workers.SetLimit(copyWorkers)
-	go c.logProgress(ctx)
+	var copied []*catalog.Table
 	for _, table := range cat.Tables {
 		if table.Schema != decode.Schema && table.Unsupported == "" && !table.Partitioned && table.Copying == 0 {
-			workers.Go(func() error { return c.copyTable(ctx, table) })
+			copied = append(copied, table)
 		}
+	}
+	defer c.showProgress(ctx, copied)()
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(copyWorkers)
+	for _, table := range copied {
+		workers.Go(func() error { return c.copyTable(ctx, table) })
 	}
 	if err := workers.Wait(); err != nil {
 		return nil, err
 	}
+	c.progress.read.Store(true)
 	if len(c.missed)+len(c.drifted) > 0 {
 		c.loader.Amend(cat.Marking(c.missed).Drifting(c.drifted))
 	}
@@ -75,7 +75,9 @@ func (c *copier) run(ctx context.Context, position lsn.Position, options store.O
 func (c *copier) describe(ctx context.Context) (cat *catalog.Catalog, err error) {
 	describe := readCatalog
 	if c.published != nil {
-		describe = fence.Describe
+		describe = func(ctx context.Context, conn *pgx.Conn) (*catalog.Catalog, error) {
+			return fence.Describe(ctx, conn, c.source.surveyZones)
+		}
 		c.source.pool.Reset() // Only a new session has the latest settings.
 	}
 	err = c.atSnapshot(ctx, func(conn *pgx.Conn) error {
@@ -113,12 +115,6 @@ func (c *copier) awaitVisible(ctx context.Context) error {
 	return err
 }
 
-func (c *copier) logProgress(ctx context.Context) {
-	for wait.Sleep(ctx, progressEvery) == nil {
-		slog.Info("copying the tables", "rows", c.rows.Load())
-	}
-}
-
 func (c *copier) atSnapshot(ctx context.Context, read func(*pgx.Conn) error) error {
 	return c.source.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
 		// The pool discards a connection that an error leaves inside the transaction.
@@ -136,14 +132,14 @@ func (c *copier) atSnapshot(ctx context.Context, read func(*pgx.Conn) error) err
 func (c *copier) copyTable(ctx context.Context, table *catalog.Table) error {
 	read := tableRead{table: table, exported: c.snapshot, chunking: chunking{copyChunkBytes, runtime.GOMAXPROCS(0)}, take: func(rows []value.Row) {
 		c.loader.Add(table.ID, rows...)
-		c.rows.Add(int64(len(rows)))
+		c.progress.rows.Add(int64(len(rows)))
 	}}
 	if c.published == nil { // The stand-in keeps names and rows by position, and has no locks.
 		rows := newDecoding(table, read.chunking, read.take)
 		return rows.finish(c.atSnapshot(ctx, func(conn *pgx.Conn) error { return rows.read(ctx, conn.PgConn(), nil) }))
 	}
 	found, err := findings{}, errRaced
-	if c.snapshot != "" && c.published[table.ID] == table.Publication {
+	if c.snapshot != "" && (table.Materialized || c.published[table.ID] == table.Publication) {
 		found, err = c.source.read(ctx, read)
 	}
 	c.mu.Lock()

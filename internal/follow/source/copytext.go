@@ -81,7 +81,7 @@ func (d *decoding) name(err error) error {
 	return err
 }
 
-// copyStatement has a query only for generated columns, which COPY cannot name. Without one it plans
+// copyStatement has a query only for materialized views and generated columns, which COPY cannot name. Without one it plans
 // nothing, so it runs none of the functions that the table's indexes call.
 func copyStatement(table *catalog.Table, columns, generated []string) string {
 	quoted := make([]string, len(columns))
@@ -89,7 +89,7 @@ func copyStatement(table *catalog.Table, columns, generated []string) string {
 		quoted[i] = pgx.Identifier{name}.Sanitize()
 	}
 	switch list := strings.Join(quoted, ", "); {
-	case selects(table, generated):
+	case table.Materialized || selects(table, generated):
 		return "COPY (SELECT " + list + " FROM ONLY " + tableName(table) + ") TO STDOUT"
 	case list != "":
 		return "COPY " + tableName(table) + " (" + list + ") TO STDOUT"

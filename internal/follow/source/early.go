@@ -108,6 +108,12 @@ func (s *Source) checkFence(err error) error {
 	return err
 }
 
+// TakesWholeCommits reports whether large transactions are read only at their commits, for now.
+func (s *Source) TakesWholeCommits() bool { return s.late.Load() }
+
+// TakeWholeCommits has the next stream begin so.
+func (s *Source) TakeWholeCommits() { s.late.Store(true) }
+
 func (s *Source) turnLate(cause error) error {
 	s.late.Store(true)
 	return fmt.Errorf("%w, for whole commits only: %w", ErrReopen, cause)

@@ -17,6 +17,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/follow/source/zones"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/primary/primarytest"
@@ -85,8 +86,22 @@ func prepare(t *testing.T, ownerURL, schema string) *mirror {
 	return m
 }
 
-// follow is prepare, and then a copy and a stream.
+// follow is prepare, and then a copy and a stream. That one copy takes the time zones from surveyOnce.
 func follow(t *testing.T, ownerURL, schema string) *mirror {
+	t.Helper()
+	m := prepare(t, ownerURL, schema)
+	m.source.surveyZones = surveyOnce
+	m.copy()
+	m.source.surveyZones = zones.Survey
+	check(t, m.connect())
+	return m
+}
+
+// surveyOnce holds for every server of pgtest.Start, since they read the same zone files.
+var surveyOnce = pgtest.AskOnce(zones.Survey)
+
+// followAndSurvey is follow with the server's own survey.
+func followAndSurvey(t *testing.T, ownerURL, schema string) *mirror {
 	t.Helper()
 	m := prepare(t, ownerURL, schema)
 	m.copy()

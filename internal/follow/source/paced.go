@@ -20,8 +20,6 @@ const (
 	readEvery  = time.Millisecond
 	readBurst  = 16
 	readBuffer = 256 << 10
-	// trickle is more than small transactions bring in readEvery, and less than a large one does.
-	trickle = 16 << 10
 )
 
 // pacedConn reads a busy socket in batches. PostgreSQL writes each message by itself, and a reader
@@ -61,11 +59,11 @@ func paced(window *atomic.Int64) pgconn.DialFunc {
 		if err != nil {
 			return nil, err
 		}
-		if c.Conn, err = nonblock.Wrap(conn); err != nil {
+		if c.Conn, err = nonblock.WrapQuiet(conn); err != nil {
 			return nil, err
 		}
 		if c.timer, err = nonblock.NewTimer(); err != nil {
-			conn.Close()
+			c.Conn.Close()
 			return nil, err
 		}
 		c.buffer = bufio.NewReaderSize(c.Conn, readBuffer)
@@ -113,7 +111,7 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 	if pressed {
 		c.timer.Sleep(delay)
 	} else if !c.moreWaits(h) {
-		c.pause(c.limiter.Reserve().Delay())
+		c.timer.Sleep(c.limiter.Reserve().Delay())
 	}
 	c.waitsSince.Store(int64(time.Since(c.born)))
 	n, err := c.buffer.Read(p)
@@ -141,15 +139,4 @@ func (c *pacedConn) moreWaits(h *holdback) bool {
 		return c.last >= readBuffer/4
 	}
 	return c.last >= c.window*3/2 || c.last >= busyBytes && h.age() > freshFor
-}
-
-// pause also silences the socket, because Go's poller wakes for each packet even while no goroutine
-// is reading. It does not while a large transaction arrives, which that was measured to slow down.
-func (c *pacedConn) pause(delay time.Duration) {
-	if delay > 0 && c.last < trickle {
-		// A closed socket fails the next read.
-		_ = c.SetLowWater(2 * trickle)
-		defer func() { _ = c.SetLowWater(1) }()
-	}
-	c.timer.Sleep(delay)
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
-	"github.com/fanlight/fanlight/internal/follow/source/queue"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -63,11 +62,13 @@ func (r *recopier) readSmall(ctx context.Context, table *catalog.Table) (fence.S
 	return lastStep(table, found, ops...), err
 }
 
-// copyLarge sends rows while it reads. The read does not wait for that, so it holds those that are ahead compressed.
+// copyLarge sends rows while it reads. The read does not wait for that, so those that are far ahead wait on the disk.
 func (r *recopier) copyLarge(ctx context.Context, table *catalog.Table) error {
-	started, parts := time.Now(), queue.New[[]byte]()
+	started, parts := time.Now(), newRowsAhead(r.source.config.Dir, r.source.maxHeldBytes)
 	var found findings
 	var count atomic.Int64
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
 	both, copying := errgroup.WithContext(ctx)
 	both.Go(func() (err error) {
 		// The node is serving, so most of its cores are left alone.
@@ -76,7 +77,9 @@ func (r *recopier) copyLarge(ctx context.Context, table *catalog.Table) error {
 			count.Add(int64(len(rows)))
 			for steps := (len(rows) + stepRows - 1) / stepRows; steps > 0; steps-- {
 				run := rows[:len(rows)/steps]
-				_ = parts.Put(copying, 0, entry.NewPart(inserts(table.ID, run)).Bytes) // Without a size it cannot wait, or fail.
+				if err := parts.add(copying, inserts(table.ID, run)); err != nil {
+					giveUp(err)
+				}
 				rows = rows[len(run):]
 			}
 		}})
@@ -86,7 +89,8 @@ func (r *recopier) copyLarge(ctx context.Context, table *catalog.Table) error {
 		return err
 	})
 	both.Go(func() error { return r.sendRows(copying, table, parts) })
-	if err := both.Wait(); err != nil {
+	err := both.Wait()
+	if err := cmp.Or(context.Cause(ctx), err); err != nil {
 		return err
 	}
 	if err := r.replay(ctx, table, found); err != nil {
@@ -97,7 +101,7 @@ func (r *recopier) copyLarge(ctx context.Context, table *catalog.Table) error {
 }
 
 // sendRows replaces what earlier attempts left by the rows of some parts, whose order does not matter.
-func (r *recopier) sendRows(ctx context.Context, table *catalog.Table, parts *queue.Queue[[]byte]) error {
+func (r *recopier) sendRows(ctx context.Context, table *catalog.Table, parts *rowsAhead) error {
 	ready, err := parts.Take(ctx)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
@@ -106,17 +110,20 @@ func (r *recopier) sendRows(ctx context.Context, table *catalog.Table, parts *qu
 	if err := r.step(ctx, table, entry.Op{Kind: entry.Truncate, Table: table.ID}); err != nil {
 		return err
 	}
+	var sent atomic.Int64
+	defer r.showProgress(ctx, table, &sent)()
 	senders, sending := errgroup.WithContext(ctx)
 	senders.SetLimit(stepsUnderWay)
 	for ; len(ready) > 0 && sending.Err() == nil; ready, _ = parts.Take(sending) {
 		for i := 0; i < len(ready) && sending.Err() == nil; i++ {
-			part := &entry.Part{Bytes: ready[i]}
+			part := ready[i]
 			ready[i] = nil
 			senders.Go(func() error {
-				ops, err := part.Ops()
+				ops, err := parts.unpack(part)
 				if err != nil {
 					return err
 				}
+				defer sent.Add(int64(len(ops)))
 				return r.step(sending, table, ops...)
 			})
 		}

@@ -97,19 +97,6 @@ func (s *Source) markRestartPoint(ctx context.Context, generation uint64) error 
 	return err
 }
 
-// Uncapped reports whether this node's last stream found no limit on the log that the slot keeps, though the
-// setup had one. An upgrade or a failover can lose the setting.
-func (s *Source) Uncapped() bool { return s.uncapped.Load() }
-
-func (s *Source) checkCap(ctx context.Context, _ uint64) error {
-	var uncapped bool
-	err := s.pool.QueryRow(ctx, "SELECT current_setting('max_slot_wal_keep_size') = '-1' AND fanlight.option('uncapped') = '{}'").Scan(&uncapped)
-	if err == nil {
-		s.uncapped.Store(uncapped)
-	}
-	return err
-}
-
 // clusterSlot matches the name of any cluster's slot, and privateSlot that of a private source's.
 var (
 	clusterSlot = regexp.MustCompile(`^fanlight_[a-z0-9_]+_[0-9]+$`)

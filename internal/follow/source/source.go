@@ -23,6 +23,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/follow/source/zones"
 )
 
 const (
@@ -54,6 +55,8 @@ type Config struct {
 	KeepSlot bool
 	// Applied, if set, gives the position of the node's tables. The copy of a rewritten table keeps pace with it.
 	Applied func() lsn.Position
+	// MayEdit, if set, reports whether every node can read an edit in place of a whole catalog.
+	MayEdit func() bool
 	// Dir, if set, takes what a large transaction cannot keep in memory. Its entry is then packed.
 	Dir vfs.Dir
 	// Timeline is what Source.Timeline last gave, before the node restarted.
@@ -83,7 +86,8 @@ type Source struct {
 	// window is for the next replication connection. See holdback.
 	window atomic.Int64
 	// uncapped is what checkCap last found.
-	uncapped atomic.Bool
+	uncapped       atomic.Bool
+	capUsedPercent atomic.Int64
 	// waits has what holds up results, and notes what does not yet.
 	waits, notes board
 	// markedForFailover is what the last stream asked of its slot. standbyStalled has the next one go without that mark.
@@ -94,6 +98,7 @@ type Source struct {
 	maxEarlyBytes int
 	maxHeldBytes  int
 	costlyBytes   int
+	surveyZones   func(context.Context, *pgx.Conn) (string, error)
 
 	mu sync.Mutex
 	// slotHolder is the connection that a temporary slot lives in, between Copy and Stream.
@@ -109,7 +114,7 @@ type querier interface {
 // Open checks the URL. It does not connect.
 func Open(config Config) (*Source, error) {
 	id := strings.ToLower(rand.Text()[:8])
-	s := &Source{config: config}
+	s := &Source{config: config, surveyZones: zones.Survey}
 	s.seals = decode.NewClusterSeals(config.Secret, config.AlternateSecret)
 	s.maxEarlyBytes, s.maxHeldBytes, s.costlyBytes = maxEarlyBytes, maxHeldBytes, costlyBytes
 	conns, err := connect.Open(connect.Config{

@@ -93,6 +93,7 @@ func (st *Stream) keepTables(ctx context.Context) {
 		st.running.Go(func() { (&publisher{Source: s}).run(ctx, changes) })
 		st.running.Go(func() { st.watchLink(ctx) })
 		st.running.Go(func() { st.explainWaits(ctx) })
+		st.running.Go(func() { st.watchCap(ctx) })
 		st.repeat(ctx, "move the slot's restart point", markEvery, s.markRestartPoint)
 		st.repeat(ctx, "read the slot's cap", sweepEvery, s.checkCap)
 		st.repeat(ctx, "look at the URL's other servers", hosts.CheckEvery, st.tendOtherServers)

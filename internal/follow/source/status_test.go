@@ -25,9 +25,9 @@ func TestUnreadStreamWaits(t *testing.T) {
 	for i := range commits {
 		must(conn.Exec(t.Context(), "INSERT INTO notes VALUES ($1, repeat('x', $2))", i+2, rowBytes))(t)
 	}
-	eventually(t, "a full queue", func() bool { return m.stream.entries.Bytes() >= queue.MaxBytes })
+	eventually(t, "a full queue", func() bool { return m.stream.ready.Bytes() >= queue.MaxBytes })
 	time.Sleep(2*quietLimit + time.Second)
-	if got := m.stream.entries.Bytes() + m.stream.commits.Bytes(); got > 4*(queue.MaxBytes+rowBytes) {
+	if got := m.stream.ready.Bytes() + m.stream.commits.Bytes(); got > 4*(queue.MaxBytes+rowBytes) {
 		t.Errorf("the queue holds %d bytes", got)
 	}
 	wantEqual(t, "inserts", countOps(m.catchUp(), entry.Insert), commits)

@@ -49,13 +49,15 @@ type Stream struct {
 	conn       *pgconn.HijackedConn
 	socket     *pacedConn
 	holdback   *holdback
-	entries    *queue.Queue[*entry.Entry]
+	ready      *queue.Queue[*decode.Commit]
 	stop       context.CancelCauseFunc
 	running    sync.WaitGroup
 	// server is where the stream comes from, if the URL lists several.
 	server choice.Server
 	// newest is the highest position of any message. Only the goroutine that reads the socket uses it.
 	newest lsn.Position
+	// lent has the entries that Next last gave. Only its caller uses it.
+	lent []*decode.Commit
 
 	// These are nil on the stand-in, whose log carries its catalog.
 	commits  *queue.Queue[*decode.Commit]
@@ -74,6 +76,8 @@ type Stream struct {
 	sent   atomic.Uint64
 	pinged chan struct{}
 	heard  atomic.Bool
+	// moved is set if sent has changed since the fence was last told.
+	moved atomic.Bool
 	// costlyOpen is set while a costly transaction is arriving, and costlyAt is the position of the last.
 	costlyOpen atomic.Bool
 	costlyAt   atomic.Uint64
@@ -112,7 +116,7 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 	socket := connect.Socket(conn.Conn).(*pacedConn)
 	st := &Stream{
 		source: s, server: server, generation: generation, start: slot.Confirmed, conn: conn, socket: socket, holdback: socket.holdBack(),
-		entries: queue.New[*entry.Entry](), stop: stop, pinged: make(chan struct{}, 1),
+		ready: queue.New[*decode.Commit](), stop: stop, pinged: make(chan struct{}, 1),
 	}
 	decoder := decode.NewDecoder(head, cat, offer)
 	if offer != nil {
@@ -120,7 +124,7 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 	}
 	if cat.OnPostgreSQL() {
 		st.commits = queue.New[*decode.Commit]()
-		st.fence = fence.New(fence.Config{Lookout: s.conns.Lookout, Head: head, Catalog: cat, In: st.commits, Out: st.entries, Expect: decoder.Expect, Seals: s.seals})
+		st.fence = fence.New(fence.Config{Lookout: s.conns.Lookout, Head: head, Catalog: cat, In: st.commits, Out: st.ready, Expect: decoder.Expect, Seals: s.seals, MayEdit: s.config.MayEdit})
 		st.running.Go(func() { stop(s.checkFence(st.fence.Run(ctx))) })
 		st.keepTables(ctx)
 		if mayFailOver {
@@ -133,7 +137,7 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 	connected, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(connected, func() { conn.Conn.Close() })
 	context.AfterFunc(ctx, func() {
-		st.entries.End(context.Cause(ctx))
+		st.ready.End(context.Cause(ctx))
 		st.awaitShutdown(connected)
 		hangUp()
 	})
@@ -226,12 +230,25 @@ func (st *Stream) Start() lsn.Position { return st.start }
 // Next waits for entries, and returns all that are ready. Only one goroutine may call it. After an
 // error that is not ctx's own, the stream must be closed.
 func (st *Stream) Next(ctx context.Context) ([]*entry.Entry, error) {
-	entries, err := st.entries.Take(ctx)
+	commits, err := st.ready.Take(ctx)
+	st.lent = commits
+	entries := make([]*entry.Entry, len(commits))
+	for i, c := range commits {
+		entries[i] = c.Entry
+	}
 	st.delays.Load().NoteEntries(stages.Fenced, time.Now(), entries...)
 	if st.recopier != nil && err == nil {
 		err = st.recopier.observe(entries)
 	}
 	return entries, explain("reading the log", err)
+}
+
+// Recycle takes back the entries that Next last gave, of which only the rows and the parts stay good. It only saves garbage.
+func (st *Stream) Recycle() {
+	for _, c := range st.lent {
+		c.Recycle()
+	}
+	st.lent = nil
 }
 
 // Time has the stream note its stages from now on.
@@ -311,7 +328,8 @@ func (st *Stream) Costly() bool {
 
 func (st *Stream) put(ctx context.Context, c *decode.Commit, bytes int) error {
 	if st.fence == nil {
-		return st.entries.Add(ctx, bytes, c.Entry)
+		c.DropMessages()
+		return st.ready.Add(ctx, bytes, c)
 	}
 	return st.commits.Add(ctx, bytes, c)
 }
@@ -319,9 +337,12 @@ func (st *Stream) put(ctx context.Context, c *decode.Commit, bytes int) error {
 // announce passes on the commits of one read together. Each batch wakes several threads on every node.
 func (st *Stream) announce() {
 	if st.fence == nil {
-		st.entries.Announce()
-	} else {
-		st.commits.Announce()
+		st.ready.Announce()
+		return
+	}
+	st.commits.Announce()
+	if st.moved.Swap(false) {
+		st.fence.Stir()
 	}
 }
 
@@ -341,8 +362,8 @@ func (st *Stream) nextData() ([]byte, lsn.Position, error) {
 				st.newest = max(st.newest, position)
 				return data[dataHeader:], position, nil
 			case len(data) >= keepaliveLength && data[0] == pglogrepl.PrimaryKeepaliveMessageByteID:
-				if sent := binary.BigEndian.Uint64(data[1:]); st.sent.Swap(sent) != sent && st.fence != nil {
-					st.fence.Stir()
+				if sent := binary.BigEndian.Uint64(data[1:]); st.sent.Swap(sent) != sent {
+					st.moved.Store(true)
 				}
 				if data[keepaliveLength-1] != 0 {
 					queue.Signal(st.pinged)

@@ -86,9 +86,11 @@ func (s *Source) readText(ctx context.Context, t tableRead, rows *decoding, watc
 }
 
 // awaitRival returns errRaced when someone waits to lock out the table's readers, or nil after the read.
+// A read that takes a query has locked the indexes too.
 func (s *Source) awaitRival(ctx, reading context.Context, id catalog.TableID) error {
-	const sql = "SELECT EXISTS (SELECT FROM pg_locks JOIN pg_database d ON d.oid = database " +
-		"WHERE datname = current_database() AND relation = $1 AND mode = 'AccessExclusiveLock' AND NOT granted)"
+	const sql = `SELECT EXISTS (SELECT FROM pg_locks JOIN pg_database d ON d.oid = database
+		WHERE datname = current_database() AND mode = 'AccessExclusiveLock' AND NOT granted
+			AND (relation = $1 OR relation IN (SELECT indexrelid FROM pg_index WHERE indrelid = $1)))`
 	for wait.Sleep(reading, yieldPoll) == nil {
 		var waits bool
 		if err := s.pool.QueryRow(ctx, sql, uint32(id)).Scan(&waits); err != nil {
@@ -111,8 +113,7 @@ const inspectTable = `SELECT pg_current_snapshot()::text, pg_table_size(c.oid),
 
 func (t *tableRead) run(ctx context.Context, conn *pgx.Conn, rows *decoding, watch func(*pgconn.PgConn)) (found findings, err error) {
 	name := tableName(t.table)
-	// The lock comes before a snapshot of the read's own.
-	if _, err := conn.Exec(ctx, beginAt(t.exported)+"; LOCK TABLE ONLY "+name+" IN ACCESS SHARE MODE NOWAIT"); err != nil {
+	if err := t.begin(ctx, conn); err != nil {
 		return findings{}, err
 	}
 	var bytes int64
@@ -148,6 +149,28 @@ func (t *tableRead) run(ctx context.Context, conn *pgx.Conn, rows *decoding, wat
 		err = errRaced
 	}
 	return found, err
+}
+
+// begin starts the read's transaction, and locks the table.
+func (t *tableRead) begin(ctx context.Context, conn *pgx.Conn) error {
+	name := tableName(t.table)
+	if !t.table.Materialized { // The lock comes before a snapshot of the read's own.
+		_, err := conn.Exec(ctx, beginAt(t.exported)+"; LOCK TABLE ONLY "+name+" IN ACCESS SHARE MODE NOWAIT")
+		return err
+	}
+	// LOCK does not take such a view. A query locks it once it is parsed, and it must not yet be planned.
+	if _, err := conn.Exec(ctx, beginAt(t.exported)+"; SET LOCAL lock_timeout = 1"); err != nil {
+		return err
+	}
+	if _, err := conn.PgConn().Prepare(ctx, "", "SELECT FROM "+name, nil); err != nil {
+		return err
+	}
+	var safe bool // An index may have been made since it was described.
+	err := conn.QueryRow(ctx, "SELECT fanlight.plans_safely($1)", uint32(t.table.ID)).Scan(&safe)
+	if err == nil && !safe {
+		return errRaced
+	}
+	return err
 }
 
 // beginAt starts a transaction at an exported snapshot, or at one of its own if that is empty.

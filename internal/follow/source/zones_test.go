@@ -9,7 +9,7 @@ import (
 
 func TestTheCatalogHasTheDatabasesZones(t *testing.T) {
 	t.Parallel()
-	m := follow(t, pgtest.Start(t).URL(), "CREATE TABLE places (zone text PRIMARY KEY); GRANT SELECT ON places TO authenticated")
+	m := followAndSurvey(t, pgtest.Start(t).URL(), "CREATE TABLE places (zone text PRIMARY KEY); GRANT SELECT ON places TO authenticated")
 	surveyed := must(zones.Survey(t.Context(), pgtest.Connect(t, m.ownerURL)))(t)
 	// Releases and builds of the rules disagree on these.
 	const query = `SELECT zone, timestamptz '1930-06-01 12:00+00' AT TIME ZONE zone, timestamptz '2027-12-01 12:00+00' AT TIME ZONE zone FROM places`

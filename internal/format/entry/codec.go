@@ -41,6 +41,9 @@ func Append(dst []byte, e *Entry) []byte {
 }
 
 func appendOp(dst []byte, op *Op) []byte {
+	if op.IsEdit() {
+		return appendField(append(dst, byte(storedEdit), 0), op.New)
+	}
 	dst = binary.AppendUvarint(append(dst, byte(op.Kind)), uint64(op.Table))
 	switch op.Kind {
 	case Insert, Replay:
@@ -171,7 +174,7 @@ func (d *decoder) row() value.Row {
 
 func (d *decoder) op(op *Op) {
 	kind, table := d.number(), d.number()
-	if kind < uint64(Insert) || kind > uint64(Replay) || table > math.MaxUint32 {
+	if kind < uint64(Insert) || kind > uint64(storedEdit) || table > math.MaxUint32 {
 		d.fail(fmt.Errorf("an op has kind %d and table %d", kind, table))
 		return
 	}
@@ -183,6 +186,10 @@ func (d *decoder) op(op *Op) {
 		op.Old, op.New = d.optionalRow(), d.row()
 	case Delete:
 		op.Old = d.row()
+	case storedEdit:
+		if op.Kind, op.New = SetCatalog, value.Row(d.field()); op.New == "" {
+			d.fail(errTruncated)
+		}
 	case SetCatalog:
 		var err error
 		if op.Catalog, err = catalog.Decode(d.field()); err != nil {

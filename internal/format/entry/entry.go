@@ -24,6 +24,8 @@ type Entry struct {
 	Beat Beat
 	// Parts holds the ops of a large entry, in runs of at least one. Append leaves it out.
 	Parts []*Part
+	// Joinable is set on an entry that is Packed only to spare a copy of its ops. It is applied whole.
+	Joinable bool
 }
 
 // Beat identifies a heartbeat: the lease under which it was sent, and its number. Zero is none.
@@ -93,8 +95,10 @@ type Commit struct {
 	Changes []TableChange
 	// Reshaped lists the tables that the commit created, dropped or truncated, or whose columns or
 	// key it changed, or whose copy it began or ended, or in which it changed too many rows to list.
-	// What was derived from them must be read again. A table with a key may gain columns without that.
+	// What was derived from them must be read again. A table with a key may gain or lose columns without that.
 	Reshaped []catalog.TableID
+	// UnlistedBytes is about the memory that its changes to tables which are being copied take, until it is let go.
+	UnlistedBytes int
 	// Groups, if set, is Changes in a form that is quicker to route: see match.Forecast. It is never stored.
 	Groups any
 }

@@ -54,6 +54,9 @@ func (e *Entry) Runs() iter.Seq2[[]Op, error] {
 // Bookkeeping calls use with each op that sets the catalog or is on the backlog. It is for the reader:
 // of a packed entry it unpacks only the parts in which NewPart saw one.
 func (e *Entry) Bookkeeping(use func(*Op)) error {
+	if len(e.Parts) > 0 && !slices.ContainsFunc(e.Parts, func(p *Part) bool { return p.bookkeeping }) {
+		return nil
+	}
 	if e.Packed() {
 		e = &Entry{Parts: slices.DeleteFunc(slices.Clone(e.Parts), func(p *Part) bool { return !p.bookkeeping })}
 	}

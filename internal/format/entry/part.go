@@ -104,7 +104,13 @@ func Split(ops []Op) []*Part {
 }
 
 // Unpack does the work of Join ahead of time. Join finds any error again.
-func Unpack(parts []*Part) { _, _ = inParallel(parts, (*Part).Ops) }
+func Unpack(parts []*Part) {
+	packed := slices.DeleteFunc(slices.Clone(parts), func(p *Part) bool { return p.ops.Load() != nil })
+	_, _ = inParallel(packed, (*Part).Ops)
+}
+
+// Repack lets go of the part's ops, as Join does.
+func (p *Part) Repack() { p.ops.Store(nil) }
 
 // Join gives the ops of parts, in order. It unpacks on every core those that are not unpacked yet.
 func Join(parts []*Part) ([]Op, error) {
@@ -115,6 +121,14 @@ func Join(parts []*Part) ([]Op, error) {
 // take gives the ops, and leaves the part packed.
 func (p *Part) take() ([]Op, error) {
 	if ops := p.ops.Swap(nil); ops != nil {
+		return *ops, nil
+	}
+	return p.decode()
+}
+
+// Peek gives the ops, and leaves the part as it is.
+func (p *Part) Peek() ([]Op, error) {
+	if ops := p.ops.Load(); ops != nil {
 		return *ops, nil
 	}
 	return p.decode()

@@ -101,6 +101,12 @@ func checkSpare(ctx context.Context, cluster *local.Cluster) error {
 
 // Start begins the light traffic and serves the app. From here until Close, the demo may stop and start the nodes.
 func (d *Demo) Start() error {
+	// The seed puts each team on a straight line.
+	for _, u := range users {
+		if _, err := d.scatterTeam(d.life, u); err != nil {
+			return err
+		}
+	}
 	if err := d.setTraffic(true); err != nil {
 		return err
 	}

@@ -4,18 +4,11 @@ package doctest
 import (
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
-
-// Root is the directory of the repository.
-func Root() string {
-	_, file, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(file), "..", "..", "..")
-}
 
 // Sample is a fenced block that names a language other than text.
 type Sample struct {
@@ -27,7 +20,7 @@ type Sample struct {
 // Samples reads those of a page, whose path is from Root.
 func Samples(t testing.TB, path string) (samples []Sample) {
 	t.Helper()
-	text, err := os.ReadFile(filepath.Join(Root(), path))
+	text, err := os.ReadFile(filepath.Join(testkit.Root(), path))
 	testkit.Check(t, err)
 	var open *Sample
 	var indent string

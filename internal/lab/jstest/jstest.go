@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"syscall"
 	"testing"
 
@@ -30,8 +29,7 @@ func Require(t testing.TB) {
 
 // Source is the directory of the npm package.
 func Source() string {
-	_, file, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(file), "..", "..", "..", "clients", "js")
+	return filepath.Join(testkit.Root(), "clients", "js")
 }
 
 // Build returns Source, with its node_modules and its dist up to date.

@@ -2,6 +2,7 @@ package pgtest
 
 import (
 	"context"
+	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -26,5 +27,23 @@ func Exec(t testing.TB, url, sql string) {
 	defer conn.Close(t.Context())
 	if _, err := conn.Exec(t.Context(), sql); err != nil {
 		t.Fatalf("%v\nin: %s", err, sql)
+	}
+}
+
+// AskOnce keeps the first answer to a costly question that every server answers alike.
+func AskOnce(ask func(context.Context, *pgx.Conn) (string, error)) func(context.Context, *pgx.Conn) (string, error) {
+	var mu sync.Mutex
+	var kept *string
+	return func(ctx context.Context, conn *pgx.Conn) (string, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if kept == nil {
+			answer, err := ask(ctx, conn)
+			if err != nil {
+				return "", err
+			}
+			kept = &answer
+		}
+		return *kept, nil
 	}
 }

@@ -36,16 +36,27 @@ func (s selection) has(pkg, test string) bool {
 	return s.packages.MatchString(pkg) && s.tests.MatchString(test)
 }
 
+// These compute at length on one goroutine, so the race detector has nothing to find. It makes them six times as slow.
+var (
+	bulkyWindows = pick("internal/live/window", "ShortCutsGive|HiddenRowsDoNotMove|Sketches|AChangeToATree|APlanThatAlwaysWins|ACrowdPaysOnce")
+	bulkyPlans   = pick("internal/sql/planner", "UnseenRowsLeave|GiveAProbeNo|NoResultDependsOn|LargeQueries")
+)
+
 var suites = map[string][]*pass{
 	"quick": {{
 		name: "quick", build: build{tags: "invariants"},
-		tests:  []selection{all(".*")},
-		except: []selection{all("e2e.*|clients.*|peers|internal/follow/source(/fence|/setup)?")},
+		tests: []selection{all(".*")},
+		except: []selection{
+			all("e2e.*|clients.*|peers|internal/follow/source(/fence|/setup)?|internal/lab/costtest"),
+			bulkyWindows, bulkyPlans,
+			pick("internal/live/engine", "HoldsUpNoStranger"),
+			pick("internal/lab/audit", "PlantedFaults|ExcusesOnly"),
+			pick("internal/serve/gateway", "LateOutput"),
+		},
 		flags: map[string][]string{
-			"internal/live/window":  {"-seeds=2"},
-			"internal/live/engine":  {"-seeds=2"},
-			"internal/lab/sqltest":  {"-seeds=2"},
-			"internal/lab/costtest": {"-seeds=2"},
+			"internal/live/window": {"-seeds=2"},
+			"internal/live/engine": {"-seeds=2"},
+			"internal/lab/sqltest": {"-seeds=2"},
 		},
 	}, {
 		name: "cluster", build: build{tags: "invariants"},
@@ -53,12 +64,16 @@ var suites = map[string][]*pass{
 	}},
 	"full": {{
 		name: "race", build: build{race: true, tags: "invariants"},
-		tests: []selection{all(".*")},
-		flags: map[string][]string{"internal/live/window": {"-seeds=2"}},
+		tests:  []selection{all(".*")},
+		except: []selection{bulkyWindows, bulkyPlans},
+		flags:  map[string][]string{"internal/live/window": {"-seeds=2"}},
 	}, {
 		// Windows start no goroutines, and the race detector makes their seeds six times as slow.
 		name: "seeds", build: build{tags: "invariants"},
 		tests: []selection{all("internal/live/window")},
+	}, {
+		name: "bulky", build: build{tags: "invariants"},
+		tests: []selection{bulkyPlans},
 	}, {
 		// The oldest release of PostgreSQL that is supported differs in its catalogs, roles and sender.
 		name: "oldest", postgres: "FANLIGHT_TEST_OLDEST_POSTGRES_BIN",

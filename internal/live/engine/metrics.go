@@ -33,7 +33,7 @@ func newMetrics(e *Engine) *metrics {
 		count, _ := e.summaries()
 		return float64(count)
 	})
-	gauge("fanlight_window_limit_bytes", "The bytes at which the node refuses new windows.", func() float64 { return float64(e.config.Limits.NodeBytes) })
+	gauge("fanlight_window_limit_bytes", "The bytes at which the node refuses new windows.", func() float64 { return float64(e.windows.Bound()) })
 	gauge("fanlight_waiting_runners", "Users whose subscribe, resume or catch-up waits for a core.", func() float64 { return float64(e.turns.queued()) })
 	gauge("fanlight_shard_lag_seconds", "How far routing, or the longest wait for a worker, is behind this node's log.", func() float64 { return e.shardLag().Seconds() })
 	gauge("fanlight_tables_copying", "Tables that are being copied again after a migration.", func() float64 { return float64(e.tablesCopying()) })

@@ -2,9 +2,11 @@ package engine
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/collector"
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/format/entry"
@@ -133,6 +135,9 @@ func (s *shard) publish(at match.Mark, everyone bool, oldestMicros int64) {
 	if now := clock(); everyone || now >= s.sweptAt+sweepInterval || at.Position >= s.wakePosition || at.NowMicros >= s.wakeMicros {
 		s.sweep(&at, now, everyone)
 	}
+	if slices.ContainsFunc(s.visits, func(v visit) bool { return v.wide }) {
+		collector.Postpone()
+	}
 	queued := s.visits[:0]
 	for _, v := range s.visits {
 		if v.scope.owe(&v) {
@@ -168,6 +173,7 @@ func (s *shard) sweep(at *match.Mark, now time.Duration, everyone bool) {
 		case everyone || nowMicros <= at.NowMicros:
 			s.visits = append(s.visits, visit{scope: sc, rank: rankWide})
 		case due <= int64(now) && m.due.CompareAndSwap(due, math.MaxInt64):
+			prefetch.Of(&sc.schedule).Fetch()
 			s.visits = append(s.visits, visit{scope: sc, rank: rankWide})
 		}
 	}

@@ -113,19 +113,21 @@ func (s *segment) copyIndexes() (_ map[shape][]uint64, entries int) {
 	return maps.Clone(s.indexes), s.entries
 }
 
-func (s *segment) add(c entry.Commit, before Mark) {
-	if c.Catalog != before.Catalog || len(c.Reshaped) > 0 || c.NowMicros < before.NowMicros {
+func (s *segment) add(c entry.Commit, before Mark) (reshaping bool) {
+	reshaping = c.Catalog != before.Catalog || len(c.Reshaped) > 0 || c.NowMicros < before.NowMicros
+	if reshaping {
 		s.reshaping = append(s.reshaping, uint16(len(s.commits)))
 	}
 	s.ends = append(s.ends, s.start(len(s.commits))+uint32(len(c.Changes)))
 	s.commits = append(s.commits, c)
-	s.bytes += commitBytes + changeBytes*len(c.Changes)
+	s.bytes += commitBytes + changeBytes*len(c.Changes) + c.UnlistedBytes
 	if grouped, ok := c.Groups.(*groupedCommit); ok {
 		s.bytes += grouped.bytes
 	}
 	for i := range c.Changes {
 		s.bytes += len(c.Changes[i].Old) + len(c.Changes[i].New)
 	}
+	return reshaping
 }
 
 const hashBits = 0xffffffff_00000000

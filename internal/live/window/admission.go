@@ -1,7 +1,7 @@
 package window
 
 import (
-	"github.com/fanlight/fanlight/internal/base/frugal"
+	"github.com/fanlight/fanlight/internal/base/collector"
 	"github.com/fanlight/fanlight/internal/base/memory"
 )
 
@@ -47,9 +47,9 @@ func (p *Pass) leave() {
 
 // spareGarbage keeps the rows of refused work from doubling a crowded node's heap.
 func (t *ticket) spareGarbage(config *Config) {
-	bound, working := int64(config.NodeBytes), config.Memory.Used(memory.Working)
+	bound, working := int64(config.Bound()), config.Memory.Used(memory.Working)
 	if t.endFrugality == nil && bound > 0 && working > bound/crowdedShare && working+config.Memory.Used(memory.Windows) > bound {
-		t.endFrugality = frugal.Begin()
+		t.endFrugality = collector.BeFrugal()
 	}
 }
 

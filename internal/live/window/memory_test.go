@@ -172,3 +172,23 @@ func TestTheCountOfBytesIsNearTheHeap(t *testing.T) {
 		t.Log(h.config.Memory.Used(memory.Windows), used)
 	}
 }
+
+func TestTheBoundGrowsWithTheUsersUpToItsMost(t *testing.T) {
+	h := newBoard(t, 100)
+	h.commit(`INSERT INTO members SELECT generate_series(3, 2000), 1`)
+	h.config.NodeBytes, h.config.MostNodeBytes = 2<<20, 6<<20
+	if bound := h.config.Bound(); bound != h.config.NodeBytes {
+		t.Errorf("with no users the bound is %d", bound)
+	}
+	var err error
+	for u := 1; u < 2000 && err == nil; u++ {
+		err = h.try(user(u), sqlgen.Query{SQL: growing}).err
+	}
+	if bytes := h.config.Memory.Used(memory.Windows); !IsRefusal(err) || bytes < 4<<20 || bytes > 6<<20 {
+		t.Errorf("the node holds %d bytes, and the last start gave %v", bytes, err)
+	}
+	h.closeAll()
+	if bound := h.config.Bound(); bound != h.config.NodeBytes {
+		t.Errorf("once all have left the bound is %d", bound)
+	}
+}

@@ -35,6 +35,8 @@ type Limits struct {
 	HeldBytes int
 	// NodeBytes bounds what all sets of a Config hold. Past it, work is refused for now. Zero is no bound.
 	NodeBytes int
+	// MostNodeBytes, if it is more, is how far that bound grows with the number of sets.
+	MostNodeBytes int
 	// Time bounds the work of opening a window, or of applying one commit. Zero is no bound.
 	Time time.Duration
 }
@@ -102,6 +104,8 @@ type Set struct {
 	windows  map[string]*Window
 	scanners []*scanner
 	shared   []*source // those that have kin, the oldest first
+	// loss is what the sources that are blanking have lost.
+	loss Loss
 }
 
 // Outcome is what a commit did to a window.

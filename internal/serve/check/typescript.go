@@ -12,6 +12,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // scriptTypes follows the TypeScript client's default parsers. Any other type is a string.
@@ -71,8 +72,8 @@ func (m Module) function(cat *catalog.Catalog, query Query) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	row, rowErr := rowType(planned)
-	declared, values, err := arguments(planned, query.Params)
+	row, rowErr := rowType(cat, planned)
+	declared, values, err := arguments(cat, planned, query.Params)
 	sent := query.SQL
 	if m.ByName {
 		sent = "@" + query.Name
@@ -82,7 +83,7 @@ func (m Module) function(cat *catalog.Catalog, query Query) (string, error) {
 		query.Name, declared, row, quote(sent), values), cmp.Or(rowErr, err)
 }
 
-func rowType(planned *plan.Query) (string, error) {
+func rowType(cat *catalog.Catalog, planned *plan.Query) (string, error) {
 	sure, _ := neverNull(planned.Root.Node)
 	fields, seen := []string{}, map[string]bool{}
 	for i, column := range planned.Columns {
@@ -90,7 +91,7 @@ func rowType(planned *plan.Query) (string, error) {
 			return "", fmt.Errorf("two columns are named %q: rename one with AS", column.Name)
 		}
 		seen[column.Name] = true
-		typ := scriptType(column.Type.ColumnName())
+		typ := scriptType(cat, column.Type)
 		if at := planned.Output[i]; at >= len(sure) || !sure[at] {
 			typ += " | null"
 		}
@@ -100,7 +101,7 @@ func rowType(planned *plan.Query) (string, error) {
 }
 
 // arguments declares one object if the parameters have names, and otherwise one argument for each.
-func arguments(planned *plan.Query, names []string) (declared, values string, err error) {
+func arguments(cat *catalog.Catalog, planned *plan.Query, names []string) (declared, values string, err error) {
 	distinct := len(slices.Compact(slices.Sorted(slices.Values(names))))
 	if len(names) > 0 && (len(names) != len(planned.Params) || distinct != len(names)) {
 		return "", "", fmt.Errorf("@name must give each of the query's %d parameters a name of its own", len(planned.Params))
@@ -111,7 +112,7 @@ func arguments(planned *plan.Query, names []string) (declared, values string, er
 		if len(names) > 0 {
 			name, owner = names[i], "params."
 		}
-		fields, reads = append(fields, name+": "+scriptType(param.ColumnName())), append(reads, owner+name)
+		fields, reads = append(fields, name+": "+scriptType(cat, param)+" | null"), append(reads, encoded(param, owner+name))
 	}
 	declared = strings.Join(fields, ", ")
 	if len(names) > 0 {
@@ -120,11 +121,32 @@ func arguments(planned *plan.Query, names []string) (declared, values string, er
 	return declared, strings.Join(reads, ", "), nil
 }
 
-func scriptType(name string) string {
-	if element, isArray := strings.CutSuffix(name, "[]"); isArray {
-		return "readonly (" + scriptType(element) + " | null)[]"
+// encoded is the expression that sends an argument. The client would not take an array or a string for JSON.
+func encoded(typ value.Type, argument string) string {
+	asJSON := func(name string) string { return fmt.Sprintf("%[1]s === null ? null : JSON.stringify(%[1]s)", name) }
+	switch typ.ColumnName() {
+	case "json", "jsonb":
+		return asJSON(argument)
+	case "json[]", "jsonb[]":
+		return fmt.Sprintf("%[1]s && %[1]s.map((one) => %s)", argument, asJSON("one"))
 	}
-	return cmp.Or(scriptTypes[name], "string")
+	return argument
+}
+
+func scriptType(cat *catalog.Catalog, typ value.Type) string {
+	name, isArray := strings.CutSuffix(typ.ColumnName(), "[]")
+	element := cmp.Or(scriptTypes[name], "string")
+	if enum := cat.EnumOf(typ.Name); enum != nil {
+		var labels []string
+		for _, label := range enum.Labels {
+			labels = append(labels, quote(label))
+		}
+		element = cmp.Or(strings.Join(labels, " | "), "never")
+	}
+	if isArray {
+		return "readonly (" + element + " | null)[]"
+	}
+	return element
 }
 
 func quote(text string) string {

@@ -22,8 +22,8 @@ var errOverloaded = &delivery.Refusal{Message: "this node is overloaded, and ano
 type Load struct {
 	// Pressed slows handshakes, because the log or the connected users need the cores.
 	Pressed bool
-	// Crowded all but stops them, because resumes are queueing. A client that has signed in waits for its
-	// turn however long that takes, and one in the gate tries other nodes meanwhile.
+	// Crowded all but stops them, because resumes are queueing or the node is taking the log over. A client that has
+	// signed in waits for its turn however long that takes, and one in the gate tries other nodes meanwhile.
 	Crowded bool
 	// TurnAway refuses every hello.
 	TurnAway bool

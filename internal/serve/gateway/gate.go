@@ -20,8 +20,9 @@ const (
 	restRatio = 3
 	leastRest = 5 * time.Millisecond
 	maxUse    = 10 * time.Millisecond
-	// After yieldEvery of use, a place waits behind all that is ready to run. On few cores, handshakes would
+	// On one core, the place waits behind all that is ready to run after yieldEvery of use. Handshakes would
 	// otherwise each find a free place, and queue in Go's scheduler ahead of the log and the deliveries.
+	// On more cores they queue here by themselves, and yields only prolong a storm: see journal/handshakes-yield.md.
 	yieldEvery = time.Millisecond
 	// crowdedRest follows each use while the node is crowded. The trickle lets health checks through.
 	crowdedRest = 25 * time.Millisecond
@@ -32,7 +33,8 @@ var errAbandoned = errors.New("the client gave up before its handshake")
 // gate bounds the cores that handshakes take. A handshake holds a place only while it computes, so
 // an idle or slow socket holds none, and one that has begun goes ahead of all newcomers.
 type gate struct {
-	load *atomic.Pointer[Load]
+	load    *atomic.Pointer[Load]
+	oneCore bool
 
 	mu   sync.Mutex
 	free int
@@ -43,7 +45,8 @@ type gate struct {
 }
 
 func newGate(load *atomic.Pointer[Load]) *gate {
-	return &gate{load: load, free: max(1, runtime.GOMAXPROCS(0)/2)}
+	cores := runtime.GOMAXPROCS(0)
+	return &gate{load: load, oneCore: cores == 1, free: max(1, cores/2)}
 }
 
 // handshake is a socket's passage through the gate. Only its reader calls its methods.
@@ -130,7 +133,7 @@ func (g *gate) leave(used time.Duration) {
 	switch {
 	case rest > 0:
 		time.AfterFunc(rest, g.pass)
-	case g.owesYield(used):
+	case g.oneCore && g.owesYield(used):
 		go func() {
 			runtime.Gosched()
 			g.pass()

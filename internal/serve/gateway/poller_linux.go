@@ -15,7 +15,8 @@ import (
 // poller watches the sockets that have no goroutine. It is an epoll set that Go's own poller waits
 // on, so it holds no thread.
 type poller struct {
-	file *os.File
+	file   *os.File
+	alarms alarms
 
 	mu sync.Mutex
 	// fd is closedFD once file is closed.

@@ -28,3 +28,17 @@ func TestOnOneCoreHandshakesLetOtherWorkIn(t *testing.T) {
 		}
 	}
 }
+
+func TestOnTwoCoresAPlaceIsPassedOnAtOnce(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	var load atomic.Pointer[Load]
+	load.Store(&Load{})
+	g := newGate(&load)
+	g.enter(&handshake{begun: true})
+	g.leave(yieldEvery)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.free == 0 {
+		t.Error("the place waits behind other work")
+	}
+}

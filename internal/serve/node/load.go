@@ -41,7 +41,8 @@ func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics pr
 		n.member.SetLoad(verdict.Load)
 		n.engine.HoldBackResumes(verdict.Pressed)
 		n.engine.HoldBackNew(verdict.Pressed || front.Handshakes() > 0)
-		load := gateway.Load{Pressed: verdict.Pressed, Crowded: n.engine.WaitingResumes() > manyResumes, TurnAway: verdict.TurnAway, Standing: verdict.Standing}
+		crowded := n.engine.WaitingResumes() > manyResumes || n.member.TakingOver()
+		load := gateway.Load{Pressed: verdict.Pressed, Crowded: crowded, TurnAway: verdict.TurnAway, Standing: verdict.Standing}
 		if verdict.Hold {
 			load.HoldBeforeMicros = holdBefore(n.engine.HeadMicros(), reading.Staleness, n.config.History)
 		}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"reflect"
 	"slices"
+	"unsafe"
 )
 
 // Catalogs are compared field by field through reflection, so that a new field cannot be forgotten.
@@ -37,6 +38,9 @@ func fieldChanges(field reflect.StructField, before, after reflect.Value) *Doubt
 	d, tag := &Doubt{Reason: ReasonSchema}, field.Tag.Get("doubt")
 	if tag == ReasonRoles || tag == ReasonSettings {
 		d.Reason = tag
+	}
+	if hasNames(field) && before.Kind() == reflect.Slice {
+		before, after = withoutCommonEnds(before, after)
 	}
 	switch {
 	case tag == citext && !same(before, after):
@@ -77,6 +81,18 @@ func hasNames(field reflect.StructField) bool {
 	return found && name.Type.Kind() == reflect.String
 }
 
+// withoutCommonEnds leaves of two lists the part in which they differ.
+func withoutCommonEnds(a, b reflect.Value) (_, _ reflect.Value) {
+	head, tail, most := 0, 0, min(a.Len(), b.Len())
+	for head < most && same(a.Index(head), b.Index(head)) {
+		head++
+	}
+	for head+tail < most && same(a.Index(a.Len()-1-tail), b.Index(b.Len()-1-tail)) {
+		tail++
+	}
+	return a.Slice(head, a.Len()-tail), b.Slice(head, b.Len()-tail)
+}
+
 func byName(items reflect.Value) map[string][]reflect.Value {
 	named := make(map[string][]reflect.Value, items.Len())
 	for key, item := range items.Seq2() {
@@ -108,7 +124,7 @@ func changedNames(before, after map[string][]reflect.Value) (names []string) {
 func same(a, b reflect.Value) bool {
 	switch a.Kind() {
 	case reflect.Pointer:
-		return a.Equal(b) || !a.IsNil() && !b.IsNil() && same(a.Elem(), b.Elem())
+		return shallowCopies(a, b) || !a.IsNil() && !b.IsNil() && same(a.Elem(), b.Elem())
 	case reflect.Struct:
 		for i := range a.NumField() {
 			if !same(a.Field(i), b.Field(i)) {
@@ -129,6 +145,12 @@ func same(a, b reflect.Value) bool {
 	default:
 		return a.Equal(b)
 	}
+}
+
+// shallowCopies reports whether two pointers of one type lead to the same bytes. Most of two catalogs' tables do.
+func shallowCopies(a, b reflect.Value) bool {
+	bytes := func(v reflect.Value) string { return unsafe.String((*byte)(v.UnsafePointer()), v.Type().Elem().Size()) }
+	return a.UnsafePointer() == b.UnsafePointer() || !a.IsNil() && !b.IsNil() && bytes(a) == bytes(b)
 }
 
 func itemAt(items, key reflect.Value) reflect.Value {

@@ -83,9 +83,11 @@ func joinParts(a, b *Doubt) (joined map[string][]Part) {
 // It leaves out which partitions a table has, since that matters only if rows come or go with them.
 func QueryDifferences(before, after *Catalog) *Doubt {
 	parts := map[string][]Part{}
-	a, b := before.withoutIndexes(), after.withoutIndexes()
+	a, b := new(*before), new(*after)
 	were, are := before.Partitionings(), after.Partitionings()
 	addChangedParts(parts, a.Tables, b.Tables, (*Table).Place, func(old, now *Table) []Part {
+		old, now = new(*old), new(*now)
+		old.Indexes, old.OtherIndexes = now.Indexes, now.OtherIndexes
 		if were[old.ID].answersAlike(are[now.ID]) {
 			now.Children = old.Children
 		}
@@ -105,6 +107,8 @@ func QueryDifferences(before, after *Catalog) *Doubt {
 
 // addChangedParts compares two lists of relations by place. If narrow is set, it says how two that differ do so.
 func addChangedParts[T any](parts map[string][]Part, before, after []*T, placeOf func(*T) Place, narrow func(old, now *T) []Part) {
+	a, b := withoutCommonEnds(reflect.ValueOf(before), reflect.ValueOf(after))
+	before, after = a.Interface().([]*T), b.Interface().([]*T)
 	left := make(map[Place]*T, len(before))
 	for _, old := range before {
 		left[placeOf(old)] = old

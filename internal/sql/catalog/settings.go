@@ -147,4 +147,12 @@ func CheckSettings(claims map[string]string, fixed map[string]bool) error {
 }
 
 // FixedPrefix starts a line that declares a fixed setting, in the comment that holds the stand-in's lists.
+// On PostgreSQL, such a line is also a key of Settings.
 const FixedPrefix = "fixed "
+
+// Fact gives the result of a built-in function that describes the server.
+func (c *Catalog) Fact(function string) (text string, known bool) {
+	c.consult(function)
+	text, known = c.Facts[function]
+	return text, known
+}

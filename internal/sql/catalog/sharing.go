@@ -46,15 +46,15 @@ func shareFields(own, earlier reflect.Value) reflect.Value {
 	return shared
 }
 
-// shareItems finds an item's earlier self by its schema and name, where it has those.
-func shareItems(own, earlier reflect.Value) reflect.Value {
+// namer gives the schema and name of a list's items, where they have those.
+func namer(list reflect.Type) func(item reflect.Value) [2]string {
 	var naming [2][]int
 	for i, name := range []string{"Schema", "Name"} {
-		if field, found := own.Type().Elem().Elem().FieldByName(name); found {
+		if field, found := list.Elem().Elem().FieldByName(name); found {
 			naming[i] = field.Index
 		}
 	}
-	nameOf := func(item reflect.Value) (name [2]string) {
+	return func(item reflect.Value) (name [2]string) {
 		for i, index := range naming {
 			if index != nil && !item.IsNil() {
 				name[i] = item.Elem().FieldByIndex(index).String()
@@ -62,6 +62,11 @@ func shareItems(own, earlier reflect.Value) reflect.Value {
 		}
 		return name
 	}
+}
+
+// shareItems finds an item's earlier self by its schema and name.
+func shareItems(own, earlier reflect.Value) reflect.Value {
+	nameOf := namer(own.Type())
 	namesakes := make(map[[2]string][]reflect.Value, earlier.Len())
 	for _, item := range earlier.Seq2() {
 		namesakes[nameOf(item)] = append(namesakes[nameOf(item)], item)

@@ -28,6 +28,8 @@ type Stamp struct {
 	LoadedMicros int64 `json:"loaded_micros"`
 	// Reloading is set if everyone is in doubt only for a reload. The next reader can tell when that ends.
 	Reloading bool `json:"reloading,omitempty"`
+	// Edition tells a logged catalog from the others, so that an edit is applied to no other. It may be zero.
+	Edition uint64 `json:"edition,omitempty"`
 	// Changed is a position after every change that was found.
 	Changed lsn.Position `json:"changed,omitempty"`
 }
@@ -55,12 +57,22 @@ type Rows struct {
 	Libraries string `json:"libraries,omitempty"`
 	// Earlier is set while the table's columns are in doubt. It is Types as it was before that.
 	Earlier []uint32 `json:"earlier,omitzero"`
-	// Dropped may be set with Earlier. It has the name of each column that has gone since, which no other has had meanwhile.
+	// Dropped may be set with Earlier, if none of those columns has been renamed since. It has the name of each that has gone,
+	// which no other has had meanwhile.
 	Dropped map[int]string `json:"dropped,omitzero"`
+	// LongDropped is the same for those that an earlier look found gone. Another column may have had the name since.
+	LongDropped map[int]string `json:"long_dropped,omitempty"`
 	// Unwritten is set for a new partition that has never had a row. It is never logged.
 	Unwritten bool `json:"-"`
 	// Spelled lists the types whose Spellings the rows depend on.
 	Spelled []uint32 `json:"spelled,omitempty"`
+}
+
+// Settled gives a copy for when the table's columns are in no doubt.
+func (r *Rows) Settled() *Rows {
+	settled := *r
+	settled.Earlier, settled.Dropped, settled.LongDropped = nil, nil, nil
+	return &settled
 }
 
 // SameValues reports whether two of PostgreSQL's types, given by OID, have the same text for the same bytes.

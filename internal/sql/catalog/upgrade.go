@@ -40,6 +40,20 @@ func (c *Catalog) Upgrade() {
 	}
 }
 
+// restoreFixedSettings is for a catalog that has passed through a node of 0.2.0, which keeps Settings and drops FixedSettings.
+func (c *Catalog) restoreFixedSettings() {
+	for key := range c.Settings {
+		name, isFixed := strings.CutPrefix(key, FixedPrefix)
+		if !isFixed {
+			continue
+		}
+		if c.FixedSettings == nil {
+			c.FixedSettings = map[string]bool{}
+		}
+		c.FixedSettings[name] = true
+	}
+}
+
 // OrBasicRefusal says why the letters of a collation that is OrBasic are not known.
 const OrBasicRefusal = "an earlier release did not store whether the collation is ucs_basic or pg_c_utf8. Name it again with ALTER COLUMN … TYPE … COLLATE"
 

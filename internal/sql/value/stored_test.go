@@ -30,3 +30,21 @@ func TestAnUnreadableValueKeepsItsIdentityAndShowsNothing(t *testing.T) {
 		t.Errorf("got %v and %v", a.Err(), b.Err())
 	}
 }
+
+func TestTheShortCutForStoredValuesAgreesWithTheGeneralWay(t *testing.T) {
+	texts := []string{
+		"", "t", "f", "0", "-7", " 7", "1_0", "0x1f", "2147483648", "9223372036854775808", "1.50", "1e400", "NaN", "-Infinity", "infinity", "\xff", "1\x00", "é",
+		"2024-02-29", "2023-02-29", "2024-02-29 23:59:59.5", "2024-02-29 23:59:59.123456+00", "0044-03-15 BC", endOfTime, endOfTime + "+00",
+		"a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11", "{1,2}", "[1,2)",
+	}
+	for base := range bases {
+		for _, typ := range []Type{{Base: base}, {Base: base, Array: true}, {Base: base, Mod: 6}} {
+			for _, text := range texts {
+				want, err := ParseStored(typ.Unmodified(), text)
+				if got, ok := storedPlainly(&typ, text); ok && (err != nil || got != want) {
+					t.Errorf("%+v %q: got %v, want %v", typ, text, got, want)
+				}
+			}
+		}
+	}
+}

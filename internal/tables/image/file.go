@@ -16,6 +16,8 @@ type file struct {
 	// open is nil if the file was made after changes had stopped.
 	open   vfs.File
 	offset int64
+	// rested is zero unless a merge writes the file.
+	rested time.Time
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
@@ -43,6 +45,9 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 }
 
 func (f *file) Write(p []byte) (int, error) {
+	if !f.rested.IsZero() {
+		f.rested = f.files.pace.rest(f.rested)
+	}
 	n, err := f.WriteAt(p, f.offset)
 	f.offset += int64(n)
 	return n, err

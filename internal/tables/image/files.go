@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pebblefs "github.com/cockroachdb/pebble/v2/vfs"
 
@@ -28,6 +29,7 @@ const sortedSuffix, manifestPrefix, markerPrefix = ".sst", "MANIFEST-", "marker.
 type files struct {
 	dir    vfs.Dir
 	prefix string
+	pace   mergePace
 
 	failure atomic.Pointer[error]
 	// working ends at the first failure.
@@ -118,8 +120,11 @@ func (f *files) beforeMarker(name string) error {
 	return nil
 }
 
-func (f *files) Create(name string, _ pebblefs.DiskWriteCategory) (pebblefs.File, error) {
+func (f *files) Create(name string, category pebblefs.DiskWriteCategory) (pebblefs.File, error) {
 	created := &file{files: f, name: name}
+	if category == mergeCategory {
+		created.rested = time.Now()
+	}
 	err := f.change(name, func() (err error) {
 		if err := f.beforeMarker(name); err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/fanlight/fanlight/internal/base/progress"
 	"github.com/fanlight/fanlight/internal/base/vfs"
 )
 
@@ -34,11 +35,12 @@ type Image interface {
 	// Write makes the changes that fill gives, all at once and durably. If fill fails there are none.
 	Write(fill func(Writer) error) error
 	// Bulk says that many large writes follow, and few reads, until finish is called. No Write may run beside that.
-	Bulk() (finish func() error)
+	Bulk() (finish func(*progress.Meter) error)
 	// Reclaim takes the bytes of cleared spans off the disk, at the latest when the scans under way have ended.
 	Reclaim([]Span) error
 	// Send writes the image of one moment, for Receive. It checks all of that, so damage does not spread.
-	Send(to io.Writer) error
+	// It leaves out what it can of the receiver's Arrived.
+	Send(to io.Writer, arrived ...string) error
 	// Bytes is the size on disk.
 	Bytes() int64
 	// Err reports a failure, which may be one of work in the background.
@@ -59,7 +61,7 @@ type Writer interface {
 type Format interface {
 	// Create makes an empty image, where no file has the prefix.
 	Create(dir vfs.Dir, prefix string) (Image, error)
-	// Receive is Create for an image with all that Send wrote. If it fails, the caller removes the files.
+	// Receive is Create for an image with all that Send wrote. If it fails, the caller removes the files that have the prefix.
 	Receive(dir vfs.Dir, prefix string, from io.Reader) (Image, error)
 	// Open fails with ErrDamaged if there is none. It does not read all entries, so a scan may still find damage.
 	Open(dir vfs.Dir, prefix string) (Image, error)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -69,8 +70,9 @@ type database struct {
 	// mustReopen is set while the manifest may name cleared keys, as the bounds of files that are gone, and
 	// when a bulk load begins or ends.
 	mustReopen bool
-	// runs counts the writes to each section in a bulk load, and is nil otherwise.
-	runs map[string]int
+	// runs has each section's in a bulk load, and is nil otherwise. Once that is finishing, it no longer changes.
+	runs      map[string]*runs
+	finishing bool
 }
 
 func openPebble(dir vfs.Dir, prefix string, options *pebble.Options) (Image, error) {
@@ -165,6 +167,8 @@ func (d *database) leave() {
 
 // reopen opens the database again, which is the only sure way to make Pebble start another manifest, or take other options.
 func (d *database) reopen() error {
+	d.files.pace.awaited.Add(1)
+	defer d.files.pace.awaited.Add(-1)
 	_ = d.db.Close()
 	names, err := d.files.List("")
 	if d.db = nil; err != nil {
@@ -220,7 +224,7 @@ func (d *database) Get(keys []string, yield func(i int, value []byte)) error {
 		}
 		defer entries.Close()
 		for i := 0; i < len(keys) && entries.Error() == nil; i++ {
-			if !entries.SeekPrefixGE([]byte(keys[i])) {
+			if !entries.SeekPrefixGE(unsafe.Slice(unsafe.StringData(keys[i]), len(keys[i]))) {
 				continue
 			}
 			value, err := entries.ValueAndErr()
@@ -259,14 +263,20 @@ func (d *database) scan(span Span, first, next func(*pebble.Iterator) bool, yiel
 }
 
 func (d *database) Write(fill func(Writer) error) error {
-	return d.stage(fill, func(names []string) error { return d.db.Ingest(context.Background(), names) })
+	return d.stage(fill, func(names []string) error {
+		err := d.db.Ingest(context.Background(), names)
+		if err == nil {
+			d.files.pace.behind.Store(d.db.Metrics().Levels[0].Sublevels > maxCalmLayers)
+		}
+		return err
+	})
 }
 
 func (d *database) stage(fill func(Writer) error, ingest func(names []string) error) error {
 	return d.use(func() error {
 		w := &stagedWriter{
 			files: d.files, options: d.options.MakeWriterOptions(0, d.db.TableFormat()),
-			prefix: fmt.Sprint(stagedPrefix, d.stagings.Add(1), "-"), noteRun: d.noteRun,
+			prefix: fmt.Sprint(stagedPrefix, d.stagings.Add(1), "-"), noteRun: d.noteRun, noteMark: d.noteMark,
 		}
 		err := fill(w)
 		if err = cmp.Or(err, w.finishFile()); err == nil && len(w.names) > 0 {
@@ -280,6 +290,8 @@ func (d *database) stage(fill func(Writer) error, ingest func(names []string) er
 }
 
 func (d *database) Reclaim(spans []Span) error {
+	d.files.pace.awaited.Add(1)
+	defer d.files.pace.awaited.Add(-1)
 	return d.use(func() error {
 		for _, span := range spans {
 			// After a failure Pebble retries its own merges for ever, so this one may never get its turn.

@@ -15,12 +15,14 @@ const stagedPrefix = "staged-"
 
 // stagedWriter puts the changes of one Write in sorted files.
 type stagedWriter struct {
-	files   *files
-	options sstable.WriterOptions
-	prefix  string
-	noteRun func(section string) (bulk bool)
-	section string // of the last key
-	names   []string
+	files         *files
+	options       sstable.WriterOptions
+	prefix        string
+	noteRun       func(section string) (bulk bool)
+	noteMark      func(section string, key []byte)
+	unmarkedBytes int
+	section       string // of the last key
+	names         []string
 	// open is the last of names, or nil once that is finished. It has taken so many bytes, before compression.
 	open  *sstable.Writer
 	bytes int
@@ -57,6 +59,11 @@ func (w *stagedWriter) makeRoom(key []byte, moreBytes int) error {
 		if bulk { // Those files end up in the lowest level.
 			w.options.FilterPolicy = pebble.NoFilterPolicy
 		}
+	}
+	w.unmarkedBytes += entryBytes + len(key) + moreBytes
+	if w.unmarkedBytes >= markBytes {
+		w.noteMark(w.section, key)
+		w.unmarkedBytes = 0
 	}
 	if full {
 		if err := w.finishFile(); err != nil {

@@ -102,9 +102,11 @@ func (s *Store) demandIndex(v *view, r *access.Range, request *access.Request) <
 	order := request.Order
 	v.advising.Lock()
 	defer v.advising.Unlock()
+	// An index on the disk takes minutes and slows every write. So one that is coming, and may be enough, is tried first.
+	mayDo := func(p path) bool { return v.partial.Load() != nil && (p.pinned > 0 || p.useful() && len(r.Equal) == 0) }
 	for _, ix := range v.indexList() {
 		p := v.match(ix, r, order)
-		if v.partial.Load() != nil && !ix.disk.complete.Load() && p.useful() && p.pinned == len(r.Equal) {
+		if mayDo(p) && !ix.disk.complete.Load() {
 			return ix.disk.settled
 		}
 		if p.ideal(order) { // It was finished during the read.
@@ -114,7 +116,7 @@ func (s *Store) demandIndex(v *view, r *access.Range, request *access.Request) <
 		}
 	}
 	for _, b := range v.builds {
-		if p := v.match(b.index, r, order); p.ideal(order) {
+		if p := v.match(b.index, r, order); p.ideal(order) || mayDo(p) {
 			return b.done
 		}
 	}
@@ -129,7 +131,8 @@ func (s *Store) dropIdleIndexes(seconds int64) {
 	for _, v := range s.schema.Load().views {
 		v.dropIndexes(func(ix *index) bool {
 			unfinished := v.partial.Load() != nil && !ix.disk.complete.Load()
-			return s.seconds.Load()-ix.usedAt.Load() > seconds && !v.declares(ix.columns) && !unfinished
+			usedAt := max(ix.usedAt.Load(), s.history.began/1e6) // The image of a first copy has no time.
+			return s.seconds.Load()-usedAt > seconds && !v.declares(ix.columns) && !unfinished
 		})
 	}
 }

@@ -19,6 +19,16 @@ import (
 func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 	s.writer.Lock()
 	defer s.writer.Unlock()
+	commit, err := s.apply(e)
+	if errors.Is(err, errClashOnDisk) {
+		s.tx.rewriting.givenUp = true
+		commit, err = s.apply(e)
+		s.tx.rewriting.givenUp = false
+	}
+	return commit, err
+}
+
+func (s *Store) apply(e *entry.Entry) (entry.Commit, error) {
 	before, tx := s.schema.Load(), &s.tx
 	tx.begin(before, e.Position)
 	defer tx.end()
@@ -26,8 +36,10 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 		defer func() { tx.stage = stage{} }()
 	}
 	if err := s.prepare(e); err != nil {
+		tx.endRewriting(before)
 		return entry.Commit{}, fmt.Errorf("applying the commit at %s: %w", e.Position, errors.Join(err, s.takeBack()))
 	}
+	tx.endRewriting(tx.schema)
 	commit := entry.Commit{Position: e.Position, CommitMicros: e.CommitMicros, Catalog: tx.schema.catalog}
 	commit.Changes = tx.roomForChanges()
 	if commit.NowMicros = s.NowMicros(); movesClock(e, commit.NowMicros) {
@@ -45,7 +57,10 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 		d := &tx.drafts[i]
 		v := s.write(d)
 		if _, found := slices.BinarySearch(commit.Reshaped, d.table); !found && v.definition.Queried() {
+			v.hideSerials(d.changes)
 			commit.Changes = d.appendChanges(commit.Changes)
+		} else if !v.definition.Queried() {
+			commit.UnlistedBytes += int(d.arrivedBytes(v))
 		}
 	}
 	tx.schema.partitioned().Complete(&commit, before.partitioned(), tx.schema.isEmpty)
@@ -72,7 +87,8 @@ func (s *Store) followDrafts() {
 // write puts a draft's changes in its table.
 func (s *Store) write(d *draft) *view {
 	tx := &s.tx
-	tx.supersededBytes += d.supersededBytes()
+	same, supersededBytes := d.summary()
+	tx.supersededBytes += supersededBytes
 	v, horizon := tx.schema.views[d.table], s.horizon
 	old := tx.before.views[d.table]
 	isNew := old == nil || old.table != v.table
@@ -80,15 +96,15 @@ func (s *Store) write(d *draft) *view {
 		horizon = tx.position // No earlier position has the table, so its entries need no intervals.
 	}
 	tx.sharedBytes += v.writeVersions(d.changes, tx.position, horizon)
-	s.writeIndexes(v, d.changes, horizon)
+	s.writeIndexes(v, d.changes, same, horizon)
 	if s.hasImage && !isNew { // A new table is saved whole.
-		s.noteUnsaved(v, d.changes)
+		s.noteUnsaved(v, d)
 	}
 	if s.hasImage && !maps.Equal(v.tally.unreadable, d.tally.unreadable) {
 		v.pastTallies = append(v.pastTallies, pastTally{tx.position, v.tally})
 	}
 	if v.partial.Load() != nil || s.residence.crowded && v.divisible() {
-		tx.insertedBytes += d.insertedBytes(v)
+		s.residence.arrivedBytes += d.arrivedBytes(v)
 	}
 	v.tally = d.tally
 	return v
@@ -121,9 +137,9 @@ type transaction struct {
 	before, base, schema *schema
 	sliced               []catalog.TableID
 	ops, supersededBytes int
-	sharedBytes          int   // the part of supersededBytes that takes no memory
-	insertedBytes        int64 // of rows that may leave memory once the history has passed them
+	sharedBytes          int // the part of supersededBytes that takes no memory
 	fetching             fetching
+	rewriting            rewriting
 	drafts               []draft
 	scratch              batch
 	sides                []uint32              // the change that each row of each op belongs to
@@ -138,23 +154,32 @@ type transaction struct {
 type draft struct {
 	table catalog.TableID
 	ops   []*entry.Op
+	// pending has those before ops, if the table is to be rewritten.
+	pending pendingOps
+	// outgrown has it rewritten even without ops.
+	outgrown bool
 	// bytes is about the memory that the ops will take.
 	bytes int
 	// changes is zero beyond its length, as netting grows into that memory without clearing it.
 	changes []change
+	// guessed is set if the changes came from the stage, in place of ops. keys may then have theirs.
+	guessed bool
+	keys    *unsaved
 	// tally is the table's after the changes.
 	tally tally
 }
 
 func (tx *transaction) begin(before *schema, position lsn.Position) {
 	tx.before, tx.base, tx.schema, tx.position = before, before, before, position
-	tx.sliced, tx.ops, tx.supersededBytes, tx.sharedBytes, tx.insertedBytes = nil, 0, 0, 0, 0
+	tx.sliced, tx.ops, tx.supersededBytes, tx.sharedBytes = nil, 0, 0, 0
 }
 
 func (tx *transaction) end() {
+	tx.store.prefetcher.pass(tx.position)
 	for i := range tx.drafts {
 		d := &tx.drafts[i]
 		d.ops, d.changes, d.bytes = recycle(d.ops), recycle(d.changes), 0
+		d.guessed, d.keys, d.pending, d.outgrown = false, nil, pendingOps{}, false
 	}
 	if cap(tx.scratch.entries) > 2*recycledItems || cap(tx.scratch.text) > recycledItems*longKeyBytes {
 		tx.scratch = batch{}
@@ -183,34 +208,77 @@ func (s *Store) prepare(e *entry.Entry) error {
 	if head := s.Head(); e.Position <= head {
 		return fmt.Errorf("the tables are already at %s", head)
 	}
-	tx, staged := &s.tx, e.Parts
-	for ops, err := range e.Runs() {
-		if e.Packed() && err == nil {
-			staged, err = nil, s.makeRoom()
-		}
-		if err == nil && slices.ContainsFunc(ops, isReplay) {
-			staged = nil
-			ops, err = s.withReplays(ops)
-		}
-		for i := 0; i < len(ops) && err == nil; i++ {
-			err = tx.add(&ops[i])
-		}
-		if err != nil {
-			return err
-		}
-		tx.ops += len(ops)
+	tx := &s.tx
+	tx.draftOutgrown()
+	if err := s.draftEntry(e); err != nil {
+		return err
 	}
 	for i := range tx.drafts {
-		if err := tx.settle(&tx.drafts[i], staged); err != nil {
+		if err := tx.settle(&tx.drafts[i]); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// settle gives a draft its changes and its tally. Its ops are those of the staged parts, if there are any.
-func (tx *transaction) settle(d *draft, staged []*entry.Part) error {
-	if tx.schema != tx.before || !tx.stage.net(tx.schema, d, staged) {
+func (s *Store) draftEntry(e *entry.Entry) error {
+	if len(e.Parts) == 0 {
+		return s.draftOps(e.Ops)
+	}
+	s.tx.rewriting.tables = append(s.tx.rewriting.tables, s.overflowing(e.Parts)...)
+	if e.Packed() && !e.Joinable || len(s.tx.rewriting.tables) > 0 {
+		return s.draftInSlices(e)
+	}
+	if drafted, err := s.tx.draftStaged(e.Parts); drafted {
+		return err
+	}
+	if !e.Packed() {
+		return s.draftOps(e.Ops)
+	}
+	ops, err := entry.Join(e.Parts)
+	if err != nil {
+		return err
+	}
+	return s.draftOps(ops)
+}
+
+func (s *Store) draftInSlices(e *entry.Entry) error {
+	for ops, err := range e.Runs() {
+		if err == nil {
+			err = s.makeRoom()
+		}
+		if err == nil {
+			err = s.draftOps(ops)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) draftOps(ops []entry.Op) (err error) {
+	if slices.ContainsFunc(ops, isShorthand) {
+		ops, err = s.spellOut(ops)
+	}
+	for i := 0; i < len(ops) && err == nil; i++ {
+		err = s.tx.add(&ops[i])
+	}
+	s.tx.ops += len(ops)
+	return err
+}
+
+// settle gives a draft its changes and its tally.
+func (tx *transaction) settle(d *draft) error {
+	if tx.rewrites(d) {
+		var err error
+		if len(d.ops) > 0 || d.pending.number != 0 || d.outgrown {
+			err = tx.rewrite(d)
+		}
+		d.tally = tx.schema.views[d.table].tally
+		return err
+	}
+	if !d.guessed && !tx.store.prefetcher.net(tx.schema.views[d.table], d, tx.position) {
 		if err := tx.net(d); err != nil {
 			return err
 		}
@@ -220,6 +288,9 @@ func (tx *transaction) settle(d *draft, staged []*entry.Part) error {
 
 func (tx *transaction) add(op *entry.Op) error {
 	if op.Kind == entry.SetCatalog {
+		if tx.shareCatalogs && !op.IsEdit() {
+			return tx.setCatalog(op.Catalog.Sharing(tx.schema.catalog))
+		}
 		return tx.setCatalog(op.Catalog)
 	}
 	v := tx.schema.views[op.Table]
@@ -229,7 +300,7 @@ func (tx *transaction) add(op *entry.Op) error {
 	d := tx.draft(op.Table)
 	if op.Kind == entry.Truncate {
 		tx.replace(v.emptied())
-		d.ops, d.bytes = nil, 0
+		d.ops, d.bytes, d.pending = nil, 0, pendingOps{}
 		return nil
 	}
 	if err := v.check(op); err != nil {
@@ -278,9 +349,6 @@ func (tx *transaction) replace(v *view) {
 }
 
 func (tx *transaction) setCatalog(c *catalog.Catalog) error {
-	if tx.shareCatalogs {
-		c = c.Sharing(tx.schema.catalog)
-	}
 	views := make(map[catalog.TableID]*view, len(c.Tables))
 	for _, definition := range c.Tables {
 		old := tx.schema.views[definition.ID]
@@ -290,7 +358,7 @@ func (tx *transaction) setCatalog(c *catalog.Catalog) error {
 		}
 		v, err := newView(definition, old)
 		if err == nil && old != nil && v.table != old.table {
-			err = tx.reinsert(tx.draft(definition.ID))
+			err = tx.rekey(v, tx.draft(definition.ID))
 		}
 		if err != nil {
 			return err
@@ -316,6 +384,7 @@ func (tx *transaction) insertAll(d *draft) error {
 	d.ops = nil
 	insert := func(row value.Row) { d.ops = append(d.ops, &entry.Op{Kind: entry.Insert, New: row}) }
 	replaced := map[value.Row]int{}
+	tx.schema.views[d.table].hideSerials(d.changes)
 	for _, c := range d.changes {
 		if replaced[c.old]++; c.new != "" {
 			insert(c.new)
@@ -362,16 +431,21 @@ func (d draft) hasLargeRow() bool {
 	return false
 }
 
-func (d *draft) supersededBytes() (bytes int) {
+// summary gives the columns that every change leaves alone, and the size of the old rows.
+func (d *draft) summary() (same entry.ColumnSet, supersededBytes int) {
+	same = ^same
 	for i := range d.changes {
-		bytes += len(d.changes[i].old)
+		c := &d.changes[i]
+		same, supersededBytes = same&c.same, supersededBytes+len(c.old)
 	}
-	return bytes
+	return same, supersededBytes
 }
 
-func (d *draft) insertedBytes(v *view) (bytes int64) {
+// arrivedBytes is the memory of the rows that are new, or that came from the disk and had not changed since.
+func (d *draft) arrivedBytes(v *view) (bytes int64) {
+	partial := v.partial.Load() != nil
 	for i := range d.changes {
-		if c := &d.changes[i]; c.old == "" {
+		if c := &d.changes[i]; c.old == "" || partial && v.versions.at(c.oldVersion).begin() == 0 {
 			bytes += v.memoryFor(1, len(c.new))
 		}
 	}
@@ -379,10 +453,22 @@ func (d *draft) insertedBytes(v *view) (bytes int64) {
 }
 
 func (d *draft) appendChanges(dst []entry.TableChange) []entry.TableChange {
-	for _, c := range d.changes {
-		dst = append(dst, entry.TableChange{Table: d.table, Same: c.same, Change: entry.Change{Old: c.old, New: c.new}})
+	type listing struct {
+		*draft
+		room []entry.TableChange
 	}
+	first := len(dst)
+	dst = slices.Grow(dst, len(d.changes))[:first+len(d.changes)]
+	inPieces(len(d.changes), listing{d, dst[first:]}, func(l listing, start, end int) {
+		for i := start; i < end; i++ {
+			l.room[i] = l.changes[i].listed(l.table)
+		}
+	})
 	return dst
+}
+
+func (c *change) listed(table catalog.TableID) entry.TableChange {
+	return entry.TableChange{Table: table, Same: c.same, Change: entry.Change{Old: c.old, New: c.new}}
 }
 
 // reshaped lists, in order, the tables whose rows differ between two schemas by more than changes.

@@ -7,11 +7,12 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-func isReplay(op entry.Op) bool { return op.Kind == entry.Replay }
+// isShorthand reports whether an op means something only beside what the tables hold.
+func isShorthand(op entry.Op) bool { return op.Kind == entry.Replay || op.IsEdit() }
 
-// withReplays gives the transaction's next ops with ordinary ones in place of each Replay: deletes from
-// the backlog, and the changes that those rows held.
-func (s *Store) withReplays(ops []entry.Op) ([]entry.Op, error) {
+// spellOut gives the transaction's next ops with ordinary ones in place of each Replay: deletes from
+// the backlog, and the changes that those rows held. Each edit gets its catalog.
+func (s *Store) spellOut(ops []entry.Op) ([]entry.Op, error) {
 	tx := &s.tx
 	for i := range tx.drafts {
 		if d := &tx.drafts[i]; d.table == catalog.BacklogID { // Earlier parts of a packed entry have changed it.
@@ -21,7 +22,8 @@ func (s *Store) withReplays(ops []entry.Op) ([]entry.Op, error) {
 		}
 	}
 	r := replayer{head: Snapshot{s, tx.schema, tx.position}, taken: map[value.Row]bool{}}
-	r.stored = r.head.Catalog().Table(catalog.BacklogID) != nil
+	r.catalog = r.head.Catalog()
+	r.stored = r.catalog.Table(catalog.BacklogID) != nil
 	for i := range ops {
 		if err := r.add(&ops[i]); err != nil {
 			return nil, err
@@ -33,6 +35,8 @@ func (s *Store) withReplays(ops []entry.Op) ([]entry.Op, error) {
 // replayer follows the backlog through one run of ops, which may stand for many commits.
 type replayer struct {
 	head Snapshot
+	// catalog is the one after the ops so far.
+	catalog *catalog.Catalog
 	// The backlog is the head's rows if stored is set, and then added, without taken.
 	stored bool
 	added  []value.Row
@@ -44,12 +48,23 @@ func (r *replayer) add(op *entry.Op) error {
 	switch {
 	case op.Kind == entry.Replay:
 		return r.replay(op)
-	case op.Kind == entry.SetCatalog && op.Catalog.Table(catalog.BacklogID) == nil:
-		r.stored, r.added = false, nil
+	case op.Kind == entry.SetCatalog:
+		return r.setCatalog(*op)
 	case op.Kind == entry.Insert && op.Table == catalog.BacklogID:
 		r.added = append(r.added, op.New)
 	}
 	r.ops = append(r.ops, *op)
+	return nil
+}
+
+func (r *replayer) setCatalog(op entry.Op) (err error) {
+	if op.Catalog, err = op.CatalogAfter(r.catalog); err != nil {
+		return err
+	}
+	if op.Catalog.Table(catalog.BacklogID) == nil {
+		r.stored, r.added = false, nil
+	}
+	r.catalog, r.ops = op.Catalog, append(r.ops, op)
 	return nil
 }
 

@@ -204,7 +204,7 @@ func (ix *index) measure(v *view, at lsn.Position) {
 	var keys []byte
 	rows := 0
 	for slot := range v.primary.slots(at) {
-		keys, rows = ix.appendColumns(keys, v, v.row(slot, at)), rows+1
+		keys, rows = ix.appendColumns(keys, v, v.stored(v.version(slot, at))), rows+1
 		if rows == sampleRows {
 			break
 		}

@@ -58,7 +58,7 @@ func (ix *index) derive(derived *access.Derived) {
 
 // compute gives one of the index's derived columns for a stored row.
 func (ix *index) compute(v *view, row value.Row, column int) value.Value {
-	return ix.formulas[slices.IndexFunc(ix.formulas, func(f *access.Formula) bool { return f.ID == column })].Value(v.fit(row))
+	return ix.formulas[slices.IndexFunc(ix.formulas, func(f *access.Formula) bool { return f.ID == column })].Value(v.shown(row))
 }
 
 // allowsDerived reports whether the table may get an index as far as its derived columns go.

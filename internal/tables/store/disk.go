@@ -15,12 +15,11 @@ import (
 )
 
 const (
-	// The log has up to maxFetchers helpers. A helper has at least fetcherRows.
+	// The log has up to maxFetchers helpers, and so have open transactions. A helper has at least fetcherRows.
 	maxFetchers, fetcherRows = 16, 8
 	// maxPageReads bounds what queries ask of the disk at once. The log does not queue behind them.
 	// They share as many helpers. With many more, reads that the kernel has cached would crowd the log off the cores.
-	maxPageReads    = 8
-	maxFetchesAhead = 64
+	maxPageReads = 8
 )
 
 // disk is the store's side of its image.
@@ -28,10 +27,14 @@ type disk struct {
 	image atomic.Pointer[image.Image]
 	// inUse is set once any table has been partial.
 	inUse                                            atomic.Bool
-	pageReads, pageHelpers, logHelpers, fetchesAhead chan struct{}
+	pageReads, pageHelpers, logHelpers, aheadHelpers chan struct{}
 
-	// fetchingAhead lets one of those read at a time.
-	fetchingAhead sync.Mutex
+	turn, waitingPages chan struct{}
+	recent             recentPages
+
+	numbers numbering
+	packing packing
+	fetched func() *fetchedRows
 
 	reads, readNanos atomic.Int64
 
@@ -39,8 +42,18 @@ type disk struct {
 	// is left at the position given.
 	readable  map[tableNumber]bool
 	lingering map[tableNumber]lsn.Position
+	// unrecorded lists the rewritten tables whose commits no Save has passed.
+	unrecorded []rewritten
 	// spilled describes what a Loader has put in an image that has no record yet.
 	spilled Record
+}
+
+func (d *disk) init() {
+	d.pageReads, d.pageHelpers = make(chan struct{}, maxPageReads), make(chan struct{}, maxPageReads)
+	d.logHelpers, d.aheadHelpers = make(chan struct{}, maxFetchers), make(chan struct{}, maxFetchers)
+	d.turn, d.waitingPages = make(chan struct{}, 1), make(chan struct{}, maxWaitingPages)
+	d.fetched = sync.OnceValue(func() *fetchedRows { return new(fetchedRows) })
+	d.readable, d.lingering = map[tableNumber]bool{}, map[tableNumber]lsn.Position{}
 }
 
 // UseImage says where partial tables are read from, if the store's image has been opened again since Load or Save.
@@ -55,6 +68,11 @@ func (d *disk) read(use func(image.Image) error) error {
 	err := use(*d.image.Load())
 	d.reads.Add(1)
 	d.readNanos.Add(int64(time.Since(began)))
+	return unavailable(err)
+}
+
+// unavailable marks an error as the image's.
+func unavailable(err error) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", access.ErrUnavailable, err)
 	}
@@ -65,9 +83,9 @@ func (d *disk) read(use func(image.Image) error) error {
 func getRows(from image.Image, number tableNumber, rows []savedRow, helpers chan struct{}) error {
 	prefix := string(number.rowPrefix())
 	get := func(rows []savedRow) error {
-		keys := make([]string, len(rows))
+		keys, texts := make([]string, len(rows)), batch{text: make([]byte, 0, len(rows)*(len(prefix)+min(len(rows[0].key), longKeyBytes)))}
 		for i := range rows {
-			keys[i] = prefix + rows[i].key
+			keys[i] = texts.join(prefix, rows[i].key)
 		}
 		return from.Get(keys, func(i int, row []byte) { rows[i].row = value.Row(row) })
 	}

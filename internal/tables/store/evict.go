@@ -42,7 +42,7 @@ func (s *Store) moveHand(v *view, steps int) (leaving []change) {
 		slot, found := cursor.Next()
 		if !found {
 			p.endLap(v)
-			p.restUntil = max(s.history.elapsed, p.restUntil+s.history.retainMicros/maxLaps)
+			p.restUntil = max(s.history.elapsed, p.restUntil+s.history.lengthMicros()/maxLaps)
 			return leaving
 		}
 		number := v.slots.at(slot).Load()
@@ -110,7 +110,7 @@ func (s *Store) evictRows(v *view, leaving []change) {
 		v.partial.Load().marks.at(leaving[i].slot).Store(evicted)
 	}
 	rows, bytes, _ := v.placeVersions(leaving, s.tx.position, s.horizon)
-	s.writeIndexes(v, leaving, s.horizon)
+	s.writeIndexes(v, leaving, 0, s.horizon)
 	freed := v.memoryFor(-rows, -bytes)
 	s.residence.leaving.push(endedKeys{s.tx.position, freed})
 	s.residence.leavingBytes += freed

@@ -73,14 +73,7 @@ func (t tally) plus(more map[int]int) tally {
 
 func isUnreadable(cell string) bool { return cell != "" && value.Kind(cell[0]) == value.KindFailed }
 
-func hasUnreadable(row value.Row) bool {
-	for i := 0; row != "" && i < row.Len(); i++ {
-		if isUnreadable(row.Cell(i)) {
-			return true
-		}
-	}
-	return false
-}
+func hasUnreadable(row value.Row) bool { return row != "" && row.HasKind(value.KindFailed) }
 
 // countUnreadable gives the tally after changes.
 func (t tally) countUnreadable(changes []change) tally {

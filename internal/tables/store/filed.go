@@ -26,6 +26,8 @@ type filedIndex struct {
 	// complete is set once the image has all entries. Only then may a reader use the fields above.
 	complete atomic.Bool
 	covers   covers
+	// packedBytes counts the rows that were ever packed in it. It belongs to Save and Tend.
+	packedBytes int64
 
 	// settled is closed when the index is complete, or never will be.
 	settled  chan struct{}
@@ -38,6 +40,10 @@ func (f *filedIndex) settle() { f.settling.Do(func() { close(f.settled) }) }
 
 func (s *Store) completeIndex(ix *index) {
 	s.disk.readable[ix.disk.number] = true
+	s.markComplete(ix)
+}
+
+func (s *Store) markComplete(ix *index) {
 	ix.disk.complete.Store(true)
 	ix.usedAt.Store(max(ix.usedAt.Load(), s.seconds.Load()))
 	ix.disk.settle()

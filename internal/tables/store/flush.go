@@ -42,18 +42,21 @@ func (s Snapshot) planFlush(save *tableSave, p *partial, pace *pace) error {
 			return err
 		}
 	}
+	room := new([]indexEdit)
 	for _, ix := range save.headIndexes {
 		if ix.disk.number != 0 {
-			save.indexes = append(save.indexes, &indexSave{index: ix, number: ix.disk.number, edits: ix.editsFor(save.changes)})
+			save.indexes = append(save.indexes, &indexSave{index: ix, number: ix.disk.number, edits: ix.editsFor(save.changes, room)})
 		}
 	}
 	return nil
 }
 
-func (ix *index) editsFor(changes []rowChange) iter.Seq[indexEdit] {
+// editsFor sorts in a room that it shares with the other indexes, which are written one after another.
+func (ix *index) editsFor(changes []rowChange, room *[]indexEdit) iter.Seq[indexEdit] {
 	return func(yield func(indexEdit) bool) {
 		var keys batch
-		var edits []indexEdit
+		edits := slices.Grow((*room)[:0], len(changes))
+		defer func() { *room = edits }()
 		for _, c := range changes {
 			var before, after string
 			if c.old != "" {
@@ -62,11 +65,11 @@ func (ix *index) editsFor(changes []rowChange) iter.Seq[indexEdit] {
 			if c.new != "" {
 				after = ix.keyOf(&keys, c.new)
 			}
-			if before == after {
+			if before == after && ix.disk.packedBytes == 0 {
 				keys.text = keys.text[:len(keys.text)-2*len(before)]
 				continue
 			}
-			if before != "" {
+			if before != "" && before != after {
 				edits = append(edits, indexEdit{key: before})
 			}
 			if after != "" {
@@ -89,7 +92,7 @@ func (s Snapshot) planDivision(save *tableSave, record *Record) {
 	save.record.Rows, save.record.RowBytes = rows, rows*(save.record.RowBytes/max(save.record.Rows, 1))
 	for _, ix := range save.headIndexes {
 		if !ix.isSketch() {
-			save.indexes = append(save.indexes, &indexSave{index: ix, number: record.nextNumber(), edits: v.entriesOf(ix, s.position)})
+			save.indexes = append(save.indexes, &indexSave{index: ix, number: record.nextNumber(&s.store.disk.numbers), edits: v.entriesOf(ix, s.position)})
 		}
 	}
 }
@@ -124,9 +127,7 @@ func (s *Store) noteFlushed(save *tableSave, at lsn.Position) {
 	switch p := v.partial.Load(); {
 	case p != nil:
 		p.savedAt.Store(uint64(at))
-		if p.scrub == nil && len(v.dropped) > save.record.Dropped {
-			p.scrub = &scrub{view: v, since: at}
-		}
+		p.planScrub(v, save.record, at)
 	case save.divides && v.unlistedAt <= at && s.isCurrent(v): // Otherwise the next Save clears these indexes.
 		for _, saved := range save.indexes {
 			s.completeIndex(saved.index)
@@ -135,13 +136,20 @@ func (s *Store) noteFlushed(save *tableSave, at lsn.Position) {
 	}
 }
 
-// retire sorts out the numbers of an earlier record that a new one has no use for.
+// retire sorts out the numbers of an earlier record, and of rewritten tables, that a new one has no use for.
 func (s *Store) retire(before Record, record *Record) {
+	for _, r := range s.disk.unrecorded {
+		before.Spare = append(slices.Clip(before.Spare), r.numbers...)
+		if r.at > record.Position {
+			record.Spare = append(record.Spare, r.table.numbers()...)
+		}
+	}
 	inUse := map[tableNumber]bool{}
 	for _, number := range record.numbers() {
 		inUse[number] = true
 	}
 	for _, number := range before.numbers() {
+		record.LastNumber = max(record.LastNumber, number)
 		if inUse[number] {
 			continue
 		}

@@ -6,7 +6,8 @@ import "github.com/fanlight/fanlight/internal/sql/value"
 type candidate struct {
 	row    value.Row
 	stream *stream
-	slot   uint32
+	// number tells it from equal rows. It is its slot, or its serial.
+	number int64
 }
 
 // candidates is a binary heap with the first row of an order on top. container/heap would allocate

@@ -45,7 +45,7 @@ func Load(from image.Image, options Options, progress func(bytes int) error) (*S
 		table := record.Tables[v.definition.ID]
 		err := v.follow(table)
 		if err == nil && !slices.Contains(large, v) {
-			err = l.addSaved(from, v, &pace{progress: progress})
+			err = l.addSaved(from, v, table, &pace{progress: progress})
 		}
 		if err != nil {
 			return nil, err
@@ -58,7 +58,11 @@ func Load(from image.Image, options Options, progress func(bytes int) error) (*S
 	for _, v := range l.schema.views {
 		v.filing.otherKeys = v.filing.otherKeys || v.exact || v.primary.keyless // Those keys have slots, which are new.
 	}
-	s.hasImage = true
+	strays, err := record.strays(from)
+	if err != nil {
+		return nil, err
+	}
+	s.hasImage, s.disk.numbers.last = true, slices.Max(append(strays, record.LastNumber))
 	s.UseImage(from)
 	for _, v := range large {
 		if err := s.openPartial(from, v, record.Tables[v.definition.ID]); err != nil {
@@ -68,7 +72,7 @@ func Load(from image.Image, options Options, progress func(bytes int) error) (*S
 	if err := s.fileFirstIndexes(from, large, progress); err != nil {
 		return nil, err
 	}
-	for _, number := range record.Spare { // Their readers and builds ended with the last run, and no Save may be due for long.
+	for _, number := range slices.Concat(record.Spare, strays) { // Their readers and builds ended with the last run, and no Save may be due for long.
 		s.disk.lingering[number] = 0
 		s.disk.inUse.Store(true)
 	}
@@ -88,7 +92,7 @@ func (s *Store) fileFirstIndexes(in image.Image, views []*view, progress func(by
 			return err
 		}
 	}
-	return finish()
+	return finish(nil)
 }
 
 // follow makes a new view that of a table in an image.
@@ -103,11 +107,13 @@ func (v *view) follow(table tableRecord) error {
 
 // openPartial leaves all rows of a table on the disk.
 func (s *Store) openPartial(from image.Image, v *view, table tableRecord) error {
+	v.numbered, v.primary.hashed, v.lastSerial, v.filing.otherKeys = v.primary.keyless, table.Hashed, table.LastSerial, false
 	v.rows.Store(table.Rows)
 	v.rowBytes.Store(table.RowBytes)
 	v.tally.unreadable = table.Unreadable
 	v.faults = v.tally.faults(v)
 	s.divide(v, s.Head(), 0)
+	v.partial.Load().planScrub(v, table, s.Head())
 	for _, saved := range table.Indexes {
 		if slices.ContainsFunc(saved.Columns, v.lacksKey) {
 			continue // Its column comes later in the log.
@@ -118,6 +124,7 @@ func (s *Store) openPartial(from image.Image, v *view, table tableRecord) error 
 		v.addIndex(automatic)
 		ix := v.indexOn(saved.Columns)
 		ix.disk.begin(saved.Number)
+		ix.disk.packedBytes = saved.PackedBytes
 		if err := ix.disk.loadSample(from); err != nil {
 			return err
 		}
@@ -126,10 +133,10 @@ func (s *Store) openPartial(from image.Image, v *view, table tableRecord) error 
 	return nil
 }
 
-func (l *Loader) addSaved(from image.Image, v *view, pace *pace) error {
+func (l *Loader) addSaved(from image.Image, v *view, table tableRecord, pace *pace) error {
 	var otherKeys atomic.Bool
 	add := func(rows []savedRow) error {
-		other, err := l.addSavedRows(v, rows)
+		other, err := l.addSavedRows(v, table, rows)
 		otherKeys.CompareAndSwap(false, other)
 		return err
 	}
@@ -168,12 +175,15 @@ type savedRow struct {
 }
 
 // addSavedRows reports whether any has another key in the image than it gets in memory.
-func (l *Loader) addSavedRows(v *view, saved []savedRow) (otherKeys bool, err error) {
+func (l *Loader) addSavedRows(v *view, table tableRecord, saved []savedRow) (otherKeys bool, err error) {
 	var scratch batch
 	rows := make([]value.Row, len(saved))
 	for i, s := range saved {
 		if err := value.CheckRow(s.row); err != nil {
 			return false, damaged(err)
+		}
+		if table.Hashed != nil {
+			s.row = s.row.Prefix(max(s.row.Len()-1, 0))
 		}
 		scratch.text = scratch.text[:0]
 		rows[i], otherKeys = s.row, otherKeys || v.primary.key(&scratch, v, s.row, 0) != s.key

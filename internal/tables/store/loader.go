@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/progress"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
@@ -22,6 +23,9 @@ const minPassRows, indexPasses = 2 << 20, 8
 
 // Loader makes a store from a copy of all tables at one position.
 type Loader struct {
+	// Progress, if set, follows the part of Finish that is on the disk.
+	Progress *progress.Meter
+
 	schema             *schema
 	nowMicros          int64
 	options            Options

@@ -20,7 +20,7 @@ var (
 // net turns a draft's ops into one change for each row that ends up different.
 func (tx *transaction) net(d *draft) (err error) {
 	v := tx.schema.views[d.table]
-	if v.partial.Load() != nil {
+	if v.partial.Load() != nil && !v.numbered {
 		if err := tx.store.fetchNow(v, d.ops); err != nil {
 			return err
 		}
@@ -143,6 +143,11 @@ func (v *view) find(keys []tree.Entry, changes []change) {
 			changes[i].slot = none
 		}
 	}
+	v.findInSlots(changes)
+}
+
+// findInSlots is find for changes that have their slots, or none.
+func (v *view) findInSlots(changes []change) {
 	for i := range changes {
 		if c := &changes[i]; c.slot != none {
 			c.oldVersion = v.slots.at(c.slot).Load()
@@ -151,6 +156,11 @@ func (v *view) find(keys []tree.Entry, changes []change) {
 	for i := range changes {
 		if c := &changes[i]; c.slot != none {
 			c.oldPlace = place(v.versions.at(c.oldVersion).place.Load())
+		}
+	}
+	for i := 1; i < len(changes); i++ {
+		if c := &changes[i]; c.slot != none {
+			v.slabs.span(c.oldPlace).Fetch()
 		}
 	}
 	for i := range changes {
@@ -209,70 +219,4 @@ func (v *view) isWhole(row value.Row) bool { return v.fits(row) && !hasUnchanged
 
 func isUnchanged(cell string) bool { return cell != "" && value.Kind(cell[0]) == value.KindUnchanged }
 
-func hasUnchanged(row value.Row) bool {
-	for i := range row.Len() {
-		if isUnchanged(row.Cell(i)) {
-			return true
-		}
-	}
-	return false
-}
-
-// netKeyless counts how many copies of each row come or go. An update is a delete and an insert.
-func (tx *transaction) netKeyless(v *view, d *draft) error {
-	var rows []value.Row
-	added := map[value.Row]int{}
-	count := func(row value.Row, copies int) {
-		before, seen := added[row]
-		if added[row] = before + copies; !seen {
-			rows = append(rows, row)
-		}
-	}
-	for _, op := range d.ops {
-		var old value.Row
-		if op.Old != "" {
-			var err error
-			if old, err = v.fill(op.Old, ""); err != nil {
-				return err
-			}
-			count(old, -1)
-		}
-		if op.New != "" {
-			row, err := v.fill(op.New, old)
-			if err != nil {
-				return err
-			}
-			count(row, 1)
-		}
-	}
-	for _, row := range rows {
-		copies := added[row]
-		for range copies {
-			d.changes = append(d.changes, change{new: row, unreadable: hasUnreadable(row)})
-		}
-		if copies < 0 && !tx.deleteCopies(v, d, row, -copies) {
-			return errMissingRow
-		}
-	}
-	return nil
-}
-
-// deleteCopies reports whether the table has that many copies of the row.
-func (tx *transaction) deleteCopies(v *view, d *draft, row value.Row, copies int) bool {
-	high := string(append(v.primary.appendColumns(nil, v, row), pastAll))
-	var cursor tree.Cursor
-	defer cursor.Close()
-	cursor.Seek(v.primary.tree, high[:len(high)-1], high, tx.position, false)
-	for copies > 0 {
-		slot, found := cursor.Next()
-		if !found {
-			return false
-		}
-		if stored := v.row(slot, tx.position); stored == row {
-			version := v.slots.at(slot).Load()
-			d.changes = append(d.changes, change{old: stored, slot: slot, oldVersion: version, oldPlace: place(v.versions.at(version).place.Load())})
-			copies--
-		}
-	}
-	return true
-}
+func hasUnchanged(row value.Row) bool { return row.HasKind(value.KindUnchanged) }

@@ -3,10 +3,12 @@ package store
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/image"
+	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
 
 // page is one read of an index from the image.
@@ -20,7 +22,7 @@ type page struct {
 	keep, cover bool
 
 	// The interval is cut short if it has more than maxRows.
-	low, high string
+	low, high, askedLow, askedHigh string
 	// entries are in the order of the walk. With what the index has in memory, they are all rows of the interval.
 	entries []pageEntry
 }
@@ -30,8 +32,8 @@ type pageEntry struct {
 	// successor is the key in the index, and a zero.
 	successor string
 	savedRow
-	// known is set if the row is from memory.
-	known bool
+	// known is set if the row is from memory, and fetched if it took a read of its own.
+	known, fetched bool
 }
 
 func (e *pageEntry) indexKey() string { return e.successor[:len(e.successor)-1] }
@@ -42,24 +44,32 @@ var errEnough = errors.New("the scan has found enough")
 // not known after it was read was the same all the time.
 func (s *Store) readPage(p *page) error {
 	pin := s.pinImage()
-	defer pin.Release()
 	floor := p.view.partial.Load().floor(pin.Position())
 	s.disk.pageReads <- struct{}{}
+	edition := s.disk.packing.edition.Load()
 	err := s.disk.read(func(from image.Image) error {
 		if err := p.scan(from); err != nil || p.index == p.view.primary {
 			return err
 		}
-		return p.fetch(from, floor, s.disk.pageHelpers)
+		return p.fetch(&s.disk, from, floor, edition)
 	})
 	<-s.disk.pageReads
 	if err != nil {
+		pin.Release()
 		return err
 	}
+	s.offerToPack(p, edition)
 	p.preferMemory(floor)
-	if p.keep && s.residence.spareBytes.Load() > 0 {
-		s.keepPage(p)
-	}
+	s.offerPage(p, pin)
 	return nil
+}
+
+// expectedRows takes a page to be full if the one before it was.
+func (p *page) expectedRows() int {
+	if p.maxRows > firstPageRows {
+		return p.maxRows
+	}
+	return 0
 }
 
 func (p *page) scan(from image.Image) error {
@@ -71,8 +81,10 @@ func (p *page) scan(from image.Image) error {
 		scan = from.ScanBackward
 	}
 	prefix := string(number.rowPrefix())
+	var texts batch
+	p.entries = make([]pageEntry, 0, p.expectedRows())
 	err := scan(image.Span{From: prefix + p.low, To: prefix + p.high}, func(key, stored []byte) error {
-		e := pageEntry{successor: string(key[len(prefix):]) + "\x00"}
+		e := pageEntry{successor: texts.join(tree.Borrow(key[len(prefix):]), "\x00")}
 		switch {
 		case len(p.entries) == p.maxRows && p.backward:
 			p.low = e.successor
@@ -82,8 +94,12 @@ func (p *page) scan(from image.Image) error {
 			return errEnough
 		case isPrimary:
 			e.savedRow = savedRow{e.indexKey(), value.Row(stored)}
+		case strings.HasPrefix(tree.Borrow(stored), packedMark):
+			e.row = value.Row(stored[len(packedMark):])
+			texts.renew(longKeyBytes)
+			e.key = p.view.primary.keyOf(&texts, e.row)
 		default:
-			e.key = string(stored)
+			e.key = texts.join(tree.Borrow(stored), "")
 		}
 		p.entries = append(p.entries, e)
 		return nil
@@ -95,18 +111,25 @@ func (p *page) scan(from image.Image) error {
 }
 
 // fetch gets the rows that the entries of a secondary index name, unless memory has them.
-func (p *page) fetch(from image.Image, floor lsn.Position, helpers chan struct{}) error {
-	absent := make([]savedRow, 0, len(p.entries))
+func (p *page) fetch(d *disk, from image.Image, floor lsn.Position, edition uint64) error {
+	var absent []savedRow
+	number, lately := p.view.partial.Load().number, d.fetched()
+	dropped := !slices.Contains(p.view.indexList(), p.index) // Then its packed rows may be old ones.
 	for i := range p.entries {
 		e := &p.entries[i]
 		e.known, _ = p.view.knows(e.key, floor)
-		if !e.known {
-			absent = append(absent, e.savedRow)
+		if e.known || e.row != "" && !dropped {
+			continue
+		}
+		e.row = lately.find(number, edition, e.key)
+		if e.row == "" {
+			absent, e.fetched = append(absent, e.savedRow), true
 		}
 	}
-	err := getRows(from, p.view.partial.Load().number, absent, helpers)
+	err := getRows(from, number, absent, d.pageHelpers)
+	lately.add(number, edition, absent)
 	for i := range p.entries {
-		if e := &p.entries[i]; !e.known {
+		if e := &p.entries[i]; e.fetched {
 			e.row, absent = absent[0].row, absent[1:]
 		}
 	}

@@ -53,6 +53,14 @@ func (b *batch) renew(bytes int) {
 	}
 }
 
+// join copies two texts into the batch's memory, as one.
+func (b *batch) join(first, second string) string {
+	b.renew(len(first) + len(second))
+	start := len(b.text)
+	b.text = append(append(b.text, first...), second...)
+	return tree.Borrow(b.text[start:])
+}
+
 // gather gives the entries that add makes for count items, in order. They may be in the memory of scratch.
 func gather[J any](count int, job J, scratch *batch, add func(job J, b *batch, i int)) []tree.Entry {
 	scratch.entries, scratch.text = scratch.entries[:0], scratch.text[:0]

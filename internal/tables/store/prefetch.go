@@ -3,6 +3,8 @@ package store
 import (
 	"cmp"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
@@ -14,19 +16,23 @@ const (
 	prefetchOps = 256
 )
 
-// prefetcher is the memory that Prefetch reuses.
+// prefetcher is what Prefetch has found, and the memory that it reuses.
 type prefetcher struct {
-	rows   []prefetched
+	rows []prefetched
+	// next is the first row that Apply may still want.
+	next   int
 	probes []tree.Probe
 	keys   batch
-	// sum keeps the compiler from dropping reads.
-	sum uint64
 }
 
-// prefetched is the row of one op. Its old row is the one at the head.
+// prefetched is the row of one op. Its old row is the one that was at the head.
 type prefetched struct {
-	view *view
+	position lsn.Position
+	op       entry.Op
+	view     *view
 	change
+	// header is set if the change is a guess, which holds as those of the stage do.
+	header *header
 }
 
 // Prefetch brings into the cache what the next entries will need, and changes nothing. Apply spends
@@ -39,10 +45,32 @@ func (s *Store) Prefetch(entries []*entry.Entry) {
 	s.writer.Lock()
 	defer s.writer.Unlock()
 	p := &s.prefetcher
+	p.pass(tree.Live)
 	p.collect(s.schema.Load(), entries)
 	p.readRows()
 	p.readIndexes()
-	p.rows, p.probes, p.keys.text = recycle(p.rows), recycle(p.probes), recycle(p.keys.text)
+	p.probes, p.keys.text = recycle(p.probes), recycle(p.keys.text)
+}
+
+// pass forgets the entries up to a position.
+func (p *prefetcher) pass(position lsn.Position) {
+	for p.next < len(p.rows) && p.rows[p.next].position <= position {
+		p.next++
+	}
+	if p.next == len(p.rows) {
+		p.rows, p.next = recycle(p.rows), 0
+	}
+}
+
+// net gives a draft of one op its change, if that was guessed and still holds.
+func (p *prefetcher) net(v *view, d *draft, position lsn.Position) (guessed bool) {
+	for i := p.next; len(d.ops) == 1 && i < len(p.rows) && p.rows[i].position == position; i++ {
+		if r := &p.rows[i]; r.view == v && r.header != nil && r.header.version() != none && r.op == *d.ops[0] {
+			d.changes = append(d.changes, r.change)
+			return true
+		}
+	}
+	return false
 }
 
 // collect stops where the tables may no longer be as the schema has them.
@@ -58,7 +86,7 @@ func (p *prefetcher) collect(current *schema, entries []*entry.Entry) {
 				return
 			}
 			if !v.primary.keyless {
-				p.rows = append(p.rows, prefetched{v, change{new: op.New}})
+				p.rows = append(p.rows, prefetched{position: e.Position, op: *op, view: v, change: change{new: op.New}})
 				p.probes = append(p.probes, tree.Probe{Tree: v.primary.tree, Key: v.primary.key(&p.keys, v, row, none)})
 			}
 		}
@@ -67,26 +95,30 @@ func (p *prefetcher) collect(current *schema, entries []*entry.Entry) {
 
 // readRows takes each step for all rows before the next, as view.find does for one table.
 func (p *prefetcher) readRows() {
-	p.sum += tree.Prefetch(p.probes)
-	for i, probe := range p.probes {
-		slot, found := probe.Tree.FindLive(probe.Key)
-		if p.rows[i].slot = slot; !found {
-			p.rows[i].slot = none
+	tree.Prefetch(p.probes)
+	for i := range p.probes {
+		r := &p.rows[i]
+		r.slot = none
+		if slot, found := p.probes[i].FindLive(); found {
+			r.slot = slot
+			prefetch.Of(r.view.slots.at(slot)).Fetch()
 		}
 	}
 	for i := range p.rows {
 		if r := &p.rows[i]; r.slot != none {
 			r.oldVersion = r.view.slots.at(r.slot).Load()
+			prefetch.Of(r.view.versions.at(r.oldVersion)).Fetch()
 		}
 	}
 	for i := range p.rows {
 		if r := &p.rows[i]; r.slot != none {
-			r.old = r.view.stored(r.view.versions.at(r.oldVersion))
-		}
-	}
-	for i := range p.rows {
-		if old := p.rows[i].old; old != "" {
-			p.sum += uint64(old[0]) + uint64(old[len(old)-1])
+			old := r.view.versions.at(r.oldVersion)
+			r.oldPlace = place(old.place.Load())
+			r.view.slabs.span(r.oldPlace).Fetch()
+			if old.far != none {
+				prefetch.Of(r.view.versions.at(old.far)).Fetch()
+			}
+			r.old = r.view.slabs.row(r.oldPlace)
 		}
 	}
 }
@@ -99,6 +131,9 @@ func (p *prefetcher) readIndexes() {
 			continue
 		}
 		r.compare()
+		if r.old != "" && r.view.canGuess(&r.op) {
+			r.header = r.view.slabs.header(r.oldPlace)
+		}
 		for _, ix := range r.view.indexList()[1:] {
 			if ix.ignores(&r.change) {
 				continue
@@ -111,5 +146,5 @@ func (p *prefetcher) readIndexes() {
 			}
 		}
 	}
-	p.sum += tree.Prefetch(p.probes)
+	tree.Prefetch(p.probes)
 }

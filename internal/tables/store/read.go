@@ -14,8 +14,8 @@ import (
 const (
 	// reportRows is the number of rows between two calls of a request's Examined.
 	reportRows = 256
-	// Buffers for up to keptItems are reused by later reads.
-	keptItems = 256
+	// Buffers for up to keptItems rows and keptStreams ranges are reused by later reads.
+	keptItems, keptStreams = 256, 2048
 )
 
 // reading is the state of one Read.
@@ -42,26 +42,32 @@ type reading struct {
 	// partial is nil if memory has all rows. Otherwise the read may bring mayKeep more there.
 	partial *partial
 	mayKeep int
+	// earlyPages were read for ranges that have not been opened, all before the one numbered lookedAhead.
+	earlyPages  []*page
+	lookedAhead int
 	// seenRows stands in for seen, since rows on disk have no slots.
 	seenRows map[value.Row]struct{}
 
 	streams []stream
 	heap    candidates
-	seen    map[uint32]struct{} // slots that were yielded, where they could come again
+	seen    map[int64]struct{} // the numbers that were yielded, where they could come again
 	key     []byte
 }
 
-var readings = sync.Pool{New: func() any { return &reading{seen: map[uint32]struct{}{}, seenRows: map[value.Row]struct{}{}} }}
+var readings = sync.Pool{New: func() any { return &reading{seen: map[int64]struct{}{}, seenRows: map[value.Row]struct{}{}} }}
 
 // stream walks one range.
 type stream struct {
 	// wanted is a range of the plan, and asked the same of the request.
 	wanted, asked *access.Range
+	number        int
 	path          path
 	bounds        bounds
 	cursor        tree.Cursor
 	cold          coldWalk
 	examined      int
+	// fetched counts the coming rows that readAhead has asked for.
+	fetched int
 	// queued counts the stream's rows in the heap, and ahead is the row that follows them.
 	queued int
 	ahead  candidate
@@ -129,8 +135,11 @@ func (r *reading) wasted(more int) bool {
 }
 
 func (r *reading) release() {
-	if cap(r.streams) > keptItems || len(r.seen)+len(r.seenRows) > keptItems {
+	if cap(r.streams) > keptStreams {
 		return
+	}
+	if len(r.seen)+len(r.seenRows) > keptItems {
+		r.seen, r.seenRows = map[int64]struct{}{}, map[value.Row]struct{}{}
 	}
 	clear(r.seen)
 	clear(r.seenRows)
@@ -202,14 +211,11 @@ func (r *reading) open(s *stream, i int) bool {
 	if r.err != nil {
 		return false
 	}
-	wanted := &r.plan.Ranges[i]
-	s.wanted, s.asked, s.examined, s.path = wanted, &r.request.Ranges[i], 0, r.view.choose(wanted, r.plan.Order, r.partial != nil, &s.bounds)
+	r.aim(s, i)
 	if now := r.snapshot.store.seconds.Load(); s.path.index.usedAt.Load() != now {
 		s.path.index.usedAt.Store(now)
 	}
-	if s.bounds.cover(&s.path, wanted); len(r.request.After) > 0 {
-		s.bounds.resume(&s.path, wanted, r.plan)
-	}
+	s.fetched = 0
 	r.announce(s)
 	if r.partial == nil {
 		s.cursor.Seek(s.path.index.tree, tree.Borrow(s.bounds.low), tree.Borrow(s.bounds.high), r.snapshot.position, s.path.backward)
@@ -219,28 +225,44 @@ func (r *reading) open(s *stream, i int) bool {
 	return r.err == nil
 }
 
+// aim gives a stream its path and its bounds.
+func (r *reading) aim(s *stream, i int) {
+	s.wanted, s.asked, s.number, s.examined = &r.plan.Ranges[i], &r.request.Ranges[i], i, 0
+	s.path = r.view.choose(s.wanted, r.plan.Order, r.partial != nil, &s.bounds)
+	s.bounds.cover(&s.path, s.wanted)
+	if len(r.request.After) > 0 {
+		s.bounds.resume(&s.path, s.wanted, r.plan)
+	}
+}
+
 // next gives the stream's next wanted row. It has no row at the end, or after an error.
 func (r *reading) next(s *stream) candidate {
 	order, after := r.request.Order, r.request.After
 	for r.err == nil {
 		slot, found := s.cursor.Next()
-		var row value.Row
+		var stored value.Row
 		switch {
 		case !found && r.partial != nil:
-			row, found = r.nextCold(s)
+			stored, found = r.nextCold(s)
 		case found && !r.passesOver(s, slot):
-			row = r.view.row(slot, r.snapshot.position)
+			if r.partial == nil && r.request.Search == nil {
+				r.readAhead(s, slot)
+			}
+			stored = r.view.stored(r.view.version(slot, r.snapshot.position))
 		}
 		if !found {
 			break
 		}
-		if row == "" {
+		if stored == "" {
 			continue
 		}
 		r.count(s)
-		row = r.request.Derived.Extend(row)
+		row, number := r.request.Derived.Extend(r.view.shown(stored)), int64(slot)
+		if r.view.numbered {
+			number = serialOf(stored)
+		}
 		if (s.path.exact || s.asked.Contains(row)) && (len(after) == 0 || value.CompareToKey(order, row, after) > 0) {
-			return candidate{row: row, slot: slot, stream: s}
+			return candidate{row: row, number: number, stream: s}
 		}
 	}
 	return candidate{}
@@ -291,7 +313,8 @@ func (r *reading) emit(c candidate) bool {
 		return false
 	}
 	mayRepeat := len(r.request.Ranges) > 1 || r.waits > 0 && r.worst != nil
-	if r.partial == nil && repeats(r.seen, c.slot, mayRepeat) || r.partial != nil && repeats(r.seenRows, c.row, mayRepeat) {
+	hasNumber := r.partial == nil || r.view.numbered
+	if hasNumber && repeats(r.seen, c.number, mayRepeat) || !hasNumber && repeats(r.seenRows, c.row, mayRepeat) {
 		return true
 	}
 	r.yielded++

@@ -28,13 +28,22 @@ type residence struct {
 	maxBytes int64
 	// spareBytes is what reads may still bring in.
 	spareBytes atomic.Int64
+	// choosy is set once half the room is taken. Queries then bring in only what is read again.
+	choosy atomic.Bool
+
+	// overfull is set while the tables take more than the budget, and more than one commit may bring in.
+	overfull atomic.Bool
 
 	// The others belong to the writer. crowded is set if the whole tables have more than their share.
 	crowded bool
+	// outgrownKeyless lists the tables that the next commit is to make partial. No Save can, since their rows need serials.
+	outgrownKeyless []catalog.TableID
 	// The next commit has the hands look at steps rows, of partialRows in all.
 	steps, partialRows int
 	leaving            queue[endedKeys]
 	leavingBytes       int64
+	// arrivedBytes is what the commit has brought in, of rows that may leave once the history has passed them.
+	arrivedBytes int64
 	// deletes is room for the hand's list.
 	deletes []change
 	// readBytes is what queries have brought in during this length of the history.
@@ -82,9 +91,19 @@ func (s *Store) weigh(current *schema, ops int) {
 		r.period, r.readBytes = period, 0
 	}
 	r.spareBytes.Store(max(room-divided-r.leavingBytes, room/readShare-r.readBytes))
+	r.choosy.Store(divided > room/2)
+	r.overfull.Store(r.maxBytes > 0 && whole+divided+r.leavingBytes > max(r.maxBytes, s.minCommitBytes))
 	r.crowded = r.maxBytes > 0 && whole > threeQuarters(r.maxBytes)
+	r.outgrownKeyless = nil
+	for _, v := range s.crowding(current) {
+		if v.primary.keyless && v.memory() > s.minCommitBytes {
+			r.outgrownKeyless = append(r.outgrownKeyless, v.definition.ID)
+		}
+	}
 	if excess := divided - threeQuarters(room); excess > 0 {
-		r.steps = min(roundMargin*ops, 16+int(2*float64(r.partialRows)*float64(excess)/float64(divided)))
+		// The hands reach full speed only as the room fills. A large commit's rows would otherwise be made up for at once, while the log waits.
+		urgency, needed := float64(excess)/float64(1+room/4), 2*float64(r.partialRows)*float64(excess)/float64(divided)
+		r.steps = min(roundMargin*ops, 16+int(min(needed, urgency*float64(roundMargin*ops))))
 	}
 }
 
@@ -108,19 +127,27 @@ func oversized(views []*view, maxBytes int64, memory func(*view) int64) (picked 
 	return picked
 }
 
-// outgrown lists the whole tables of the head that must become partial, as far as an earlier schema has them. The writer's lock is held.
-func (s *Store) outgrown(earlier *schema) (tables []catalog.TableID) {
+// crowding lists the whole tables that must become partial.
+func (s *Store) crowding(current *schema) []*view {
 	if !s.residence.crowded {
 		return nil
 	}
-	whole := slices.DeleteFunc(s.schema.Load().ordered(), func(v *view) bool { return v.partial.Load() != nil })
-	for _, v := range oversized(whole, s.residence.maxBytes, func(v *view) int64 { return v.memory() }) {
-		if old := earlier.views[v.definition.ID]; old != nil && old.table == v.table {
+	whole := slices.DeleteFunc(current.ordered(), func(v *view) bool { return v.partial.Load() != nil })
+	return oversized(whole, s.residence.maxBytes, func(v *view) int64 { return v.memory() })
+}
+
+// outgrown lists those of the head that a Save can divide, as far as an earlier schema has them. The writer's lock is held.
+func (s *Store) outgrown(earlier *schema) (tables []catalog.TableID) {
+	for _, v := range s.crowding(s.schema.Load()) {
+		if old := earlier.views[v.definition.ID]; old != nil && old.table == v.table && !v.primary.keyless {
 			tables = append(tables, v.definition.ID)
 		}
 	}
 	return tables
 }
+
+// Overfull reports whether rows have come into memory faster than they could leave. A Save should then not rest.
+func (s *Store) Overfull() bool { return s.residence.overfull.Load() }
 
 // WantsSave reports whether memory waits for a Save at Oldest.
 func (s *Store) WantsSave() bool {

@@ -62,6 +62,7 @@ func (s Snapshot) Save(to image.Image, note json.RawMessage, progress func(bytes
 	if !found {
 		before = s.store.disk.spilled
 	}
+	s.store.disk.takeOver()
 	saves, follows := s.followChanges(found)
 	if !follows || s.position < before.Position {
 		return errors.New("the image is not of these tables, or is ahead of them")
@@ -85,6 +86,8 @@ func (s Snapshot) Save(to image.Image, note json.RawMessage, progress func(bytes
 		return err
 	}
 	s.store.UseImage(to)
+	s.store.disk.noteRecorded(s.position)
+	s.store.disk.packing.outdate(changedBy(saves))
 	s.store.noteSaved(saves, s.position)
 	return record.reclaim(to)
 }
@@ -102,8 +105,8 @@ func (s Snapshot) followChanges(savedBefore bool) (saves []*tableSave, follows b
 		saves = append(saves, &tableSave{
 			view: v, unsaved: unsaved{slices.Clone(v.unsaved.chunks)}, headIndexes: v.indexList(), divides: slices.Contains(outgrown, v.definition.ID),
 			record: tableRecord{
-				Missing: []byte(value.NewRow(v.missing...)), Dropped: len(v.dropped), Divisible: v.divisible(),
-				Rows: v.rows.Load(), RowBytes: v.rowBytes.Load(), Unreadable: v.unreadableAt(s.position),
+				Missing: []byte(value.NewRow(v.missing...)), Dropped: len(v.dropped), Divisible: v.divisible() && v.numbered == v.primary.keyless,
+				Rows: v.rows.Load(), RowBytes: v.rowBytes.Load(), Unreadable: v.unreadableAt(s.position), LastSerial: v.lastSerial,
 			},
 		})
 	}
@@ -112,15 +115,19 @@ func (s Snapshot) followChanges(savedBefore bool) (saves []*tableSave, follows b
 
 // planSave also adds the table to the record.
 func (s Snapshot) planSave(save *tableSave, before tableRecord, record *Record, pace *pace) error {
+	if p := save.view.partial.Load(); p != nil && p.number != before.Number {
+		before = p.first
+	}
 	save.chooseRows(before, s.position)
 	save.record.Number = before.Number
 	if save.whole {
-		save.record.Number = record.nextNumber()
+		save.record.Number = record.nextNumber(&s.store.disk.numbers)
 	} else if before.StaleSaves > 0 || len(save.keys) > 0 {
 		save.record.StaleSaves = before.StaleSaves + 1
 	}
 	if p := save.view.partial.Load(); p != nil {
 		save.record.Rows, save.record.RowBytes, save.record.Dropped = before.Rows, before.RowBytes, before.Dropped
+		save.record.Hashed = save.view.primary.hashed
 		if err := s.planFlush(save, p, pace); err != nil {
 			return err
 		}
@@ -147,6 +154,7 @@ func (save *tableSave) chooseRows(before tableRecord, at lsn.Position) {
 	case v.partial.Load() != nil:
 	case before.Number == 0 || v.filing.number != before.Number, // It is new, or was emptied, or has another key.
 		len(v.dropped) != before.Dropped, // A dropped column's values must leave the disk.
+		before.Hashed != nil,             // Its rows there have serials.
 		before.StaleSaves >= maxStaleSaves,
 		v.filing.otherKeys && (count > 0 || save.divides),
 		count > max(manyChanges, int(v.rows.Load())):
@@ -265,6 +273,8 @@ type pace struct {
 	progress func(bytes int) error
 	bytes    int
 }
+
+func unpaced() *pace { return &pace{progress: func(int) error { return nil }} }
 
 func (p *pace) add(bytes int) error {
 	if p.bytes += bytes; p.bytes < progressBytes {

@@ -83,6 +83,9 @@ type following struct {
 	s         *Store
 	saved     image.Image
 	savedStep int
+	// rewriting has many entries rewrite their tables, and rewrites counts those that have.
+	rewriting bool
+	rewrites  int
 	history   []model
 	entries   []*entry.Entry
 }
@@ -92,13 +95,16 @@ var followingOptions = Options{Retain: 40 * time.Millisecond}
 func (f *following) apply(step int) {
 	e := f.entries[step]
 	f.s.wasteBytes, f.s.wholeBytes = 0, f.size.maxOps*draftOpBytes/8
+	if f.rewriting {
+		f.s.minCommitBytes = 0
+	}
 	if step > 1 && f.w.IntN(30) == 0 {
 		pin, head := f.s.PinHead(), f.history[step-1]
 		head.catalog = pin.Snapshot().Catalog() // After a restart it is an equal one.
 		pin.Release()
 		checkFailure(f.t, f.s, newWriter(f.w.Uint64(), f.size.keys, 0), e, &head)
 	}
-	if f.w.IntN(15) == 0 {
+	if f.w.IntN(15) == 0 || f.rewriting && f.w.IntN(4) == 0 {
 		e = packed(e, 2)
 	}
 	if step%2 == 0 {
@@ -107,6 +113,11 @@ func (f *following) apply(step int) {
 	commit, err := f.s.Apply(e)
 	if err != nil {
 		f.t.Fatal(err)
+	}
+	for _, v := range f.s.schema.Load().views {
+		if p := v.partial.Load(); p != nil && p.savedAt.Load() == uint64(e.Position) {
+			f.rewrites++
+		}
 	}
 	if f.s.residence.maxBytes > 0 {
 		churn(f.s, rand.New(rand.NewPCG(uint64(step), 0)))
@@ -144,7 +155,7 @@ func (f *following) save() {
 
 func (f *following) restart(options Options) {
 	f.s = load(f.t, f.saved, options)
-	f.s.firstPageRows, f.s.runBytes = 2, 8<<10
+	f.s.firstPageRows, f.s.runBytes, f.s.disk.packing.eager = 2, 8<<10, true
 	for step := f.savedStep + 1; step < len(f.entries); step++ {
 		f.apply(step)
 	}

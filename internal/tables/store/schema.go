@@ -59,6 +59,8 @@ type view struct {
 	dropped []int
 	// declared lists the columns of each index that the catalog asks for, besides the key.
 	declared [][]value.Order
+	// numbered is described in keyless.go.
+	numbered bool
 	// exact and faults are described in fault.go. tally belongs to the writer, and is that of the head.
 	exact  bool
 	faults access.Fault
@@ -93,7 +95,7 @@ func newView(definition *catalog.Table, old *view) (*view, error) {
 	}
 	v.declareIndexes()
 	if old != nil && slices.Equal(old.definition.Key, definition.Key) && v.supports(old.primary) {
-		v.table, v.exact, v.tally = old.table, old.exact, old.tally.plus(unreadable)
+		v.table, v.numbered, v.exact, v.tally = old.table, old.numbered, old.exact, old.tally.plus(unreadable)
 		v.faults = v.tally.faults(v)
 	} else {
 		v.table = newTable(v)
@@ -161,7 +163,7 @@ func (v *view) supports(ix *index) bool {
 // emptied is the view after a TRUNCATE.
 func (v *view) emptied() *view {
 	plain := *v
-	plain.exact = false
+	plain.numbered, plain.exact = false, false
 	return plain.withoutRows()
 }
 
@@ -171,7 +173,7 @@ func (v *view) withoutRows() *view {
 	return v
 }
 
-// sameShape reports whether a view gives the same rows as an earlier one. Rows with a key may have gained columns.
+// sameShape reports whether a view gives the same rows as an earlier one. Rows with a key may have gained or lost columns.
 func (v *view) sameShape(other *view) bool {
 	if !v.definition.Queried() || !other.definition.Queried() {
 		return v.definition.Queried() == other.definition.Queried()
@@ -181,12 +183,14 @@ func (v *view) sameShape(other *view) bool {
 		columns = columns[:min(len(columns), len(other.definition.Columns))]
 	}
 	return v.table == other.table && v.faults.Equal(other.faults) && slices.EqualFunc(columns, other.definition.Columns,
-		func(a, b *catalog.Column) bool { return a.Dropped == b.Dropped && a.Type == b.Type })
+		func(a, b *catalog.Column) bool {
+			return a.Dropped && len(v.definition.Key) > 0 || a.Dropped == b.Dropped && a.Type == b.Type
+		})
 }
 
 // value reads a column that exists from a stored row.
 func (v *view) value(row value.Row, column int) value.Value {
-	if column >= row.Len() {
+	if column >= v.width(row) {
 		return v.missing[column]
 	}
 	return row.Value(column)
@@ -216,7 +220,7 @@ func (v *view) fit(row value.Row) value.Row {
 
 // row is the row in a slot at a position at which an index shows it.
 func (v *view) row(slot uint32, at lsn.Position) value.Row {
-	return v.fit(v.stored(v.version(slot, at)))
+	return v.shown(v.stored(v.version(slot, at)))
 }
 
 // storedAt is the row that memory has for a primary key at a position, as it was written. It may be none.
@@ -227,7 +231,7 @@ func (t *table) storedAt(key string, at lsn.Position) value.Row {
 	return ""
 }
 
-// each calls yield with every row of a table at a position, until it returns false. The writer may call it.
+// each calls yield with every row of a table at a position, in the order of its primary index, until it returns false. The writer may call it.
 func (s *Store) each(v *view, at lsn.Position, yield func(value.Row) bool) error {
 	r := Snapshot{store: s, position: at}.startReading(v, &access.Request{Ranges: []access.Range{{}}}, yield)
 	r.mayKeep = 0

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/large"
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
@@ -92,6 +93,11 @@ func (s *slabs) row(p place) value.Row {
 	return value.Row(tree.Borrow(b.bytes[p.offset()+headerBytes:][:p.size()]))
 }
 
+// span is the memory of a row and its header. That of a lone row is only the header.
+func (s *slabs) span(p place) prefetch.Span {
+	return prefetch.Bytes(s.header(p), uintptr(headerBytes+p.size()))
+}
+
 // share makes a superseded lone row use the large values of the one before it, and gives the bytes that this saves.
 func (s *slabs) share(p, before place) (bytes int) {
 	if p.size() > 0 || before.size() > 0 {
@@ -153,7 +159,10 @@ func (s *slabs) put(p place, version uint32, row value.Row) value.Row {
 // supersede notes that a row is no longer current. It stays readable. A slab that is left with
 // nothing current is retired.
 func (s *slabs) supersede(p place, at lsn.Position) {
-	u, bytes := &s.usage[p.slab()], headerBytes+len(s.row(p))
+	u, bytes := &s.usage[p.slab()], headerBytes+p.size()
+	if p.size() == 0 {
+		bytes += len(s.row(p))
+	}
 	u.current, s.currentBytes = u.current-bytes, s.currentBytes-bytes
 	if u.current > 0 {
 		return

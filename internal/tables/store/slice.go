@@ -37,7 +37,7 @@ func (s *Store) makeRoom() error {
 	for i := range tx.drafts {
 		total += tx.drafts[i].bytes
 	}
-	if len(tx.sliced) > 0 {
+	if len(tx.sliced)+len(tx.rewriting.tables) > 0 {
 		limit /= sliceShare
 	}
 	if total <= limit {
@@ -68,7 +68,10 @@ func (d *draft) own() {
 // writeSlice writes a draft's ops so far, and empties it.
 func (s *Store) writeSlice(d *draft) error {
 	tx := &s.tx
-	if err := tx.settle(d, nil); err != nil {
+	if tx.rewrites(d) {
+		return tx.filePending(d)
+	}
+	if err := tx.settle(d); err != nil {
 		return err
 	}
 	s.followDrafts()

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/base/progress"
 	"github.com/fanlight/fanlight/internal/tables/image"
 )
 
@@ -23,7 +23,7 @@ type spilling struct {
 	record     Record
 	tables     []*spilled
 	writers    errgroup.Group
-	finishBulk func() error
+	finishBulk func(*progress.Meter) error
 	// unweighedBytes have been added to whole tables since those were last looked at.
 	unweighedBytes int64
 }
@@ -46,11 +46,8 @@ func (l *Loader) spilledAs(v *view) *spilled {
 // spill takes inserts into a table that has left memory. All tables together have one run's worth open.
 func (l *Loader) spill(t *spilled, inserts []change) {
 	for i := range inserts {
-		row := inserts[i].new
-		t.open.add(row)
-		t.view.rowBytes.Add(int64(len(row)))
+		t.open.add(t.view.toStore(inserts[i].new))
 	}
-	t.view.rows.Add(int64(len(inserts)))
 	total := 0
 	for _, other := range l.spilling.tables {
 		total += other.open.bytes
@@ -65,19 +62,7 @@ func (l *Loader) writeRun(t *spilled) {
 	r, v := t.open, t.view
 	t.open = new(run)
 	t.mayClash = t.mayClash || len(r.rows) > 0 && v.mayClash(r.rows[0].row)
-	l.spilling.writers.Go(func() error {
-		r.findKeys(v.primary)
-		return whileLoading(v, l.options.Image.Write(func(to image.Writer) error {
-			w := &rowWriter{Writer: to, pace: &pace{progress: func(int) error { return nil }}}
-			err := r.writeRows(w, v.table)
-			for _, ix := range v.indexList() {
-				if err == nil {
-					_, err = r.writeIndex(w, v.table, ix)
-				}
-			}
-			return err
-		}))
-	})
+	l.spilling.writers.Go(func() error { return whileLoading(v, r.writeAll(l.options.Image, v.table)) })
 }
 
 // makeRoom moves the largest tables to the image, once the whole ones have more than their share of memory.
@@ -100,16 +85,11 @@ func (l *Loader) moveOut(v *view) {
 		sp.writers.SetLimit(maxRunWriters)
 	}
 	v.table = newTable(v)
-	v.rows.Store(held.rows.Load())
-	v.rowBytes.Store(held.rowBytes.Load())
-	v.filing.number = sp.record.spareNumber()
-	for _, ix := range v.indexList() {
-		ix.disk.begin(sp.record.spareNumber())
-	}
+	v.beginFiling(func() tableNumber { return sp.record.spareNumber(new(numbering)) })
 	t := &spilled{view: v, open: new(run)}
 	sp.tables = append(sp.tables, t)
 	for slot := range uint32(held.residentRows) {
-		t.open.hold(held.stored(held.version(slot, l.schema.since)))
+		t.open.hold(v.toStore(held.stored(held.version(slot, l.schema.since))))
 		if t.open.bytes >= l.runBytes {
 			l.writeRun(t)
 		}
@@ -129,18 +109,16 @@ func (l *Loader) finishSpilled(s *Store) error {
 	if err := sp.writers.Wait(); err != nil {
 		return err
 	}
-	if err := sp.finishBulk(); err != nil {
+	if err := sp.finishBulk(l.Progress); err != nil {
 		return err
 	}
-	sp.record.Tables = map[catalog.TableID]tableRecord{}
 	for _, t := range kept {
 		v := t.view
 		if err := t.finish(s, l.options.Image); err != nil {
 			return whileLoading(v, err)
 		}
-		sp.record.Tables[v.definition.ID] = tableRecord{Number: v.filing.number, Rows: v.rows.Load(), RowBytes: v.rowBytes.Load(), Dropped: len(v.dropped)}
 	}
-	s.disk.spilled = sp.record
+	s.disk.spilled, s.disk.numbers.last = sp.record, sp.record.LastNumber
 	s.UseImage(l.options.Image)
 	return nil
 }
@@ -148,21 +126,11 @@ func (l *Loader) finishSpilled(s *Store) error {
 func (t *spilled) finish(s *Store, from image.Image) error {
 	v := t.view
 	s.divide(v, s.Head(), 0)
+	v.partial.Load().first = v.filedRecord()
 	for _, ix := range v.indexList() {
-		if err := ix.disk.loadSample(from); err != nil {
-			return err
-		}
 		s.completeIndex(ix)
 	}
-	if !t.mayClash {
-		return nil
-	}
-	lost := v.rows.Load()
-	err := from.Scan(v.filing.number.rowSpan(), func(_, _ []byte) error { lost--; return nil })
-	if err == nil && lost > 0 {
-		return errLargeClash
-	}
-	return err
+	return v.finishFiling(from, t.mayClash)
 }
 
 func whileLoading(v *view, err error) error {

@@ -1,12 +1,11 @@
 package store
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 
-	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/format/entry"
-	"github.com/fanlight/fanlight/internal/tables/store/tree"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 const (
@@ -22,21 +21,11 @@ const (
 // A transaction keeps the rows that it has changed locked, so nearly all of these guesses hold when
 // it commits. Apply checks each, and makes the few others again.
 type stage struct {
-	guesses map[*entry.Part][]guess
-	// claimed has the rows that are guessed at. A second op on one of them gets no guess.
-	claimed map[*header]struct{}
-	ops     int
-	loose   map[*table]*looseRows
-	usedAt  int64 // Store.seconds at the last part
-}
-
-// guess is the effect of one update or delete. It holds until the old row's header is disowned, which
-// is when the row is changed, deleted or moved.
-type guess struct {
-	op   *entry.Op
-	view *view // nil if there is no guess
-	change
-	header *header
+	guesses  map[*entry.Part][]guess
+	tables   map[catalog.TableID]*stagedTable
+	ops      int
+	usedAt   int64 // Store.seconds at the last part
+	guessing guessing
 }
 
 // Stage does the lookups and the copying for parts whose transaction has not committed yet, so that later commits
@@ -47,132 +36,165 @@ func (s *Store) Stage(parts []*entry.Part) (expected []entry.TableChange) {
 	s.writer.Lock()
 	defer s.writer.Unlock()
 	st, current := &s.tx.stage, s.schema.Load()
-	if st.usedAt = s.seconds.Load(); st.guesses == nil {
-		st.guesses, st.claimed, st.loose = map[*entry.Part][]guess{}, map[*header]struct{}{}, map[*table]*looseRows{}
+	st.usedAt = s.seconds.Load()
+	if st.guesses == nil {
+		st.guesses, st.tables = map[*entry.Part][]guess{}, map[catalog.TableID]*stagedTable{}
 	}
 	var fresh [][]guess
+	wanted, count := map[*stagedTable][]*guess{}, 0
 	for _, part := range parts {
 		if _, staged := st.guesses[part]; staged {
 			continue
 		}
 		ops, err := part.Ops()
-		if st.ops += len(ops); err != nil || st.ops > maxStagedOps {
+		st.ops += len(ops)
+		if err != nil || st.ops > maxStagedOps {
 			break // Joining the parts finds the error again.
 		}
 		guesses := make([]guess, len(ops))
-		for i := range ops {
-			guesses[i].op = &ops[i]
-		}
-		st.guesses[part], fresh = guesses, append(fresh, guesses)
-	}
-	onEveryCore(len(fresh), func(i int) { current.guessRuns(fresh[i]) })
-	for _, guesses := range fresh {
-		expected = slices.Grow(expected, len(guesses))
-		for i := range guesses {
-			g := &guesses[i]
-			st.claim(g)
-			if g.view != nil && g.old != "" {
-				st.looseRowsOf(g.view.table).put(&g.change)
-				expected = append(expected, entry.TableChange{Table: g.op.Table, Same: g.same, Change: entry.Change{Old: g.old, New: g.new}})
-			} else if v := current.views[g.op.Table]; g.op.Kind == entry.Insert && v != nil && v.check(g.op) == nil && v.isWhole(g.op.New) {
-				expected = append(expected, entry.TableChange{Table: g.op.Table, Change: entry.Change{New: g.op.New}})
+		for i := 0; i < len(ops); {
+			t := s.tx.stagedTable(current, ops[i].Table)
+			own := slices.Grow(wanted[t], len(ops)-i)
+			for ; i < len(ops) && ops[i].Table == t.id; i++ {
+				guesses[i] = t.blankGuess(&ops[i])
+				if t.view.canGuess(&ops[i]) {
+					own = append(own, &guesses[i])
+				}
 			}
+			wanted[t] = own
+		}
+		st.guesses[part], fresh, count = guesses, append(fresh, guesses), count+len(guesses)
+	}
+	for t, guesses := range wanted {
+		t.guess(&st.guessing, guesses)
+	}
+	expected = make([]entry.TableChange, 0, count)
+	for _, guesses := range fresh {
+		for i := range guesses {
+			expected = guesses[i].appendExpected(expected)
 		}
 	}
 	return expected
 }
 
-func (st *stage) looseRowsOf(t *table) *looseRows {
-	rows := st.loose[t]
-	if rows == nil {
-		rows = &looseRows{}
-		st.loose[t] = rows
-	}
-	return rows
+func (t *stagedTable) blankGuess(op *entry.Op) guess {
+	t.guesses++
+	return guess{op: op, table: t, slot: none, number: none}
 }
 
-// claim withdraws a guess if its row has one already.
-func (st *stage) claim(g *guess) {
-	if before := len(st.claimed); g.view != nil {
-		if st.claimed[g.header] = struct{}{}; len(st.claimed) == before {
-			g.view = nil
+func (g *guess) appendExpected(dst []entry.TableChange) []entry.TableChange {
+	t := g.table
+	switch {
+	case g.number != none:
+		return append(dst, t.changes[g.number].listed(t.id))
+	case g.op.Kind == entry.Insert && t.view != nil && t.view.check(g.op) == nil && t.view.isWhole(g.op.New):
+		return append(dst, entry.TableChange{Table: t.id, Change: entry.Change{New: g.op.New}})
+	}
+	return dst
+}
+
+// stagedTable finds or starts the one for a table's current view.
+func (tx *transaction) stagedTable(current *schema, id catalog.TableID) *stagedTable {
+	t, v := tx.stage.tables[id], current.views[id]
+	if t == nil || t.view != v {
+		t = &stagedTable{id: id, view: v, changes: tx.spareChanges()}
+		tx.stage.tables[id] = t
+		if v != nil {
+			v.guessedSlots = v.guessedSlots[:0]
 		}
 	}
+	return t
 }
 
-// guessRuns makes the guesses for each run of ops on one table that are deletes, or updates that keep
-// their key.
-func (sc *schema) guessRuns(guesses []guess) {
-	for len(guesses) > 0 {
-		table := guesses[0].op.Table
-		v, count := sc.views[table], 0
-		for count < len(guesses) && guesses[count].op.Table == table && v.canGuess(guesses[count].op) {
-			count++
-		}
-		if count > 0 {
-			v.guess(guesses[:count])
-		}
-		guesses = guesses[max(count, 1):]
-	}
-}
-
-func (v *view) canGuess(op *entry.Op) bool {
-	return v != nil && !v.primary.keyless && (op.Kind == entry.Delete || op.Kind == entry.Update && op.Old == "") && v.check(op) == nil
-}
-
-func (v *view) guess(guesses []guess) {
-	b := batch{entries: make([]tree.Entry, len(guesses))}
-	for i := range guesses {
-		b.entries[i].Key = v.primary.key(&b, v, cmp.Or(guesses[i].op.Old, guesses[i].op.New), none)
-	}
-	changes := make([]change, len(guesses))
-	v.find(b.entries, changes)
-	for i := range changes {
-		c, op := &changes[i], guesses[i].op
-		if v.replay(op, op.New == "" || v.isWhole(op.New), &c.new, &c.new) == nil {
-			guesses[i] = guess{op: op, view: v, change: *c, header: v.slabs.header(c.oldPlace)}
-			guesses[i].compare()
+// spareChanges takes the largest buffer that a draft has left.
+func (tx *transaction) spareChanges() (spare []change) {
+	largest := new([]change)
+	idle := tx.drafts[len(tx.drafts):cap(tx.drafts)]
+	for i := range idle {
+		if cap(idle[i].changes) > cap(*largest) {
+			largest = &idle[i].changes
 		}
 	}
+	spare, *largest = *largest, nil
+	return spare
 }
 
-// net gives a draft its changes from the guesses for the parts of an entry that leaves the schema as
-// it is. It reports whether each of the draft's ops had a guess, for a row of its own. If not, the
-// draft is left with no changes.
-func (st *stage) net(current *schema, d *draft, parts []*entry.Part) (guessed bool) {
-	if len(parts) == 0 || st.ops > maxStagedOps {
-		return false
+// draftStaged makes the drafts of an entry from its parts, if all are staged and none sets the catalog or replays a backlog.
+// A table gets its changes if each of its ops has a guess, for a row of its own. Any other gets its ops.
+func (tx *transaction) draftStaged(parts []*entry.Part) (drafted bool, err error) {
+	st, runs := &tx.stage, make([][]guess, len(parts))
+	for i, part := range parts {
+		runs[i] = st.guesses[part]
+		if runs[i] == nil {
+			return false, nil
+		}
+		delete(st.guesses, part) // A part that came twice would have its rows twice.
 	}
-	if guessed = st.appendChanges(current, d, parts); !guessed {
-		d.changes = recycle(d.changes)
+	onEveryCore(len(runs), func(i int) { checkGuesses(runs[i]) })
+	if !tx.collectFailed(runs) {
+		return false, nil
 	}
-	return guessed
-}
-
-func (st *stage) appendChanges(current *schema, d *draft, parts []*entry.Part) bool {
-	v, ops := current.views[d.table], 0
-	d.changes = slices.Grow(d.changes, len(d.ops))
+	complete := true
+	for _, id := range slices.Sorted(maps.Keys(st.tables)) {
+		t := st.tables[id]
+		if t.committed == 0 {
+			continue
+		}
+		tx.ops += t.committed
+		t.drafted = t.mend(&st.guessing)
+		if t.drafted && t.exact() {
+			d := tx.draft(t.id)
+			d.guessed, d.changes, d.keys = true, t.changes, &t.keys
+		} else {
+			complete = false
+		}
+	}
+	for i := 0; i < len(runs) && !complete && err == nil; i++ {
+		err = tx.draftRest(runs[i])
+	}
 	for _, part := range parts {
-		guesses := st.guesses[part]
+		part.Repack()
+	}
+	return true, err
+}
+
+// collectFailed counts a commit's guesses by their tables, and lists there those that do not hold. It reports whether all ops are plain.
+func (tx *transaction) collectFailed(runs [][]guess) (plain bool) {
+	var t *stagedTable
+	for _, guesses := range runs {
 		for i := range guesses {
-			if i+2*lookAhead < len(guesses) {
-				prefetch.Of(guesses[i+2*lookAhead].header).Fetch()
-			}
 			g := &guesses[i]
-			if g.view != v && g.op.Table != d.table {
+			if g.table != t {
+				t = tx.stagedTable(tx.schema, g.table.id)
+			}
+			if g.table != t {
+				*g = t.blankGuess(g.op)
+			}
+			t.committed++
+			if g.header != nil {
 				continue
 			}
-			if g.view != v || g.header.version() == none {
-				g.view = nil
-				current.guessRuns(guesses[i : i+1])
-				if st.claim(g); g.view == nil {
-					return false
-				}
+			if g.op.Kind == entry.SetCatalog || g.op.Kind == entry.Replay {
+				return false
 			}
-			if ops++; g.old != "" {
-				d.changes = append(d.changes, g.change)
-			}
+			t.failed = append(t.failed, g)
 		}
 	}
-	return ops == len(d.ops)
+	return true
+}
+
+// draftRest serves the tables that could not be drafted whole.
+func (tx *transaction) draftRest(guesses []guess) error {
+	for i := range guesses {
+		switch g := &guesses[i]; {
+		case !g.table.drafted:
+			if err := tx.add(g.op); err != nil {
+				return err
+			}
+		case !g.table.exact() && g.number != none:
+			d := tx.draft(g.table.id)
+			d.guessed, d.changes = true, append(d.changes, g.table.changes[g.number])
+		}
+	}
+	return nil
 }

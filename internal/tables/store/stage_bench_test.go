@@ -3,6 +3,7 @@ package store
 import (
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,16 +19,24 @@ func BenchmarkStagedBulk(b *testing.B) {
 	}
 	s.hasImage = true
 	otherWork := make([]byte, 128<<20)
+	var staging time.Duration
+	var allocated uint64
 	for b.Loop() {
 		b.StopTimer()
 		ops := make([]entry.Op, changed)
 		for i, n := range rand.Perm(rows)[:changed] {
 			ops[i] = update(job(n, statuses[min(n%83, 3)], 1+rand.Int64N(1e9)))
 		}
-		e := &entry.Entry{Position: s.Head() + 1, CommitMicros: s.NowMicros() + 50, Ops: ops, Parts: entry.Split(ops)}
+		e := &entry.Entry{Position: s.Head() + 1, CommitMicros: s.NowMicros() + 50, Parts: entry.Split(ops), Joinable: true}
 		s.history.owedOps = 0 // Other commits would have seen to that.
 		runtime.GC()
-		s.Stage(e.Parts)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		began := time.Now()
+		for parts := range slices.Chunk(e.Parts, 1) {
+			s.Stage(parts)
+		}
+		staging += time.Since(began)
 		for i := 0; i < len(otherWork); i += 64 {
 			otherWork[i]++
 		}
@@ -35,5 +44,9 @@ func BenchmarkStagedBulk(b *testing.B) {
 		if _, err := s.Apply(e); err != nil {
 			b.Fatal(err)
 		}
+		runtime.ReadMemStats(&after)
+		allocated += after.TotalAlloc - before.TotalAlloc
 	}
+	b.ReportMetric(staging.Seconds()*1000/float64(b.N), "ms-staging")
+	b.ReportMetric(float64(allocated>>20)/float64(b.N), "MiB")
 }

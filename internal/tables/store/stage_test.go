@@ -25,40 +25,52 @@ func TestStagingChangesNoOutcome(t *testing.T) {
 		first, between, second []entry.Op
 		guessed                bool
 	}{
-		"nothing between":            {[]entry.Op{later(1), remove(2)}, nil, []entry.Op{later(3)}, true},
-		"a row is changed":           {[]entry.Op{later(1)}, []entry.Op{update(job(1, "started", 1))}, []entry.Op{later(3)}, true},
-		"a row is made as it'll be":  {[]entry.Op{later(1)}, []entry.Op{later(1)}, []entry.Op{later(3)}, true},
-		"a row comes later":          {[]entry.Op{later(100)}, []entry.Op{insert(100)}, []entry.Op{later(3)}, true},
-		"a row is replaced":          {[]entry.Op{later(1)}, []entry.Op{remove(1), insert(100), insert(1)}, []entry.Op{later(3)}, true},
-		"the table is emptied":       {[]entry.Op{later(1)}, []entry.Op{{Kind: entry.Truncate, Table: jobs}, insert(1), insert(3)}, []entry.Op{later(3)}, true},
-		"a row is gone":              {[]entry.Op{later(1)}, []entry.Op{remove(1)}, []entry.Op{later(3)}, false},
-		"a row comes twice":          {[]entry.Op{update(job(1, "started", 1))}, nil, []entry.Op{later(1)}, false},
-		"twice, and changed between": {[]entry.Op{update(job(1, "started", 1))}, []entry.Op{update(job(1, "done", 2))}, []entry.Op{later(1)}, false},
-		"an insert":                  {[]entry.Op{later(1)}, nil, []entry.Op{insert(100)}, false},
-		"an insert that sorts first": {[]entry.Op{later(1)}, nil, []entry.Op{insert(-1)}, false},
-		"a delete, then an insert":   {[]entry.Op{remove(1)}, nil, []entry.Op{insert(-1)}, false},
-		"a delete that sorts first":  {[]entry.Op{later(5), remove(2)}, nil, []entry.Op{insert(100)}, false},
-		"it truncates":               {[]entry.Op{later(1)}, nil, []entry.Op{{Kind: entry.Truncate, Table: jobs}, insert(1)}, false},
+		"nothing between":             {[]entry.Op{later(1), remove(2)}, nil, []entry.Op{later(3)}, true},
+		"a row is changed":            {[]entry.Op{later(1)}, []entry.Op{update(job(1, "started", 1))}, []entry.Op{later(3)}, true},
+		"a row is made as it'll be":   {[]entry.Op{later(1)}, []entry.Op{later(1)}, []entry.Op{later(3)}, true},
+		"a row comes later":           {[]entry.Op{later(100)}, []entry.Op{insert(100)}, []entry.Op{later(3)}, true},
+		"a row is replaced":           {[]entry.Op{later(1)}, []entry.Op{remove(1), insert(100), insert(1)}, []entry.Op{later(3)}, true},
+		"the table is emptied":        {[]entry.Op{later(1)}, []entry.Op{{Kind: entry.Truncate, Table: jobs}, insert(1), insert(3)}, []entry.Op{later(3)}, true},
+		"a row is gone":               {[]entry.Op{later(1)}, []entry.Op{remove(1)}, []entry.Op{later(3)}, false},
+		"a row comes twice":           {[]entry.Op{update(job(1, "started", 1))}, nil, []entry.Op{later(1)}, false},
+		"twice, and changed between":  {[]entry.Op{update(job(1, "started", 1))}, []entry.Op{update(job(1, "done", 2))}, []entry.Op{later(1)}, false},
+		"an insert":                   {[]entry.Op{later(1)}, nil, []entry.Op{insert(100)}, false},
+		"an insert that sorts first":  {[]entry.Op{later(1)}, nil, []entry.Op{insert(-1)}, false},
+		"a delete, then an insert":    {[]entry.Op{remove(1)}, nil, []entry.Op{insert(-1)}, false},
+		"a delete that sorts first":   {[]entry.Op{later(5), remove(2)}, nil, []entry.Op{insert(100)}, false},
+		"an idle op gains an effect":  {[]entry.Op{update(job(1, statuses[1], 0)), later(2)}, []entry.Op{later(1)}, []entry.Op{later(3)}, true},
+		"an op stays idle":            {[]entry.Op{update(job(1, statuses[1], 0))}, nil, []entry.Op{later(3)}, true},
+		"twice, and replaced between": {[]entry.Op{update(job(1, "started", 1))}, []entry.Op{remove(1), insert(100), insert(1)}, []entry.Op{later(1)}, false},
+		"it truncates":                {[]entry.Op{later(1)}, nil, []entry.Op{{Kind: entry.Truncate, Table: jobs}, insert(1)}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			run := func(stage func(*Store, *entry.Part)) (rows []value.Row, changes []entry.TableChange, failed bool) {
+			run := func(stage func(*Store, *entry.Part)) (rows []value.Row, changes []entry.TableChange, keys []string, failed bool) {
 				s, parts := seeded(t, 10, time.Second), []*entry.Part{entry.NewPart(c.first), entry.NewPart(c.second)}
 				stage(s, parts[0])
 				commit(t, s, c.between...)
 				stage(s, parts[1])
-				got, err := s.Apply(&entry.Entry{Position: s.Head() + 1, Ops: slices.Concat(c.first, c.second), Parts: parts})
+				s.hasImage = true
+				got, err := s.Apply(&entry.Entry{Position: s.Head() + 1, Parts: parts, Joinable: true})
+				listed := s.schema.Load().views[jobs].unsaved
+				if _, early, _ := listed.through(s.Head() - 1); early > 0 {
+					t.Errorf("%d keys are listed before their commit", early)
+				}
+				unsaved, _, _ := listed.through(s.Head())
 				slices.SortFunc(got.Changes, func(a, b entry.TableChange) int { return cmp.Compare(a.Old+a.New, b.Old+b.New) })
 				head := s.PinHead().Snapshot()
-				return append(readAll(t, head, allJobs), readAll(t, head, byAssignee)...), got.Changes, err != nil
+				return append(readAll(t, head, allJobs), readAll(t, head, byAssignee)...), got.Changes, slices.Sorted(unsaved), err != nil
 			}
-			wantRows, wantChanges, wantFailed := run(func(*Store, *entry.Part) {})
+			wantRows, wantChanges, wantKeys, wantFailed := run(func(*Store, *entry.Part) {})
 			var last *Store
-			rows, changes, failed := run(func(s *Store, part *entry.Part) {
+			rows, changes, keys, failed := run(func(s *Store, part *entry.Part) {
 				s.Stage([]*entry.Part{part})
 				last, s.tx.sides = s, nil
 			})
 			if !slices.Equal(rows, wantRows) || !slices.Equal(changes, wantChanges) || failed != wantFailed {
 				t.Errorf("staged, it gave %v (failed: %v), and otherwise %v (%v)", changes, failed, wantChanges, wantFailed)
+			}
+			if !slices.Equal(keys, wantKeys) {
+				t.Errorf("staged, the image is to get the keys %q, and otherwise %q", keys, wantKeys)
 			}
 			if guessed := cap(last.tx.sides) == 0; guessed != c.guessed { // Only netKeyed needs sides.
 				t.Errorf("guesses were used: %v", guessed)
@@ -132,7 +144,7 @@ func TestRowsThatWereCopiedEarlyAreReadAndMovedLikeOthers(t *testing.T) {
 			commit(t, s, update(job(first, "open", 2)))
 		}
 	}
-	loose := s.tx.stage.loose[v.table].last
+	loose := s.tx.stage.tables[jobs].loose.last
 	e.Position = s.Head() + 1
 	if _, err := s.Apply(e); err != nil || loose.number == none {
 		t.Fatalf("the last loose slab has not joined the table: %v", err)

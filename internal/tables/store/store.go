@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/progress"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/tables/image"
 )
@@ -66,8 +67,11 @@ type Store struct {
 	wasteBytes int   // a field so that tests can move rows all the time
 	wholeBytes int   // and write small entries in slices
 	indexBytes int64 // and crowd automatic indexes
-	// firstPageRows and runBytes are fields so that tests need few rows.
+	// The next three are fields so that tests need few rows.
 	firstPageRows, runBytes int
+	minCommitBytes          int64
+	rewriteProgress         progress.Meter
+	abandoned               atomic.Bool
 	// broken is why no entry can be applied any more.
 	broken error
 	// hasImage is set once tables list their unsaved changes, whose keys are made in unsavedKey.
@@ -84,23 +88,20 @@ func New(options Options) *Store {
 
 func newStore(first *schema, nowMicros int64, options Options) *Store {
 	s := &Store{
-		pins:          map[*Pin]struct{}{},
-		horizon:       first.since,
-		oldest:        first.since,
-		nextHorizon:   first.since,
-		firstPageRows: firstPageRows,
-		runBytes:      runBytesFor(options.MaxBytes),
-		disk: disk{
-			pageReads: make(chan struct{}, maxPageReads), fetchesAhead: make(chan struct{}, maxFetchesAhead),
-			pageHelpers: make(chan struct{}, maxPageReads), logHelpers: make(chan struct{}, maxFetchers),
-			readable: map[tableNumber]bool{}, lingering: map[tableNumber]lsn.Position{},
-		},
-		wasteBytes: wasteBytes,
-		wholeBytes: wholeBytes,
-		indexBytes: budgetBytes,
-		history:    history{retainMicros: options.Retain.Microseconds(), maxBytes: options.MaxPastBytes, base: mark{position: first.since, nowMicros: nowMicros}},
+		pins:           map[*Pin]struct{}{},
+		horizon:        first.since,
+		oldest:         first.since,
+		nextHorizon:    first.since,
+		firstPageRows:  firstPageRows,
+		runBytes:       runBytesFor(options.MaxBytes),
+		minCommitBytes: minCommitBytes,
+		wasteBytes:     wasteBytes,
+		wholeBytes:     wholeBytes,
+		indexBytes:     budgetBytes,
+		history:        history{retainMicros: options.Retain.Microseconds(), maxBytes: options.MaxPastBytes, base: mark{position: first.since, nowMicros: nowMicros}},
 	}
 	s.tx.store, s.tx.shareCatalogs, s.residence.maxBytes = s, options.ShareCatalogs, options.MaxBytes
+	s.disk.init()
 	s.schema.Store(first)
 	s.nowMicros.Store(nowMicros)
 	s.head.Store(uint64(first.since))

@@ -223,6 +223,7 @@ func TestStress(t *testing.T) {
 			t.Parallel()
 			s, w := &stress{T: t, store: New(Options{MaxBytes: int64(size.budget)}), keys: size.keys}, newWriter(uint64(seed)+*stressSeed, size.keys, 12)
 			s.store.wasteBytes, s.store.firstPageRows, s.store.runBytes = 0, 4, 64<<10
+			s.store.disk.packing.eager = true
 			if _, err := s.store.Apply(w.entry()); err != nil {
 				t.Fatal(err)
 			}

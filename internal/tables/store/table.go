@@ -33,6 +33,9 @@ type table struct {
 	// unlistedAt is the last commit whose keys unsaved lacks.
 	unlistedAt   lsn.Position
 	residentRows int
+	lastSerial   int64
+	// guessedSlots has the rows that the stage has a guess for, while the table is in it.
+	guessedSlots slotSet
 
 	filing filing
 
@@ -47,12 +50,12 @@ type change struct {
 	old, new               value.Row
 	slot                   uint32
 	oldVersion, newVersion uint32
-	unreadable             bool // whether new has such a value
-	oldPlace, newPlace     place
-	// loose is set if new lies there already, at the offset of newPlace.
-	loose *looseSlab
 	// same spares each index a look at both rows of an update. It is empty for other changes.
-	same entry.ColumnSet
+	same               entry.ColumnSet
+	oldPlace, newPlace place
+	// loose is set if new lies there already, at the offset of newPlace.
+	loose      *looseSlab
+	unreadable bool // whether new has such a value
 }
 
 func newTable(v *view) *table {
@@ -72,11 +75,14 @@ func (t *table) startIndexes(v *view) {
 
 func (t *table) indexList() []*index { return *t.indexes.Load() }
 
-// writeIndexes makes changes, whose versions are written, visible from the transaction's position on.
-func (s *Store) writeIndexes(v *view, changes []change, horizon lsn.Position) {
+// writeIndexes makes changes, whose versions are written, visible from the transaction's position on. All leave the columns in same alone.
+func (s *Store) writeIndexes(v *view, changes []change, same entry.ColumnSet, horizon lsn.Position) {
 	at := s.tx.position
 	for _, ix := range v.indexList() {
-		edits := ix.edits(v, changes, at, &s.tx.scratch)
+		var edits []tree.Entry
+		if !same.Covers(ix.uses()) {
+			edits = ix.edits(v, changes, at, &s.tx.scratch)
+		}
 		if s.outgrows(v, ix, edits) {
 			v.dropIndexes(func(other *index) bool { return other == ix })
 			continue

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -17,6 +18,8 @@ import (
 type pass struct {
 	indexes []*index
 	scrub   *scrub
+	// unpacked are the complete indexes that a scrub gives plain entries.
+	unpacked []*index
 	// next is the least key that it has not seen.
 	next           string
 	rows, rowBytes int64
@@ -30,16 +33,34 @@ type scrub struct {
 	since lsn.Position
 }
 
+// planScrub takes a table's view and record at the image's position.
+func (p *partial) planScrub(v *view, saved tableRecord, at lsn.Position) {
+	planned := saved.Dropped
+	if p.scrub != nil {
+		planned = len(p.scrub.view.dropped)
+	}
+	if len(v.dropped) > planned {
+		p.scrub = &scrub{view: v, since: at}
+	}
+}
+
 // Tend does one step of the work on the store's image that is no Save, and reports whether there was any. Its calls must not
 // overlap with each other or with those of Save.
 func (s *Store) Tend(in image.Image, progress func(bytes int) error) (worked bool, err error) {
 	if !s.disk.inUse.Load() {
 		return false, nil
 	}
+	s.disk.takeOver()
 	oldest := s.Oldest()
 	unread := slices.DeleteFunc(slices.Sorted(maps.Keys(s.disk.lingering)), func(n tableNumber) bool { return s.disk.lingering[n] >= oldest })
 	if len(unread) > 0 {
 		return true, s.clearUnread(in, unread)
+	}
+	if rows := s.disk.packing.takeDue(s.runBytes / waitingShare); len(rows) > 0 {
+		worked, err = true, s.pack(in, rows, &pace{progress: progress})
+	}
+	if err != nil {
+		return true, err
 	}
 	for _, v := range s.schema.Load().ordered() {
 		p := v.partial.Load()
@@ -47,7 +68,7 @@ func (s *Store) Tend(in image.Image, progress func(bytes int) error) (worked boo
 			continue
 		}
 		if p.pass == nil {
-			p.pass, err = startPass(in, v, oldest)
+			p.pass, err = s.startPass(in, v, oldest)
 		}
 		if err != nil {
 			return true, err
@@ -56,7 +77,7 @@ func (s *Store) Tend(in image.Image, progress func(bytes int) error) (worked boo
 			return true, s.step(in, v, &pace{progress: progress})
 		}
 	}
-	return false, nil
+	return worked, nil
 }
 
 // FilesIndex reports whether an index of a partial table waits for Tend. It never waits for the writer.
@@ -77,9 +98,9 @@ func (s *Store) clearUnread(in image.Image, numbers []tableNumber) error {
 	if err != nil {
 		return err
 	}
-	// A Save that failed may have left the record as it was. The next one clears those numbers.
-	record.Cleared = slices.DeleteFunc(slices.Clone(numbers), func(n tableNumber) bool { return !slices.Contains(record.Spare, n) })
 	record.Spare = slices.DeleteFunc(record.Spare, func(n tableNumber) bool { return slices.Contains(numbers, n) })
+	inUse := record.numbers() // A Save that failed may have left the record as it was. The next one clears those numbers.
+	record.Cleared = slices.DeleteFunc(slices.Clone(numbers), func(n tableNumber) bool { return slices.Contains(inUse, n) })
 	err = in.Write(func(w image.Writer) error {
 		err := record.write(w)
 		for _, number := range record.Cleared {
@@ -97,10 +118,12 @@ func (s *Store) clearUnread(in image.Image, numbers []tableNumber) error {
 }
 
 // startPass gives nil if a table needs none.
-func startPass(in image.Image, v *view, oldest lsn.Position) (*pass, error) {
+func (s *Store) startPass(in image.Image, v *view, oldest lsn.Position) (*pass, error) {
 	started := &pass{indexes: slices.DeleteFunc(slices.Clone(v.indexList()), func(ix *index) bool { return ix.disk.complete.Load() })}
 	if due := v.partial.Load().scrub; due != nil && due.since <= oldest {
 		started.scrub = due
+		started.unpacked = slices.DeleteFunc(slices.Clone(v.indexList()), func(ix *index) bool { return ix.disk.packedBytes == 0 })
+		slices.SortFunc(started.unpacked, func(a, b *index) int { return cmp.Compare(a.disk.number, b.disk.number) })
 	} else if len(started.indexes) == 0 {
 		return nil, nil
 	}
@@ -108,15 +131,15 @@ func startPass(in image.Image, v *view, oldest lsn.Position) (*pass, error) {
 	if err != nil {
 		return nil, err
 	}
-	first := record.LastNumber + 1
+	var numbers []tableNumber
 	for range started.indexes {
-		record.spareNumber()
+		numbers = append(numbers, record.spareNumber(&s.disk.numbers))
 	}
 	if err := in.Write(record.write); err != nil {
 		return nil, err
 	}
 	for i, ix := range started.indexes {
-		ix.disk.begin(first + tableNumber(i))
+		ix.disk.begin(numbers[i])
 	}
 	return started, nil
 }
@@ -124,7 +147,8 @@ func startPass(in image.Image, v *view, oldest lsn.Position) (*pass, error) {
 func (s *Store) step(in image.Image, v *view, pace *pace) error {
 	p := v.partial.Load()
 	current := p.pass
-	current.indexes = slices.DeleteFunc(current.indexes, func(ix *index) bool { return !slices.Contains(v.indexList(), ix) })
+	dropped := func(ix *index) bool { return !slices.Contains(v.indexList(), ix) }
+	current.indexes, current.unpacked = slices.DeleteFunc(current.indexes, dropped), slices.DeleteFunc(current.unpacked, dropped)
 	if len(current.indexes) == 0 && current.scrub == nil {
 		p.pass = nil
 		return nil
@@ -139,7 +163,7 @@ func (s *Store) step(in image.Image, v *view, pace *pace) error {
 	}
 	current.next = next
 	current.rows += int64(len(seen.rows))
-	current.rowBytes += int64(seen.bytes - sortedBytes*len(seen.rows))
+	current.rowBytes += seen.rowBytes()
 	if next != "" {
 		return nil
 	}
@@ -171,7 +195,7 @@ func (p *pass) scan(in image.Image, number tableNumber, maxBytes int, pace *pace
 }
 
 func (v *view) holdsDropped(row value.Row) bool {
-	return slices.ContainsFunc(v.dropped, func(column int) bool { return column < row.Len() && row.Cell(column) != "" })
+	return slices.ContainsFunc(v.dropped, func(column int) bool { return column < v.width(row) && row.Cell(column) != "" })
 }
 
 func (p *pass) write(in image.Image, v *view, seen *run, pace *pace) error {
@@ -181,8 +205,11 @@ func (p *pass) write(in image.Image, v *view, seen *run, pace *pace) error {
 		w := &rowWriter{Writer: to, pace: pace, prefix: v.partial.Load().number.rowPrefix()}
 		for _, saved := range seen.rows {
 			if err == nil && p.scrub != nil && p.scrub.view.holdsDropped(saved.row) {
-				err = w.put(saved.key, p.scrub.view.fit(saved.row))
+				err = w.put(saved.key, p.scrub.view.refit(saved.row))
 			}
+		}
+		for i := 0; i < len(p.unpacked) && err == nil; i++ {
+			_, err = seen.writeIndex(w, v.table, p.unpacked[i])
 		}
 		for i := 0; i < len(p.indexes) && err == nil; i++ {
 			sampled[i], err = seen.writeIndex(w, v.table, p.indexes[i])
@@ -201,6 +228,12 @@ func (s *Store) finishPass(in image.Image, v *view, done *pass) error {
 		return err
 	}
 	table := record.Tables[v.definition.ID]
+	if table.Number != v.partial.Load().number { // It was rewritten, and the Save that passes that commit lists its indexes.
+		for _, ix := range done.indexes {
+			s.completeIndex(ix)
+		}
+		return nil
+	}
 	for _, ix := range done.indexes {
 		record.Spare = slices.DeleteFunc(record.Spare, func(n tableNumber) bool { return n == ix.disk.number })
 		record.addIndex(&table, ix, ix.disk.number)
@@ -211,10 +244,19 @@ func (s *Store) finishPass(in image.Image, v *view, done *pass) error {
 		}
 	}
 	if done.scrub != nil {
-		if err := in.Reclaim([]image.Span{table.Number.span()}); err != nil {
+		s.disk.packing.outdate(func(row packedRow) bool { return row.table == v.table })
+		spans := []image.Span{table.Number.span()}
+		for _, ix := range done.unpacked {
+			spans = append(spans, ix.disk.number.span())
+			ix.disk.packedBytes = 0
+		}
+		if err := in.Reclaim(spans); err != nil {
 			return err
 		}
-		table.Dropped, v.partial.Load().scrub = len(done.scrub.view.dropped), nil
+		table.Dropped = len(done.scrub.view.dropped)
+		if p := v.partial.Load(); p.scrub == done.scrub {
+			p.scrub = nil
+		}
 	}
 	record.Tables[v.definition.ID] = table
 	if err := in.Write(record.write); err != nil {

@@ -16,6 +16,8 @@ const (
 	// A round of vacuum is due after roundOps ops or roundMicros of commit time.
 	roundOps    = 256
 	roundMicros = 10_000
+	// A round visits every table, so each roundTables of them add as much again to both.
+	roundTables = 200
 	// A commit counts as at least one op for each opBytes of rows that it supersedes. Otherwise wide
 	// rows would fill slabs faster than rounds empty them.
 	opBytes = 256
@@ -30,6 +32,9 @@ const (
 	setBackMicros = 1_000_000
 	// pastOpBytes is about what the history keeps for an op, beside its old row.
 	pastOpBytes = 64
+	// A row that the log brings into a partial table stays for this many lengths of the history: one until it may be evicted,
+	// and one until its memory is free.
+	stays = 2
 	// A commit counts for at most this fraction of Options.MaxPastBytes. One huge commit had to fit anyway,
 	// and its readers need time.
 	leastCommits = 4
@@ -59,6 +64,7 @@ type history struct {
 	// newOps counts those since the last round, and owedOps what rounds have left.
 	newOps, owedOps int
 	lastRound       int64
+	tables          int
 }
 
 type mark struct {
@@ -92,6 +98,14 @@ func (h *history) retained() lsn.Position {
 		})
 	}
 	return first.position
+}
+
+// lengthMicros is retainMicros, or less while memory is short.
+func (h *history) lengthMicros() int64 {
+	if h.floor == 0 || h.floor < h.base.position {
+		return h.retainMicros
+	}
+	return min(h.retainMicros, h.since(h.at(h.floor)).Microseconds())
 }
 
 // since is the time from a mark to the last commit, as far as the clock has run.
@@ -128,7 +142,7 @@ func (h *history) record(e *entry.Entry, nowMicros int64, ops int, bytes int64) 
 // round gives the number of ops that a round of vacuum is to answer for, or 0 if none is due.
 func (h *history) round() (ops int) {
 	micros := min(h.elapsed-h.lastRound, spreadMicros)
-	if h.newOps < roundOps && micros < roundMicros {
+	if rarity := 1 + h.tables/roundTables; h.newOps < rarity*roundOps && micros < min(int64(rarity)*roundMicros, spreadMicros) {
 		return 0
 	}
 	paced := h.newOps + int(int64(h.owedOps)*micros/spreadMicros)
@@ -139,7 +153,9 @@ func (h *history) round() (ops int) {
 
 // vacuum moves the horizon after a commit, and frees a bounded part of what lies behind it.
 func (s *Store) vacuum(e *entry.Entry, commitOps int) {
-	s.history.record(e, s.NowMicros(), commitOps, int64(s.tx.supersededBytes-s.tx.sharedBytes+s.tx.ops*pastOpBytes)+s.tx.insertedBytes)
+	s.history.record(e, s.NowMicros(), commitOps, int64(s.tx.supersededBytes-s.tx.sharedBytes+s.tx.ops*pastOpBytes)+stays*s.residence.arrivedBytes)
+	s.residence.arrivedBytes = 0
+	s.history.tables = len(s.schema.Load().views)
 	ops := s.history.round()
 	if ops == 0 {
 		return

@@ -85,19 +85,11 @@ export class Feed extends LiveQuery {
       if (change?.kind === "reset") this.#queue({ reset: change.reason, added: this.held!.share() });
       return change;
     }
-    const { cells, rows, columns } = this.held!;
     const gone: Version[] = [];
     const come: Version[] = [];
-    for (const edit of item.edits) {
-      if (edit.kind !== "insert") gone.push({ cells: cells[edit.from]!, row: rows[edit.from] });
-      // Earlier cursors still need the cells as they were.
-      if (edit.kind === "change") cells[edit.from] = [...cells[edit.from]!];
-      const change = super.apply({ ...item, edits: [edit] }, before);
-      if (change?.kind === "end") return change;
-      if (edit.kind !== "remove") come.push({ cells: cells[edit.to]!, row: rows[edit.to] });
-    }
-    this.#queue(pairRows(gone, come, keyPlaces(columns, this.key)));
-    return { subscription: this, kind: "update" };
+    const change = super.apply(item, before, (out, cells, row) => (out ? gone : come).push({ cells, row }));
+    if (this.held) this.#queue(pairRows(gone, come, keyPlaces(this.held.columns, this.key)));
+    return change;
   }
 
   #queue({ reset, added = [], changed = [], removed = [] }: Partial<Difference>): void {

@@ -2,7 +2,6 @@ package chain
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/format/entry"
-	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 // Errors of Batch.After.
@@ -36,7 +34,7 @@ type Batch struct {
 	// Prev is the mark before the first item, and Last that of the last.
 	Prev, Last Mark
 	Items      []Item
-	// Catalog is the catalog document at Last, if an entry changed it. With it a node can become
+	// Catalog leads to the Document at Last, if an entry changed it. With it a node can become
 	// the reader, however far behind its tables are.
 	Catalog []byte
 	// Parts holds the ops of the large entries, which body leaves out. Like body, it ends with the items'.
@@ -82,11 +80,7 @@ func NewRun(entries []*entry.Entry, scratch []byte) (run *Run, _ []byte, err err
 		if e.Beat != (entry.Beat{}) {
 			run.Beat, run.BeatPosition = e.Beat, e.Position
 		}
-		var set *catalog.Catalog
-		err = e.Bookkeeping(func(op *entry.Op) { set = cmp.Or(op.Catalog, set) })
-		if err == nil && set != nil {
-			run.batch.Catalog, err = set.Encode()
-		}
+		run.batch.Catalog, err = appendCatalog(run.batch.Catalog, e)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -156,7 +150,7 @@ func (b *Batch) Bytes() int {
 	return bytes
 }
 
-// Entries decodes the entries into an arena. The largest stay packed.
+// Entries decodes the entries into an arena. Those with parts stay packed.
 func (b *Batch) Entries(arena *entry.Arena) ([]*entry.Entry, error) {
 	body, parts := b.body, b.Parts
 	if b.plainBytes > 0 {
@@ -171,9 +165,7 @@ func (b *Batch) Entries(arena *entry.Arena) ([]*entry.Entry, error) {
 		e, err := arena.Decode(body[start:])
 		if first := len(parts) - item.parts; err == nil && item.parts > 0 {
 			e.Parts, parts = parts[first:], parts[:first]
-			if entry.Joinable(e.Parts) {
-				e.Ops, err = entry.Join(e.Parts)
-			}
+			e.Joinable = entry.Joinable(e.Parts)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("the entry at %s: %w", item.Position, err)

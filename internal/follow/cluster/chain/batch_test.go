@@ -56,12 +56,24 @@ func TestBatchesOfTwoReadersJoin(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			entries, err := rest.Entries(new(entry.Arena))
+			entries, err := joinedEntries(rest)
 			if diff := cmp.Diff(commits(40, 50, rowBytes), entries, cmpopts.IgnoreFields(entry.Entry{}, "Parts")); err != nil || diff != "" || rest.Prev != head || rest.Last != whole.Last {
 				t.Errorf("from %v to %v: %v %s", rest.Prev, rest.Last, err, diff)
 			}
 		}
 	}
+}
+
+// joinedEntries unpacks those that may be.
+func joinedEntries(batch *Batch) ([]*entry.Entry, error) {
+	entries, err := batch.Entries(new(entry.Arena))
+	for _, e := range entries {
+		if e.Joinable && err == nil {
+			e.Joinable = false
+			e.Ops, err = entry.Join(e.Parts)
+		}
+	}
+	return entries, err
 }
 
 func TestGapsAndForks(t *testing.T) {
@@ -107,7 +119,7 @@ func BenchmarkBulk(b *testing.B) {
 	})
 	b.Run("decode", func(b *testing.B) {
 		for b.Loop() {
-			if _, err := batch.Entries(new(entry.Arena)); err != nil {
+			if _, err := joinedEntries(batch); err != nil {
 				b.Fatal(err)
 			}
 		}
@@ -130,7 +142,7 @@ func FuzzDecode(f *testing.F) {
 			bytes, _ := s2.DecodedLen(p.Bytes)
 			return bytes > 1<<20
 		}) {
-			if entries, err := batch.Entries(new(entry.Arena)); err == nil && len(entries) != len(batch.Items) {
+			if entries, err := joinedEntries(batch); err == nil && len(entries) != len(batch.Items) {
 				t.Fatalf("%d entries for %d items", len(entries), len(batch.Items))
 			}
 		}

@@ -42,7 +42,7 @@ func TestPartsGoAhead(t *testing.T) {
 				entry.Unpack([]*entry.Part{part})
 			} else if err == nil {
 				var entries []*entry.Entry
-				entries, err = batch.Entries(new(entry.Arena))
+				entries, err = joinedEntries(batch)
 				got = append(got, entries...)
 			}
 			return err

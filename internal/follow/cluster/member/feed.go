@@ -147,6 +147,9 @@ func (m *Member) Ended(id uint64, err error) {
 		if m.feed.linked { // It worked until now, so trying another at once cannot spin.
 			m.relay.retryAt = m.awake
 		}
+		if m.feed.connected && m.feed.Peer == m.candidacy.signer {
+			m.candidacy.work.noteHangUp(m.awake)
+		}
 	}
 	m.start(Feed{})
 	m.act()

@@ -45,6 +45,8 @@ type Disk struct {
 	Costly bool
 	// Choked is set on a reader that falls behind because its link from the primary is too slow.
 	Choked bool
+	// WholeCommits is set on a reader that has had to stop taking large transactions before their commits.
+	WholeCommits bool
 	// Call numbers the oldest call to the disk that has yet to return, if any. The Member sets Stalled
 	// when that has been the same for seconds.
 	Call    uint64
@@ -118,6 +120,8 @@ type Feed struct {
 	Generation uint64
 	// Skip is zero or a commit before After. A Stream need not repeat the commits up to it.
 	Skip lsn.Position
+	// WholeCommits has a Stream begin as the last reader's ended. It would otherwise meet the same cause, and be opened twice.
+	WholeCommits bool
 }
 
 // Errors that a Host reports, wrapped or not. Any other is worth another try.

@@ -49,6 +49,8 @@ type Status struct {
 	Loading bool
 	Leaving bool
 	Load    Load
+	// ReadsEdits is set if the sender can read edits of the catalog. Release 0.2.0 cannot.
+	ReadsEdits bool
 	// Peers is sent now and then, so that every node comes to know every other.
 	Peers []string
 
@@ -236,12 +238,17 @@ func (m *Member) announce() {
 	}
 }
 
+// AllReadEdits reports whether no peer was last heard to lack Status.ReadsEdits.
+func (m *Member) AllReadEdits() bool {
+	return !slices.ContainsFunc(m.mesh.peers, func(p *peer) bool { return p.From != "" && !p.ReadsEdits })
+}
+
 func (m *Member) status(withPeers bool) Status {
 	status := Status{
 		From: m.address, Incarnation: m.incarnation, Stamp: m.now, Database: m.database,
 		History: m.history, Head: m.head.Position, Disk: m.disk, Forked: m.forked, Spare: m.spare,
 		Orphan: m.orphan(), Polling: m.polling(), Guest: m.guest(), Unfit: m.unfit(), Hangs: m.candidacy.hangs, Leaving: m.leaving, Load: m.load,
-		Loading: m.feed.Kind == Fetch || m.feed.partial,
+		Loading: m.feed.Kind == Fetch || m.feed.partial, ReadsEdits: true,
 	}
 	if r := m.reader; r != nil {
 		status.Term, status.Leading, status.Version = r.term, m.leading(), r.row.Version

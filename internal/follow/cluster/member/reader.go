@@ -36,8 +36,14 @@ type reader struct {
 	confirmed lsn.Position
 	// workingAt is when the slot was last being read, and hopefulAt when somebody last had the data.
 	workingAt, hopefulAt time.Duration
+	// copyAt is when it will give up on a longer log and copy the tables, or zero if it awaits none.
+	copyAt time.Duration
 	// readAt is when the slot last gave a commit, or a reason to be opened again.
 	readAt time.Duration
+	// tookOfficeAt is when it got the lease.
+	tookOfficeAt time.Duration
+	// inheritUntil is how long it may take log from its peers, before it reads the slot.
+	inheritUntil time.Duration
 
 	// slowFor is how long a link has been too slow lately.
 	slowFor time.Duration
@@ -60,7 +66,7 @@ func (m *Member) takeOffice(row Row, l lease) {
 	m.reader = &reader{
 		term: row.Beat.Term, row: row, lease: l, mayEvict: true,
 		beatAt: longAgo, begunAt: longAgo, renewedAt: m.awake, workingAt: m.awake, hopefulAt: m.awake, readAt: m.awake, backedAt: m.awake,
-		quorum: quorum{metAt: m.awake},
+		quorum: quorum{metAt: m.awake}, tookOfficeAt: m.awake, inheritUntil: m.awake + inheritFor,
 	}
 	m.relay.retryAt = m.awake
 	m.announceSoon()
@@ -71,7 +77,7 @@ func (m *Member) resign(reason string) {
 		return
 	}
 	m.logger.Info("this node is no longer the reader", "reason", reason)
-	m.reader, m.candidacy.contactAt, m.candidacy.flowingAt = nil, m.awake, m.awake
+	m.reader, m.candidacy.contactAt, m.candidacy.work.flowingAt = nil, m.awake, m.awake
 	if m.feed.Kind == Stream || m.feed.Kind == Copy {
 		m.start(Feed{})
 	}
@@ -163,6 +169,7 @@ func (m *Member) streamEnded(err error) {
 func (m *Member) leadFeed() {
 	r := m.reader
 	history := r.lease.History
+	r.copyAt = 0
 	switch {
 	case history == 0 || history == m.forked:
 		m.newHistory()
@@ -170,6 +177,9 @@ func (m *Member) leadFeed() {
 		m.useSlot(Copy)
 	case history == m.history && m.reaches(r.confirmed):
 		r.hopefulAt = m.awake
+		if m.inherits() {
+			break
+		}
 		m.useSlot(Stream)
 		m.watchSelf()
 		return
@@ -221,8 +231,11 @@ func (m *Member) useSlot(kind FeedKind) {
 	r := m.reader
 	if (m.feed.Kind != kind || m.feed.History != r.lease.History) && r.mayEvict && m.awake >= m.relay.retryAt {
 		r.mayEvict = false
-		m.start(Feed{Kind: kind, History: r.lease.History, Generation: r.lease.Generation, Skip: m.heads.before(m.head.Position)})
-		m.feed.firstBeat = r.beatNumber + 1
+		m.start(Feed{
+			Kind: kind, History: r.lease.History, Generation: r.lease.Generation,
+			Skip: m.heads.before(m.head.Position), WholeCommits: m.candidacy.wholeCommits,
+		})
+		m.feed.firstBeat, m.candidacy.wholeCommits = r.beatNumber+1, false
 	}
 }
 
@@ -255,6 +268,7 @@ func (m *Member) recoverHistory() {
 			m.logger.Warn("no node can continue the history, so the tables will be copied again")
 			m.newHistory()
 		} else if waited > settleFor {
+			r.copyAt = r.hopefulAt + limit
 			m.complain("waiting for a node with a longer log, before copying the tables again", "roster", r.lease.Roster, "left", (limit - waited).Round(time.Second))
 		}
 	case replaceable && m.history != r.lease.History:

@@ -19,12 +19,13 @@ type candidacy struct {
 	standby bool
 	// contactAt is when there was last a sign of a working reader.
 	contactAt time.Duration
-	// decodedFor is how long the reader has been in touch while no heartbeat arrived, counted from
-	// flowingAt. That is what a large transaction looks like. It runs down again as heartbeats arrive.
-	flowingAt, decodedFor time.Duration
+	work      longWork
+	// wholeCommits is the last reader's Disk.WholeCommits, until a Stream has taken it over.
+	wholeCommits bool
 	// signAt is when a status of the reader's or any of the log last came, and silence is the longest gap
-	// lately within one term. signTerm is that reader's.
+	// lately within one term. signer is that reader, and signTerm its term.
 	signAt, silence time.Duration
+	signer          string
 	signTerm        uint64
 	// lonelyUntil spreads out the nodes that start together and cannot reach those that they join.
 	lonelyUntil, restUntil, unfitUntil time.Duration
@@ -35,6 +36,9 @@ type candidacy struct {
 
 	// abandoned is the last term whose holder said that it had stopped.
 	abandoned uint64
+	// Heartbeats of two terms can still come under this node's name: the last whose reader it asked to give way,
+	// and its own last, from a call that seemed to fail.
+	challenged, seized uint64
 
 	// companyAt is when a peer that is not known to be kin was last heard to have data.
 	companyAt time.Duration
@@ -77,17 +81,15 @@ func (m *Member) noteLeader(p *peer, old Status) {
 	if p.Leading && p == m.leader() {
 		m.learnDatabase(p.Database, p.Echo)
 		if m.orphan() {
-			s.flowingAt = m.awake
+			s.work.flowingAt = m.awake
 		}
 		s.contactAt, s.standby = max(s.contactAt, p.heardAt), p.Standby
 		if p.Term != s.signTerm {
-			s.signTerm, s.signAt = p.Term, m.awake
+			s.signer, s.signTerm, s.signAt = p.address, p.Term, m.awake
 		}
 		s.noteSign(p.heardAt)
-		s.decodedFor = min(max(s.decodedFor, s.contactAt-s.flowingAt), longWorkFor)
-		if p.Disk.Costly { // Heartbeats go on arriving between the blocks of such a transaction.
-			s.decodedFor = longWorkFor
-		}
+		s.wholeCommits = p.Disk.WholeCommits
+		s.work.noteContact(s.contactAt, p.Disk.Costly)
 	}
 	if old.Term != 0 && p.Term == 0 {
 		s.abandoned, s.pollNow = old.Term, true
@@ -106,13 +108,13 @@ func (s *candidacy) noteSign(at time.Duration) {
 func (m *Member) stopped(row Row, l lease) bool {
 	s := &m.candidacy
 	timeout := s.patience.stretch(max(stoppedAfter, 2*s.silence))
-	return s.standby && row.Beat.Term == s.signTerm && len(l.Roster) > 0 && m.awake-s.signAt >= max(timeout, s.decodedFor)
+	return s.standby && row.Beat.Term == s.signTerm && len(l.Roster) > 0 && m.awake-s.signAt >= max(timeout, s.work.allowance(s.contactAt))
 }
 
 // noteProof takes how much later the proof is than the one before.
 func (s *candidacy) noteProof(awake, gained time.Duration) {
-	s.contactAt, s.flowingAt, s.decodedFor, s.patience = awake, awake, max(0, s.decodedFor-min(gained, beatEvery)), 0
-	s.hangs = 0
+	s.contactAt, s.patience, s.hangs = awake, 0, 0
+	s.work.noteProof(awake, gained)
 }
 
 func (m *Member) standBy() {
@@ -210,13 +212,14 @@ func (m *Member) consider(row Row, l lease, asked *call) {
 		stillFor >= goneLeaseFor && (holder == nil || holder.gone || m.heard(holder) && holder.Term == 0 || m.stopped(row, l)),
 		stillFor >= timeout:
 		m.seize(row, ours)
-	case holder == nil && beating:
+	case holder == nil && beating && row.Beat.Term != s.challenged && row.Beat.Term != s.seized:
 		m.complain("another node has this node's name, and reads the database: give each its own --advertise", "name", m.address)
 	case holder == nil || !m.orphan() || m.heard(holder):
 	case m.outnumber(l):
 		if beating && m.awake-max(s.contactAt, holder.silentSince()) >= timeout {
 			// Seize alone could lose every race with the heartbeats. This stops them first.
 			m.logger.Warn("asking a reader that is cut off from most nodes to give way", "reader", l.Holder)
+			s.challenged = row.Beat.Term
 			m.ask(Call{Kind: Swap, Old: row, Document: ours.document()})
 		}
 	case beating && (m.awake-s.contactAt > redialAfter || len(m.livePeers(anyPeer)) == 0):
@@ -241,11 +244,12 @@ func (m *Member) leaseTimeout(l lease) time.Duration {
 	if len(l.Roster) == 0 {
 		return max(s.patience.stretch(leaseFor), longWorkFor)
 	}
-	return max(s.patience.stretch(leaseFor), s.decodedFor)
+	return max(s.patience.stretch(leaseFor), s.work.allowance(s.contactAt))
 }
 
 func (m *Member) seize(row Row, l lease) {
-	m.ask(Call{Kind: Seize, Old: row, Beat: entry.Beat{Term: m.rand.Uint64()>>1 | 1}, Document: l.document()})
+	m.candidacy.seized = m.rand.Uint64()>>1 | 1
+	m.ask(Call{Kind: Seize, Old: row, Beat: entry.Beat{Term: m.candidacy.seized}, Document: l.document()})
 }
 
 // outnumber reports whether more nodes would be served from here than the holder can be serving.

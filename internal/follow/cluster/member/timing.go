@@ -28,6 +28,8 @@ const (
 	leaseFor     = 900 * time.Millisecond
 	goneLeaseFor = 150 * time.Millisecond
 	longWorkFor  = 10 * time.Second
+	// rereadFor is how long after a transaction's arrival a new reader may have to decode it again.
+	rereadFor = 2 * time.Second
 	// A reader has stopped when it has been silent for stoppedAfter, and for twice as long as it has been
 	// lately. A silence is forgotten in forgetSilence times its length.
 	stoppedAfter  = 300 * time.Millisecond
@@ -39,6 +41,8 @@ const (
 	unfitFor     = 3 * time.Second
 	giveWayAfter = 3 * time.Second
 	firstContact = 3 * time.Second
+	// inheritFor bounds a new reader's wait for the log that its peers have.
+	inheritFor = 700 * time.Millisecond
 	// keepFor is how long a node keeps its connection after a call.
 	keepFor = 500 * time.Millisecond
 

@@ -19,8 +19,10 @@ const refusedPause = 500 * time.Millisecond
 type link struct {
 	address string
 	latest  chan member.Status
-	// hangUp ends the connection, if there is one. Network.mu guards it.
-	hangUp context.CancelFunc
+	// Network.mu guards the rest. hangUp ends the connection, if there is one.
+	hangUp        context.CancelFunc
+	spare         *spare
+	spareDialedAt time.Time
 }
 
 // Send never blocks. The status is dropped if another follows before it has left.
@@ -87,7 +89,13 @@ func (n *Network) connect(l *link, status member.Status) bool {
 	n.mu.Lock()
 	l.hangUp = cancel
 	n.mu.Unlock()
-	n.workers.Go(func() { awaitEnd(conn); cancel() })
+	n.workers.Go(func() {
+		awaitEnd(conn)
+		cancel()
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		l.dropSpare() // Whatever ended this connection may have ended that one unseen.
+	})
 	for encoder.Encode(status) == nil {
 		select {
 		case status = <-l.latest:

@@ -52,6 +52,10 @@ type Request struct {
 	History  lsn.History
 	After    lsn.Position
 	Question []byte
+	// Arrived names what earlier requests for a checkpoint have brought.
+	Arrived []string
+	// ReadsEdits is as in member.Status.
+	ReadsEdits bool
 }
 
 // Handler is the node behind a Network. Its methods are called concurrently.
@@ -183,25 +187,41 @@ func (n *Network) explain(address string, err error) {
 
 // dial connects and sends the request. The socket is closed when ctx ends.
 func (n *Network) dial(ctx context.Context, address string, request Request) (net.Conn, *gob.Encoder, error) {
-	dialed, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
+	var conn net.Conn
+	var err error
+	if request.Kind == Log {
+		conn = n.takeSpare(ctx, address)
+	}
+	if conn == nil {
+		conn, err = n.shakeHands(ctx, address)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
+	encoder := gob.NewEncoder(conn)
+	err = encoder.Encode(request)
+	_ = conn.SetDeadline(time.Time{})
+	return conn, encoder, err
+}
+
+// shakeHands leaves its deadline in place for the request.
+func (n *Network) shakeHands(ctx context.Context, address string) (net.Conn, error) {
+	dialed, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
 	socket, err := nonblock.Wrap(dialed)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
 	conn := tls.Client(socket, n.tls)
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
 	if err := conn.Handshake(); err != nil {
 		n.explain(address, err)
-		return nil, nil, fmt.Errorf("%w: %w", errHandshake, err)
+		return nil, fmt.Errorf("%w: %w", errHandshake, err)
 	}
-	encoder := gob.NewEncoder(conn)
-	err = encoder.Encode(request)
-	_ = socket.SetDeadline(time.Time{})
-	return conn, encoder, err
+	return conn, nil
 }
 
 var errHandshake = errors.New("the handshake failed")

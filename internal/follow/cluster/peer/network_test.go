@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 var payload = bytes.Repeat([]byte("row "), pieceBytes)
@@ -77,6 +78,29 @@ func TestOnlyAWholeAnswerEndsCleanly(t *testing.T) {
 		if rest, err := io.ReadAll(receiver); !errors.Is(err, want) || !bytes.Equal(rest, payload) || received != 2*len(payload) {
 			t.Errorf("got %d bytes, progress of %d, and %v", len(rest), received, err)
 		}
+	}
+}
+
+func TestAnExpectedLogNeedsNoNewConnection(t *testing.T) {
+	a, b := listen(t, "secret"), listen(t, "secret")
+	a.Send(b.address, member.Status{})
+	<-b.statuses
+	testkit.Eventually(t, "a spare connection", func() bool {
+		a.Expect(b.address)
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		return a.links[b.address].spare != nil
+	})
+	b.listener.Close()
+	receiver, err := a.Open(t.Context(), b.address, Request{Kind: Log}, func(int) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if frame, err := receiver.Frame(); err != nil || !bytes.Equal(frame, payload) {
+		t.Fatalf("got %d bytes and %v", len(frame), err)
+	}
+	if a.takeSpare(t.Context(), b.address) != nil {
+		t.Error("the connection is given out twice")
 	}
 }
 

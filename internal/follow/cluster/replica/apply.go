@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/spool"
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
 	"github.com/fanlight/fanlight/internal/format/entry"
@@ -43,28 +44,45 @@ func (a *Applier) add(commit entry.Commit) {
 // spilled. The next call reuses the slice.
 func (a *Applier) Apply(tables *store.Store, batches []*chain.Batch) ([]entry.Commit, error) {
 	a.reset()
-	for _, batch := range batches {
-		if err := a.apply(tables, batch); errors.Is(err, spool.ErrDisk) {
+	for len(batches) > 0 {
+		together := 1
+		for together < len(batches) && len(batches[together].Parts) == 0 {
+			together++
+		}
+		if err := a.apply(tables, batches[:together]); errors.Is(err, spool.ErrDisk) {
 			return nil, err
 		} else if errors.Is(err, access.ErrUnavailable) {
 			return nil, asCorrupt(err)
 		} else if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrDiverged, err)
 		}
+		batches = batches[together:]
 	}
 	return a.commits, nil
 }
 
-func (a *Applier) apply(tables *store.Store, batch *chain.Batch) error {
-	if head := tables.Head(); batch.Prev.Position != head {
-		return fmt.Errorf("they are at %s, and it continues from %s", head, batch.Prev.Position)
+func (a *Applier) decode(head lsn.Position, batches []*chain.Batch) (entries []*entry.Entry, err error) {
+	for _, batch := range batches {
+		if batch.Prev.Position != head {
+			return nil, fmt.Errorf("they are at %s, and it continues from %s", head, batch.Prev.Position)
+		}
+		own, err := batch.Entries(&a.arena)
+		if err != nil || len(batches) == 1 {
+			return own, err
+		}
+		entries, head = append(entries, own...), batch.Last.Position
 	}
-	if len(batch.Parts) > 0 && entry.Joinable(batch.Parts) {
-		tables.FetchParts(batch.Parts)
-		tables.Stage(batch.Parts) // The last ones come with their commit.
+	return entries, nil
+}
+
+// apply takes batches of which only the first has parts. They wait for the disk once, together.
+func (a *Applier) apply(tables *store.Store, batches []*chain.Batch) error {
+	if parts := batches[0].Parts; len(parts) > 0 && entry.Joinable(parts) {
+		tables.FetchParts(parts)
+		tables.Stage(parts) // The last ones come with their commit.
 	}
 	defer a.arena.Reset()
-	entries, err := batch.Entries(&a.arena)
+	entries, err := a.decode(tables.Head(), batches)
 	if err != nil {
 		return err
 	}

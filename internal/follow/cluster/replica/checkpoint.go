@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/changelog"
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
+	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/tables/image"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
@@ -67,6 +69,9 @@ func Create(dir vfs.Dir, options Options, history lsn.History, tables *store.Sto
 
 // Copy replaces whatever a directory holds with the first copy of a history, unless load fails. That must pass its options to a store.Loader.
 func Copy(dir vfs.Dir, options Options, history lsn.History, load func(store.Options) (*store.Store, error), progress Progress) (*Replica, *store.Store, error) {
+	if err := image.DiscardArrived(dir); err != nil {
+		return nil, nil, err
+	}
 	var tables *store.Store
 	r, err := replace(dir, options, filledBy(dir, options, func(to image.Image) (err error) {
 		loading := options.Store
@@ -89,17 +94,17 @@ func Copy(dir vfs.Dir, options Options, history lsn.History, load func(store.Opt
 	return r, tables, nil
 }
 
-// Send writes the checkpoint for Receive. What it wrote is good only if the error is nil.
-func (r *Replica) Send(peer io.Writer) error {
+// Send writes the checkpoint for Receive, without what has arrived there before. What it wrote is good only if the error is nil.
+func (r *Replica) Send(peer io.Writer, arrived ...string) error {
 	r.mu.Lock()
 	base := r.base
 	r.demand.note(base)
 	r.mu.Unlock()
 	stillSending := Progress(func(int) error { r.demand.note(base); return nil })
-	if err := (label{Format: format, History: r.history}).write(peer); err != nil {
+	if err := (label{Format: format, History: r.history, Bytes: r.image.Bytes()}).write(peer); err != nil {
 		return err
 	}
-	return asCorrupt(r.image.Send(io.MultiWriter(peer, stillSending)))
+	return asCorrupt(r.image.Send(io.MultiWriter(peer, stillSending), arrived...))
 }
 
 // Receive replaces whatever a directory holds with a checkpoint that a peer sends, once all of it has come.
@@ -116,13 +121,26 @@ func Receive(dir vfs.Dir, options Options, peer io.Reader) (*Replica, error) {
 	if l.Format == streamFormat {
 		return replace(dir, options, filledBy(dir, options, func(to image.Image) error { return convertStream(to, line, source) }))
 	}
-	return replace(dir, options, func(prefix string) (image.Image, error) { return options.images().Receive(dir, prefix, source) })
+	options.Transfer.Start("receiving the tables from a peer", l.Bytes)
+	defer options.Transfer.Stop()
+	counted := io.TeeReader(source, Progress(func(bytes int) error { options.Transfer.Add(int64(bytes)); return nil }))
+	return replace(dir, options, func(prefix string) (image.Image, error) { return options.images().Receive(dir, prefix, counted) })
 }
 
 // Load builds the tables from the checkpoint. It finds any damage to those that it reads whole.
 func (r *Replica) Load(progress Progress) (*store.Store, error) {
 	tables, err := store.Load(r.image, r.options.Store, progress)
 	return tables, asCorrupt(err)
+}
+
+// Warm reads the cold rows that the log goes on to change, for tables that Load has just given.
+func (r *Replica) Warm(tables *store.Store, progress Progress) error {
+	if !tables.ReadsDisk() {
+		return nil
+	}
+	var readErr error
+	err := tables.Warm(func(yield func([]entry.Op) bool) { readErr = r.readOps(tables.Head(), yield) }, progress)
+	return cmp.Or(readErr, err)
 }
 
 // CheckpointBytes is the size of the checkpoint.
@@ -157,6 +175,9 @@ func (r *Replica) Maintain(tables *store.Store, progress Progress) (wrote bool, 
 	return wrote, err
 }
 
+// maxEdits is how many edits of the catalog are worth a checkpoint. A new reader applies all since the last.
+const maxEdits = 64
+
 // nextBase aims at the oldest version of the tables, so that replaying the log from there
 // brings back all the history that clients can resume in. It aims later if the log would not fit.
 func (r *Replica) nextBase(tables *store.Store) (target lsn.Position, due bool) {
@@ -169,7 +190,8 @@ func (r *Replica) nextBase(tables *store.Store) (target lsn.Position, due bool) 
 	target = min(target, durable, tables.Head())
 	gap := min(limit/4, checkpointGapBytes)
 	backlog := r.log.BytesAfter(r.base)
-	return target, target > r.base && (backlog-r.log.BytesAfter(target) >= gap || backlog > limit || tables.WantsSave())
+	_, catalog := r.Head()
+	return target, target > r.base && (catalog.Edits(target) >= maxEdits || backlog-r.log.BytesAfter(target) >= gap || backlog > limit || tables.WantsSave())
 }
 
 // purgeThrough gives the end of the log that has rows of tables which are gone, once no client can resume
@@ -208,8 +230,12 @@ func (r *Replica) checkpoint(tables *store.Store, target, purged lsn.Position, p
 	if err := (note{History: r.history, Mark: mark, Purged: purged}).save(pin.At(mark.Position), r.image, progress); err != nil {
 		return false, err
 	}
+	_, catalog, err := readNote(r.image)
+	if err != nil {
+		return false, err
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.base, r.purged = mark.Position, purged
+	r.base, r.purged, r.catalog = mark.Position, purged, r.catalog.Folded(mark.Position, catalog)
 	return true, nil
 }

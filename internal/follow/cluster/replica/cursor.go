@@ -69,6 +69,32 @@ func (c *Cursor) Each(ctx context.Context, use func([]*chain.Batch) error, ahead
 	return ctx.Err()
 }
 
+// readOps passes on the ops that the log has on disk after a position. It stops at a transaction that is too large to
+// unpack, and leaves what it cannot decode to the applier.
+func (r *Replica) readOps(after lsn.Position, yield func([]entry.Op) bool) error {
+	_, end := r.log.Bounds()
+	reader := r.log.Read(after)
+	defer reader.Close()
+	var arena entry.Arena
+	for after < end {
+		batch, err := r.readBatch(reader)
+		if err != nil || !entry.Joinable(batch.Parts) {
+			return err
+		}
+		entries, _ := batch.Entries(&arena)
+		for _, e := range entries {
+			for ops, err := range e.Runs() {
+				if err == nil && !yield(ops) {
+					return nil
+				}
+			}
+		}
+		arena.Reset()
+		after = batch.Last.Position
+	}
+	return nil
+}
+
 func (c *Cursor) take(batch *chain.Batch) int {
 	c.batches, c.after = append(c.batches, batch), batch.Last.Position
 	return batch.Bytes()

@@ -37,6 +37,8 @@ type label struct {
 	History lsn.History
 	// Image is the prefix of the image's files.
 	Image string
+	// Bytes is about how much Send writes.
+	Bytes int64 `json:",omitempty"`
 }
 
 func readLabel(dir vfs.Dir) (l label, err error) {

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/progress"
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/changelog"
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
@@ -30,6 +31,8 @@ type Options struct {
 	Store       store.Options
 	// Images is image.Pebble unless it is set. A simulation needs one without goroutines.
 	Images image.Format
+	// Transfer, if set, follows Receive.
+	Transfer *progress.Meter
 }
 
 func (o Options) images() image.Format { return cmp.Or[image.Format](o.Images, image.Pebble{}) }
@@ -67,7 +70,7 @@ type Replica struct {
 
 	mu      sync.Mutex
 	head    chain.Mark
-	catalog []byte // at head
+	catalog chain.Document // at head
 	// tail ends at head. Its last unsynced batches are not in the log yet.
 	tail                     []*chain.Batch
 	unsynced                 int
@@ -88,6 +91,9 @@ func Open(dir vfs.Dir, options Options) (*Replica, error) {
 	l, err := tidy(dir)
 	if err == nil && l.Format == streamFormat {
 		l, err = migrate(dir, options)
+	}
+	if err == nil {
+		err = image.DiscardArrived(dir)
 	}
 	if err != nil {
 		return nil, asCorrupt(err)
@@ -115,7 +121,7 @@ func openWith(dir vfs.Dir, options Options, opened image.Image) (*Replica, error
 	}
 	r := &Replica{
 		dir: dir, options: options, history: note.History, image: opened, log: log,
-		head: note.Mark, catalog: catalog, base: base, purged: note.Purged, grown: make(chan struct{}),
+		head: note.Mark, catalog: chain.Document{Whole: catalog}, base: base, purged: note.Purged, grown: make(chan struct{}),
 	}
 	if err := r.recover(); err != nil {
 		log.Close()
@@ -150,16 +156,14 @@ func (r *Replica) advance(batch *chain.Batch) {
 	if bytes := int64(batch.Bytes()); bytes > r.options.unsyncedBytes() {
 		r.huge.position, r.huge.bytes = batch.Last.Position, bytes
 	}
-	if len(batch.Catalog) > 0 {
-		r.catalog = append([]byte(nil), batch.Catalog...) // The batch's own would keep its body alive.
-	}
+	r.catalog = r.catalog.After(batch)
 }
 
 // History names the history that the replica holds.
 func (r *Replica) History() lsn.History { return r.history }
 
 // Head returns the end of the chain, and the catalog document there.
-func (r *Replica) Head() (chain.Mark, []byte) {
+func (r *Replica) Head() (chain.Mark, chain.Document) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.head, r.catalog

@@ -51,7 +51,7 @@ func (n *node) checkTables() {
 // checkCatalog: a reader decodes the log with the catalog at its head.
 func (n *node) checkCatalog() {
 	_, got := n.held.Head()
-	if want, _ := n.held.head.catalog.Encode(); !bytes.Equal(got, want) {
+	if want, _ := n.held.head.catalog.Encode(); !bytes.Equal(got.Whole, want) {
 		n.w.violate("%s has the wrong catalog at %s", n.machine.address, n.held.head.Position)
 	}
 }

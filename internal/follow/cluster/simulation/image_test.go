@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/base/progress"
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/changelog"
 	"github.com/fanlight/fanlight/internal/tables/image"
@@ -105,16 +106,19 @@ func encodeEntries(entries map[string]string) (content []byte) {
 	return content
 }
 
-func (f *fakeImage) Send(to io.Writer) error {
+func (f *fakeImage) Send(to io.Writer, _ ...string) error {
 	_, err := to.Write(encodeEntries(f.entries))
 	return errors.Join(f.failure, err)
 }
 
 func (f *fakeImage) Reclaim([]image.Span) error { return f.failure }
-func (f *fakeImage) Bulk() func() error         { return f.Err }
-func (f *fakeImage) Bytes() int64               { return f.bytes }
-func (f *fakeImage) Err() error                 { return f.failure }
-func (f *fakeImage) Close()                     {}
+func (f *fakeImage) Bulk() func(*progress.Meter) error {
+	return func(*progress.Meter) error { return f.Err() }
+}
+
+func (f *fakeImage) Bytes() int64 { return f.bytes }
+func (f *fakeImage) Err() error   { return f.failure }
+func (f *fakeImage) Close()       {}
 
 // fakeWriter insists on the order that Pebble needs.
 type fakeWriter struct {

@@ -27,6 +27,8 @@ type machine struct {
 	node    *node
 	// dark is set while the machine has no power, and so refuses nothing.
 	dark bool
+	// proxied is set if something else listens at its address, and so refuses nothing either.
+	proxied bool
 	// slowDisk and slowTables count the faults that delay syncing and applying.
 	slowDisk, slowTables int
 	// stalled is set while no sync returns, and starved while its streams from the primary bring nothing.
@@ -283,7 +285,7 @@ func (n *node) Send(to string, status member.Status) {
 			peer.noteDurable(status)
 			peer.member.Receive(peer.clock(), status)
 		})
-	} else if !target.dark {
+	} else if !target.dark && !target.proxied {
 		target.excused = true
 		n.w.post(target.place, n.process, func() { n.noteExcuse(to, true); n.member.Gone(to) })
 	}

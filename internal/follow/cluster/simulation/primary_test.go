@@ -133,14 +133,18 @@ func (p *primary) commit(beat entry.Beat) *commit {
 	return c
 }
 
+func (c *commit) invertPolicy() {
+	c.inverted = !c.inverted
+	c.migrate("since " + c.Position.String())
+	c.Ops = append(c.Ops, entry.Op{Kind: entry.SetCatalog, Catalog: c.catalog})
+}
+
 func (p *primary) write() {
 	c := p.commit(entry.Beat{})
 	if p.w.doubts {
 		p.followFromOutside(c)
 	} else if p.w.rng.IntN(300) == 0 {
-		c.inverted = !c.inverted
-		c.migrate("since " + c.Position.String())
-		c.Ops = append(c.Ops, entry.Op{Kind: entry.SetCatalog, Catalog: c.catalog})
+		c.invertPolicy()
 	}
 	if user := p.w.rng.IntN(10 * users); user < users {
 		c.teamOf[user] = (c.teamOf[user] + 1) % teams

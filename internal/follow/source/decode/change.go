@@ -17,6 +17,16 @@ type rowDecoder struct {
 
 // change decodes an Insert, Update or Delete message.
 func (d *rowDecoder) change(l *layout, message string) (entry.Op, error) {
+	op, err := d.changeUnder(l, message)
+	for _, rival := range l.rivals {
+		if other, _ := d.changeUnder(rival, message); err == nil && other != op { // It fails only where the first does.
+			return op, fmt.Errorf("%w: table %q: %w", ErrDiverged, l.table.Name, errAmbiguous)
+		}
+	}
+	return op, err
+}
+
+func (d *rowDecoder) changeUnder(l *layout, message string) (entry.Op, error) {
 	if len(message) >= large.Bytes {
 		defer func() { *d = rowDecoder{} }() // Its values refer to the message.
 	}
@@ -26,6 +36,9 @@ func (d *rowDecoder) change(l *layout, message string) (entry.Op, error) {
 	hasOld, wholeOld := tag == tupleKey || tag == tupleOld, tag == tupleOld
 	if hasOld {
 		d.old = l.tuple(&r, d.old)
+	}
+	if tag == tupleKey {
+		l.dropDefaults(d.old)
 	}
 	switch kind := message[0]; {
 	case kind == messageInsert && tag == tupleNew:
@@ -73,6 +86,15 @@ func (d *rowDecoder) row(values []value.Value) value.Row {
 // blank returns a row without any sent value, reusing buffer.
 func (l *layout) blank(buffer []value.Value) []value.Value {
 	return append(append(buffer[:0], make([]value.Value, len(l.table.Columns)-len(l.later))...), l.later...)
+}
+
+// dropDefaults takes the later columns' values out of an old row that is only a key, so that its readings agree.
+func (l *layout) dropDefaults(old []value.Value) {
+	for i := len(old) - len(l.later); i < len(old); i++ {
+		if !slices.Contains(l.table.Key, i) {
+			old[i] = value.Value{}
+		}
+	}
 }
 
 func (l *layout) tuple(r *reader, buffer []value.Value) []value.Value {

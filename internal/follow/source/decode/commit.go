@@ -11,7 +11,7 @@ import (
 )
 
 // Commit is an entry together with the messages that it was made from, so that it can be made again
-// under another catalog. The entry does not keep those in memory.
+// under another catalog.
 type Commit struct {
 	*entry.Entry
 	Transaction uint32
@@ -27,6 +27,8 @@ type Commit struct {
 	catalog *catalog.Catalog
 	// shelf is set if the entry is packed.
 	shelf *spool.Spool
+	// small is set if the commit lies in one.
+	small *smallCommit
 }
 
 // Misfit says why a table's change could not be read.
@@ -50,6 +52,9 @@ func (c *Commit) Resolve(cat *catalog.Catalog) (err error) {
 	}
 	return err
 }
+
+// DropMessages leaves only the entry in memory. It follows the last call of Bytes or Resolve.
+func (c *Commit) DropMessages() { c.runs = nil }
 
 // Shelve packs ops for an entry that is packed.
 func (c *Commit) Shelve(ops []entry.Op) (*entry.Part, error) {

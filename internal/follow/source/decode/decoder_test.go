@@ -223,8 +223,12 @@ func BenchmarkDecoder(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
 				for _, message := range messages {
-					if _, err := d.Feed(message); err != nil {
+					c, err := d.Feed(message)
+					if err != nil {
 						b.Fatal(err)
+					}
+					if c != nil {
+						c.Recycle()
 					}
 				}
 			}

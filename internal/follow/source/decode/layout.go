@@ -27,6 +27,8 @@ type layout struct {
 	fields []field
 	// later has the values of the last columns, which were added after the rows were written.
 	later []value.Value
+	// rivals has the other ways in which the fields may map. A row can be read only if all give the same.
+	rivals []*layout
 }
 
 // field is one value as it is sent. Its column is negative if the value is not stored.
@@ -56,19 +58,36 @@ func newLayout(cat *catalog.Catalog, rel *relation) *layout {
 }
 
 // match finds each field's column. On the stand-in rows is nil.
-func (l *layout) match(rel *relation, rows *catalog.Rows) (err error) {
-	var columns []int
+func (l *layout) match(rel *relation, rows *catalog.Rows) error {
 	if rows == nil || rows.Earlier == nil {
-		columns, err = byName(l.table, rel)
-	} else if columns, err = byPlace(rows, rel); err == nil {
-		l.later, err = laterValues(l.table, rows, columns)
+		columns, err := byName(l.table, rel)
+		if err != nil {
+			return err
+		}
+		return l.adopt(columns, rel, rows)
 	}
-	if err != nil {
-		return err
+	readings, err := byPlace(rows, rel)
+	for i, columns := range readings {
+		own := l
+		if i > 0 {
+			own = &layout{catalog: l.catalog, table: l.table}
+			l.rivals = append(l.rivals, own)
+		}
+		if own.later, err = laterValues(l.table, rows, columns); err != nil {
+			return err
+		}
+		if err := own.adopt(columns, rel, rows); err != nil {
+			return err
+		}
 	}
+	return err
+}
+
+// adopt takes the column of each field.
+func (l *layout) adopt(columns []int, rel *relation, rows *catalog.Rows) error {
 	l.fields = make([]field, len(columns))
 	for i, column := range columns {
-		if l.fields[i].column = -1; stored(l.table.Columns[column]) {
+		if l.fields[i].column = -1; column >= 0 && stored(l.table.Columns[column]) {
 			l.fields[i] = field{column: column, typ: l.table.Columns[column].Type}
 		}
 	}

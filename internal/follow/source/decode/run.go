@@ -22,6 +22,8 @@ type run struct {
 	// shelf is set if it is to leave memory too, and shelved then takes the place of content.
 	shelf   *spool.Spool
 	shelved *shelved
+	// roomForOps, if set, is empty, and is used again by each decoding.
+	roomForOps []entry.Op
 
 	outcome
 }
@@ -103,7 +105,7 @@ func (r *run) addChange(d *rowDecoder, rel *relation, message string) {
 	switch {
 	case err == nil:
 		if r.ops == nil {
-			r.ops = make([]entry.Op, 0, r.count)
+			r.ops = slices.Grow(r.roomForOps, r.count)
 		}
 		r.ops = append(r.ops, op)
 	case !errors.Is(err, ErrDiverged) || !r.after.OnPostgreSQL():

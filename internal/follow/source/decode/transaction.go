@@ -66,8 +66,7 @@ func (t *transaction) endRun(guess *catalog.Catalog) {
 	if len(t.changes) == 0 {
 		return
 	}
-	r := &run{}
-	t.cut(r)
+	r := t.cut()
 	if t.workers == nil {
 		t.workers = newWorkers()
 	}
@@ -91,14 +90,15 @@ func (t *transaction) startShelf() {
 	}
 }
 
-// cut moves the changes so far into an empty run.
-func (t *transaction) cut(r *run) {
-	r.messages, r.changes = large.Take(&t.messages), append(r.changes, t.changes...)
+// cut moves the changes so far into a new run.
+func (t *transaction) cut() *run {
+	r := &run{content: content{large.Take(&t.messages), slices.Clone(t.changes)}}
 	r.count, r.bytes = len(r.changes), len(r.messages)
 	t.runs, t.changes = append(t.runs, r), t.changes[:0]
 	if cap(t.messages) > 4*chunkBytes {
 		t.messages = nil // One huge row should not be paid for forever.
 	}
+	return r
 }
 
 func (t *transaction) settle() {
@@ -122,27 +122,26 @@ func (t *transaction) keep(n int) {
 	}
 }
 
-// smallCommit is what a commit of a few rows needs beside its entry, in one allocation.
-type smallCommit struct {
-	commit  Commit
-	run     run
-	runs    [1]*run
-	changes [2]change
+// finish leaves the transaction empty.
+func (t *transaction) finish(guess *catalog.Catalog) (c *Commit) {
+	if t.isSmall() {
+		c = t.cutSmall()
+	} else {
+		c = &Commit{Entry: new(entry.Entry), runs: t.allRuns(guess), shelf: t.shelf}
+	}
+	c.Replicated, c.Transaction = t.replicated, t.id
+	t.shelf, t.heldBytes, t.bytes = nil, 0, 0
+	t.runs, t.count, t.workers, t.replicated, t.setsCatalog = nil, 0, nil, false, false
+	return c
 }
 
-// finish leaves the transaction empty.
-func (t *transaction) finish(guess *catalog.Catalog) *Commit {
-	small := new(smallCommit)
+// allRuns ends the last run.
+func (t *transaction) allRuns(guess *catalog.Catalog) []*run {
 	if t.workers != nil {
 		t.endRun(guess)
 		t.settle()
 	} else if len(t.changes) > 0 {
-		t.runs, small.run.changes = small.runs[:0], small.changes[:0]
-		t.cut(&small.run)
+		t.cut()
 	}
-	c := &small.commit
-	*c = Commit{Entry: &entry.Entry{Replicated: t.replicated}, Transaction: t.id, runs: t.runs, shelf: t.shelf}
-	t.shelf, t.heldBytes, t.bytes = nil, 0, 0
-	t.runs, t.count, t.workers, t.replicated, t.setsCatalog = nil, 0, nil, false, false
-	return c
+	return t.runs
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/invariants"
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/format/entry"
@@ -20,6 +21,9 @@ type account struct {
 	// differ only in ways that no node needs to know. An old stamp only makes the next reader doubt more.
 	catalog, logged *catalog.Catalog
 	due             bool
+	// mayEdit is the Config's, and editions counts the edits that were logged.
+	mayEdit  func() bool
+	editions uint64
 	// voided lists the tables whose stored rows are to be dropped before the next catalog.
 	voided []catalog.TableID
 	// copying lists the marked tables of catalog, and lastMark is the greatest mark so far.
@@ -27,7 +31,10 @@ type account struct {
 	lastMark int64
 	// unpublished has the tables that await publication without a mark, and since when.
 	unpublished map[catalog.TableID]time.Time
-	spans       []span
+	// materialized lists the materialized views that are followed, and refreshing those whose refresh was ending at the last tick.
+	materialized, refreshing []catalog.TableID
+
+	spans []span
 	// unproven has the doubts that start only if a commit lies where they could matter.
 	unproven []blindSpan
 	reload   *reload
@@ -53,6 +60,7 @@ func newAccount(cat *catalog.Catalog, reader uint64) *account {
 
 func (a *account) set(cat *catalog.Catalog) {
 	a.catalog, a.copying, a.unpublished = cat, cat.Copying(), a.unpublishedIn(cat)
+	a.materialized = materializedIn(cat)
 }
 
 // learn takes a catalog that was just described, and what may have been otherwise until a position.
@@ -105,8 +113,7 @@ func (a *account) doubting(cat *catalog.Catalog) *catalog.Catalog {
 	cat.Stamp.Rows = maps.Clone(cat.Stamp.Rows)
 	for _, table := range cat.Tables {
 		if rows := cat.Stamp.Rows[table.ID]; rows != nil && rows.Earlier != nil && (doubt == nil || !slices.Contains(doubt.Names, table.Name)) {
-			cat.Stamp.Rows[table.ID] = new(*rows)
-			cat.Stamp.Rows[table.ID].Earlier, cat.Stamp.Rows[table.ID].Dropped = nil, nil
+			cat.Stamp.Rows[table.ID] = rows.Settled()
 		}
 	}
 	return cat
@@ -117,11 +124,11 @@ func (a *account) waits(position lsn.Position) bool {
 	return a.due || slices.ContainsFunc(a.spans, func(s span) bool { return s.until < position })
 }
 
-// pass makes the entry of the next commit, with the steps of copies after its own changes.
-func (a *account) pass(c *decode.Commit, steps []Step) (*entry.Entry, error) {
+// pass completes the entry of the next commit, with the steps of copies after its own changes.
+func (a *account) pass(c *decode.Commit, steps []Step) error {
 	a.endSpans(c.Position)
 	if err := c.Resolve(a.catalog); err != nil {
-		return nil, err
+		return err
 	}
 	a.judgeReload(c)
 	a.judgeZones(c)
@@ -135,13 +142,14 @@ func (a *account) pass(c *decode.Commit, steps []Step) (*entry.Entry, error) {
 		e.Reader = a.reader
 	}
 	if e.Packed() {
-		return e, a.repack(c, ops, steps)
+		return a.repack(c, ops, steps)
 	}
-	if len(ops) == 0 && len(steps) == 0 && !slices.ContainsFunc(e.Ops, a.defers) {
-		return e, nil
+	defers := len(a.copying) > 0 && slices.ContainsFunc(e.Ops, a.defers)
+	if len(ops) == 0 && len(steps) == 0 && !defers {
+		return nil
 	}
 	e.Ops, e.Parts = a.log(a.takeSteps(a.appendDeferring(ops, c, 0, e.Ops), steps)), nil
-	return e, nil
+	return nil
 }
 
 // appendDeferring appends a commit's ops from a place on, and defers those on tables that are being
@@ -222,13 +230,34 @@ func (a *account) log(ops []entry.Op) []entry.Op {
 			ops = append(ops, entry.Op{Kind: entry.Truncate, Table: table.ID})
 		}
 	}
-	a.logged, a.due, a.voided = a.hidingUnpublished(a.unjudged()), false, nil
-	return append(ops, entry.Op{Kind: entry.SetCatalog, Catalog: a.logged})
+	op := a.setting(a.hidingUnpublished(a.unjudged()))
+	a.logged, a.due, a.voided = op.Catalog, false, nil
+	return append(ops, op)
+}
+
+// leastEditedTables is the size from which a catalog is logged as an edit. Tests edit all.
+const leastEditedTables = 100
+
+// setting gives the op that leads from the logged catalog to the next.
+//
+// A catalog has an edition only if all nodes keep the whole of it. One of 0.2.0 drops the fields that it does not know.
+func (a *account) setting(next *catalog.Catalog) entry.Op {
+	next = new(*next)
+	next.Stamp = new(*next.Stamp)
+	next.Stamp.Edition = 0
+	if a.mayEdit != nil && (len(next.Tables) >= leastEditedTables || invariants.Enabled) && a.mayEdit() {
+		a.editions++
+		next.Stamp.Edition = a.reader + a.editions
+	}
+	if a.logged.Stamp.Edition == 0 || next.Stamp.Edition == 0 {
+		return entry.Op{Kind: entry.SetCatalog, Catalog: next}
+	}
+	return entry.NewEdit(a.logged, next)
 }
 
 func (a *account) current(s Step) bool {
 	table := a.catalog.Table(s.Table)
-	return table != nil && table.Copying == s.Mark && s.Mark != 0
+	return table != nil && table.Copying == s.Mark && s.Mark != 0 && !slices.Contains(a.refreshing, s.Table)
 }
 
 func (a *account) takeSteps(ops []entry.Op, steps []Step) []entry.Op {

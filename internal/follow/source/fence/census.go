@@ -49,7 +49,8 @@ func (c *census) excuse(id uint32) {
 
 // add takes the next snapshot.
 func (c *census) add(next endings) {
-	ended := slices.Clone(c.latest.running)
+	begun := max(0, int(int32(next.unseenFrom-c.latest.unseenFrom)))
+	ended := append(make([]uint32, 0, len(c.latest.running)+begun), c.latest.running...)
 	for id := c.latest.unseenFrom; int32(id-next.unseenFrom) < 0; id++ {
 		ended = append(ended, id)
 	}
@@ -71,6 +72,9 @@ func (c *census) settle() {
 		c.counted, c.open = first.endings, c.open[1:]
 	}
 }
+
+// awaitsSender reports whether the stream is short of the last snapshot, and may yet bring every ID that holds up settle.
+func (c *census) awaitsSender() bool { return c.streamed < c.latest.written && len(c.missing()) == 0 }
 
 // missing lists the IDs that hold up settle although the stream has passed their snapshot.
 func (c *census) missing() (ids []uint32) {

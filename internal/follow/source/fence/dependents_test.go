@@ -13,9 +13,28 @@ import (
 
 func (r *rig) wantTruth() {
 	r.t.Helper()
-	if d := catalog.Changes(withoutMarks(r.truth()), withoutMarks(r.account.catalog)); d != nil {
+	want, got := r.truth(), r.account.catalog
+	if d := catalog.Changes(withoutMarks(want), withoutMarks(got)); d != nil {
 		r.t.Errorf("the catalog is wrong in %+v", d)
 	}
+	for _, table := range want.Tables {
+		if wanted, found := storage(want, table.ID), storage(got, table.ID); wanted != found {
+			r.t.Errorf("the rows of %s depend on %s, want %s", table.Name, found, wanted)
+		}
+	}
+}
+
+// storage prints all that decides whether a table is copied.
+func storage(cat *catalog.Catalog, id catalog.TableID) string {
+	if cat.Stamp.Rows[id] == nil {
+		return "nothing"
+	}
+	rows := cat.Stamp.Rows[id].Settled()
+	all := []any{cat.Table(id).Publication, rows}
+	for _, typ := range rows.Spelled {
+		all = append(all, cat.Stamp.Spellings[typ])
+	}
+	return string(asJSON(all))
 }
 
 // Each step changes descriptions that do not have the name of what it changes.
@@ -52,7 +71,7 @@ func TestANameThatPassedDuringTheFirstDescriptionIsPutRight(t *testing.T) {
 	_, err := conn.Exec(t.Context(), "SET search_path = pg_catalog;"+beginLook+"; SELECT")
 	check(t, err)
 	r.exec("ALTER FUNCTION shown RENAME TO passing")
-	cat, err := describeAll(t.Context(), conn, surveyOnce)
+	cat, err := Describe(t.Context(), conn, surveyOnce)
 	check(t, err)
 	r.exec("ALTER FUNCTION passing RENAME TO shown")
 	r.start(cat)

@@ -12,7 +12,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
-	"github.com/fanlight/fanlight/internal/follow/source/zones"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -21,11 +20,8 @@ const lockedText = "(locked, Fanlight will read it later)"
 
 // Describe gives the catalog at the snapshot of the transaction that conn is in, and ends that transaction.
 // It marks the tables that cannot be copied at that snapshot. The session must be new, since it shows the settings.
-func Describe(ctx context.Context, conn *pgx.Conn) (*catalog.Catalog, error) {
-	return describeAll(ctx, conn, zones.Survey)
-}
-
-func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Context, *pgx.Conn) (string, error)) (cat *catalog.Catalog, err error) {
+// The time zones come from survey, which is zones.Survey except in tests.
+func Describe(ctx context.Context, conn *pgx.Conn, survey func(context.Context, *pgx.Conn) (string, error)) (cat *catalog.Catalog, err error) {
 	if _, err := conn.Exec(ctx, "SAVEPOINT describing"); err != nil {
 		return nil, err
 	}
@@ -40,16 +36,16 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 		if stamp.Server, err = readServer(ctx, conn); err != nil {
 			return err
 		}
-		var shares map[share]int64
-		if stamp.Versions, shares, err = readVersions(ctx, conn); err != nil {
-			return err
-		}
-		in, err := readRelations(ctx, conn, shares)
+		d, err := readDigests(ctx, conn, nil)
 		if err != nil {
 			return err
 		}
-		stamp.Namesakes = in.namesakes()
-		if stamp.Known, err = readKnown(ctx, conn, nil); err != nil {
+		in, err := readRelations(ctx, conn, d, nil)
+		if err != nil {
+			return err
+		}
+		stamp.Versions, stamp.Namesakes = d.versions, in.namesakes()
+		if stamp.Known, err = readKnown(ctx, conn, nil, 0); err != nil {
 			return err
 		}
 		if settings, err = readFields(ctx, conn, settingsSQL); err != nil {
@@ -94,12 +90,15 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 // scope says what to describe again.
 type scope struct {
 	all bool
-	// names is for all that is no table, view, role or setting.
+	// names is for all that is no relation, role or setting.
 	names bool
 	// The relations are those with one of the bare names or in one of the places. ids lists those that exist.
 	bare   map[string]bool
 	places map[catalog.Place]bool
 	ids    []uint32
+	// covered is set if most tables are followed as they were. Of sequences and the like, only those named in others are then read.
+	covered *coveredBefore
+	others  []string
 }
 
 func (s scope) has(place catalog.Place) bool { return s.bare[place.Name] || s.places[place] }
@@ -133,17 +132,7 @@ type description struct {
 	fields fields
 	// builtins is read with the names.
 	builtins map[string]builtin
-	// coverage says which tables are followed, and rows what their rows depend on. A grant anywhere can change that.
-	coverage []coverage
-	rows     []byte
-	bounds   []printedBound
-}
-
-// coverage is a row of the view of that name.
-type coverage struct {
-	ID                   uint32
-	Partitioned          bool
-	Refusal, Publication string
+	coverage
 }
 
 func readDescription(ctx context.Context, conn *pgx.Conn, s scope) (d *description, err error) {
@@ -157,7 +146,7 @@ func readDescription(ctx context.Context, conn *pgx.Conn, s scope) (d *descripti
 		return nil, err
 	}
 	if s.all || s.names {
-		names, err := readFields(ctx, conn, "SELECT fanlight.described_names()")
+		names, err := readFields(ctx, conn, "SELECT fanlight.described_definitions()")
 		if err != nil {
 			return nil, err
 		}
@@ -166,21 +155,27 @@ func readDescription(ctx context.Context, conn *pgx.Conn, s scope) (d *descripti
 			return nil, err
 		}
 	}
-	rows, _ := conn.Query(ctx, "SELECT id, kind = 'p', coalesce(refusal, ''), coalesce(publication, '') FROM fanlight.coverage")
-	if d.coverage, err = pgx.CollectRows(rows, pgx.RowToStructByPos[coverage]); err != nil {
+	if err := d.readOthers(ctx, conn); err != nil {
 		return nil, err
 	}
-	rows, _ = conn.Query(ctx, boundsSQL)
-	if d.bounds, err = pgx.CollectRows(rows, pgx.RowToStructByPos[printedBound]); err != nil {
-		return nil, err
-	}
-	var ids []uint32
-	for _, c := range d.coverage {
-		if c.Refusal == "" && !c.Partitioned {
-			ids = append(ids, c.ID)
+	if s.covered != nil {
+		if err := json.Unmarshal(d.fields["tables"], &s.covered.described); err != nil {
+			return nil, err
 		}
 	}
-	return d, conn.QueryRow(ctx, rowsSQL, ids).Scan(&d.rows)
+	return d, d.readCoverage(ctx, conn, s.covered)
+}
+
+const othersSQL = "SELECT jsonb_build_object('relations', jsonb_agg(description)) FROM fanlight.described_others"
+
+func (d *description) readOthers(ctx context.Context, conn *pgx.Conn) error {
+	sql, args := othersSQL, []any{}
+	if d.covered != nil {
+		sql, args = sql+" WHERE name = ANY ($1::name[])", append(args, d.others)
+	}
+	others, err := readFields(ctx, conn, sql, args...)
+	maps.Copy(d.fields, others)
+	return err
 }
 
 // assemble gives old with the described parts replaced, and completes stamp for it. It sets no marks.
@@ -213,14 +208,17 @@ func (d *description) assemble(old *catalog.Catalog, stamp *catalog.Stamp, setti
 	slices.SortFunc(cat.Views, func(a, b *catalog.View) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Schema, b.Schema))
 	})
+	slices.SortFunc(cat.Relations, func(a, b *catalog.Relation) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Schema, b.Schema))
+	})
 	cat.Stamp = stamp
 	return cat, d.cover(cat)
 }
 
-// otherFields gives the document of a catalog without its tables and views.
+// otherFields gives the document of a catalog without its relations.
 func otherFields(cat *catalog.Catalog) (document fields, err error) {
 	rest := *cat
-	rest.Tables, rest.Views, rest.Stamp, rest.Doubt = nil, nil, nil, nil
+	rest.Tables, rest.Views, rest.Relations, rest.Stamp, rest.Doubt = nil, nil, nil, nil, nil
 	text, err := rest.Encode()
 	if err == nil {
 		err = json.Unmarshal(text, &document)
@@ -239,40 +237,12 @@ func keepOthers(cat, old *catalog.Catalog, described scope) {
 			cat.Views = append(cat.Views, view)
 		}
 	}
-}
-
-func followed(table *catalog.Table) bool { return table.Unsupported == "" && !table.Partitioned }
-
-func (d *description) cover(cat *catalog.Catalog) error {
-	tables := tablesByID(cat)
-	for _, c := range d.coverage {
-		if table := tables[catalog.TableID(c.ID)]; table != nil {
-			table.Unsupported, table.Publication, table.Copying = c.Refusal, "", 0
-			if c.Refusal == "" && keyedByNames(table) {
-				table.Unsupported = "its rows are identified by a column such as regclass, whose text changes when an object is renamed"
-			}
-			if followed(table) {
-				table.Publication = c.Publication
-			}
+	read := setOf(described.others)
+	for _, other := range old.Relations {
+		if described.covered != nil && !read[other.Name] {
+			cat.Relations = append(cat.Relations, other)
 		}
 	}
-	for _, b := range d.bounds {
-		if table := tables[catalog.TableID(b.ID)]; table != nil && table.Bound == nil {
-			table.Bound = b.of(table)
-		}
-	}
-	err := json.Unmarshal(d.rows, cat.Stamp)
-	maps.DeleteFunc(cat.Stamp.Rows, func(id catalog.TableID, _ *catalog.Rows) bool { return tables[id] == nil || !followed(tables[id]) })
-	return err
-}
-
-func keyedByNames(table *catalog.Table) bool {
-	for i, column := range table.Columns {
-		if column.Type.Naming && !table.Partitioned && (len(table.Key) == 0 || slices.Contains(table.Key, i)) {
-			return true
-		}
-	}
-	return false
 }
 
 func tablesByID(cat *catalog.Catalog) map[catalog.TableID]*catalog.Table {
@@ -286,7 +256,7 @@ func tablesByID(cat *catalog.Catalog) map[catalog.TableID]*catalog.Table {
 // unread names the objects whose descriptions are incomplete.
 func unread(cat *catalog.Catalog) []string {
 	locked := func(text []byte) bool { return bytes.Contains(text, []byte(lockedText)) }
-	return slices.Concat(bareNames(relationsWhere(cat, locked)), namesWhere(cat.Functions, func(f *catalog.Function) string { return f.Name }, locked),
+	return slices.Concat(bareNames(texts{}.relationsWhere(cat, locked)), namesWhere(cat.Functions, func(f *catalog.Function) string { return f.Name }, locked),
 		namesWhere(cat.Domains, func(d *catalog.Domain) string { return d.Name }, locked))
 }
 

@@ -60,10 +60,13 @@ func (f *Fence) awaitsWriters() bool {
 	return f.unseenDeadRows != nil || slices.ContainsFunc(f.watch.read[:], func(c readCatalog) bool { return c.rose || len(c.writers) > 0 })
 }
 
+// needsLocks reports whether each tick must list the locks.
+func (f *Fence) needsLocks() bool { return f.awaitsWriters() || len(f.account.materialized) > 0 }
+
 // snapshotSufficesPast gives the position that the log must be past for the next tick to do without the locks.
-// Whatever waits for writers to end needs them, and so does the floor now and then.
+// The floor needs them now and then.
 func (f *Fence) snapshotSufficesPast() lsn.Position {
-	if f.awaitsWriters() || len(f.held) == 0 || f.blocked > 0 || time.Since(f.listedAt) >= idleEvery || slices.ContainsFunc(f.held, f.watch.mayChangeCatalog) {
+	if f.needsLocks() || len(f.held) == 0 || f.blocked > 0 || time.Since(f.listedAt) >= idleEvery || slices.ContainsFunc(f.held, f.watch.mayChangeCatalog) {
 		return never
 	}
 	return f.held[len(f.held)-1].Position

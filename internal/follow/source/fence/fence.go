@@ -28,7 +28,6 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
-	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -57,11 +56,12 @@ type Config struct {
 	// Catalog is the one at Head. Commits up to there pass as they are.
 	Head    lsn.Position
 	Catalog *catalog.Catalog
-	In      *queue.Queue[*decode.Commit]
-	Out     *queue.Queue[*entry.Entry]
+	In, Out *queue.Queue[*decode.Commit]
 	// Expect is told each catalog under which the next commits will probably pass.
 	Expect func(*catalog.Catalog)
 	Seals  decode.ClusterSeals
+	// MayEdit, if set, reports whether all who get the entries can read an edit in place of a whole catalog.
+	MayEdit func() bool
 }
 
 // Fence turns commits into entries that have the catalog, its doubts and the copies of tables.
@@ -81,6 +81,7 @@ type Fence struct {
 	account *account
 	// inventory goes with the account's stamp. It is nil until the first look.
 	inventory *inventory
+	texts     texts
 	// held has arrived and not passed. blocked counts the ticks since the last that passed any of it.
 	held      []*decode.Commit
 	heldBytes int
@@ -110,11 +111,13 @@ type Fence struct {
 
 // New makes a fence, which does nothing until Run.
 func New(config Config) *Fence {
+	account := newAccount(config.Catalog, rand.Uint64()|1)
+	account.mayEdit = config.MayEdit
 	return &Fence{
 		config: config, pool: config.Lookout.pool, nudger: newNudger(), pace: rate.NewLimiter(rate.Every(describeEvery), describeBurst),
 		tickPace: rate.NewLimiter(rate.Every(tickEvery), tickBurst), surveyor: newSurveyor(config.Catalog.Zones),
-		account: newAccount(config.Catalog, rand.Uint64()|1), passed: config.Catalog, changed: make(chan struct{}), stirred: make(chan struct{}, 1),
-		labelSearchLimit: labelSearchLimit,
+		account: account, passed: config.Catalog, changed: make(chan struct{}), stirred: make(chan struct{}, 1),
+		labelSearchLimit: labelSearchLimit, texts: texts{},
 	}
 }
 
@@ -188,6 +191,9 @@ func (f *Fence) take() (int, error) {
 func (f *Fence) patience() time.Duration {
 	counts := f.counting.census != nil
 	switch {
+	case len(f.held) == 0 && counts && f.counting.dammed(f.counting.census.latest.running, time.Now()):
+		// The first commit will need a snapshot from just after it. While commits flow, a read comes sooner than this.
+		return 2 * glanceEvery
 	case len(f.held) == 0 && counts:
 		return stirredEvery
 	case len(f.held) == 0:
@@ -254,6 +260,9 @@ func (f *Fence) round(ctx context.Context) (int, error) {
 		return 0, f.failures.excuse(ctx, f.watch.conn, err)
 	}
 	f.owed = alarm{}
+	if f.account.noteRefreshes(t.rewritten) {
+		f.nudger.wantEntry()
+	}
 	if t.unseenFrom == 0 {
 		f.floor, f.listedAt = t.floor, f.tickedAt
 	}
@@ -290,10 +299,9 @@ func (f *Fence) cleared(t *tick) int {
 }
 
 func (f *Fence) pass(ctx context.Context, n int) (err error) {
-	entries, bytes, waited := make([]*entry.Entry, 0, n), 0, false
+	passed, bytes, waited := make([]*decode.Commit, 0, n), 0, false
 	var sent []func()
 	for _, c := range f.held[:n] {
-		e := c.Entry
 		if c.Position > f.config.Head {
 			if OpenDuringChange(c.SentFrom, f.account.catalog) {
 				err = ErrOpenDuringChange
@@ -301,21 +309,23 @@ func (f *Fence) pass(ctx context.Context, n int) (err error) {
 			}
 			var steps []Step
 			if p := f.parcelFor(c); p != nil {
-				steps, sent = p.steps, append(sent, func() { p.sent <- c.Position })
+				position := c.Position
+				steps, sent = p.steps, append(sent, func() { p.sent <- position })
 			}
-			if e, err = f.account.pass(c, steps); err != nil {
+			if err = f.account.pass(c, steps); err != nil {
 				break
 			}
 			waited = f.account.waits(c.Position)
 		}
-		entries, bytes = append(entries, e), bytes+c.Bytes()
+		passed, bytes = append(passed, c), bytes+c.Bytes()
+		c.DropMessages()
 	}
 	f.held, f.heldBytes = slices.Delete(f.held, 0, n), f.heldBytes-bytes
 	if f.announce(); waited {
 		f.nudger.wantEntry()
 	}
-	if len(entries) > 0 {
-		err = errors.Join(err, f.config.Out.Put(ctx, bytes, entries...))
+	if len(passed) > 0 {
+		err = errors.Join(err, f.config.Out.Put(ctx, bytes, passed...))
 	}
 	for _, tell := range sent {
 		tell()

@@ -53,7 +53,7 @@ type tableHistory struct {
 	// columns has an item for each of oldColumns.
 	oldColumns, newColumns []columnRow
 	columns                []rowHistory
-	// formerNames are those that its columns had before the last look.
+	// formerNames are those that its columns had before the last look, or between the two.
 	formerNames []string
 	// deadRows counts those of its columns, and deadByName those under any name that they are known to have had.
 	// They are counted only if a column is new or has changed.
@@ -74,12 +74,7 @@ type tableVerdict struct {
 }
 
 func (h *tableHistory) judge() tableVerdict {
-	named := 0
-	for _, dead := range h.deadByName {
-		named += dead
-	}
-	if h.rest != 0 || h.deadRows != named || h.row.judge(knownUpdates(h.old, h.now)) == unknown || h.mayBeRecomputed() ||
-		slices.ContainsFunc(h.newColumns[len(h.oldColumns):], func(c columnRow) bool { return c.Dropped }) {
+	if h.rest != 0 || !h.knowsAllNames() || h.row.judge(knownUpdates(h.old, h.now)) == unknown || h.mayBeRecomputed() {
 		return tableVerdict{answer: unknown}
 	}
 	v, plain := tableVerdict{answer: changed, dropped: map[int]string{}}, true
@@ -108,6 +103,20 @@ func (h *tableHistory) judge() tableVerdict {
 		v.dropped = nil
 	}
 	return v
+}
+
+// knowsAllNames reports whether deadByName has every name that a column has had. One that came and went has left a dead row.
+func (h *tableHistory) knowsAllNames() bool {
+	named, fleeting := 0, 0
+	for _, dead := range h.deadByName {
+		named += dead
+	}
+	for _, c := range h.newColumns[len(h.oldColumns):] {
+		if c.Dropped {
+			fleeting++
+		}
+	}
+	return named == h.deadRows && named >= fleeting
 }
 
 // mayBeRecomputed reports whether a rewrite may have given rows new values, which changes a column. One that only puts

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
-	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 // parts ticks, and tells what is then in doubt: a bare name, or schema.name with any +column or @grantee. It ends the doubts.
@@ -78,7 +77,10 @@ var partCases = [][]string{
 	// Each of these ends as one above does, but had a third state.
 	{"public.teams", "REVOKE SELECT ON teams FROM authenticated", "GRANT SELECT ON teams TO authenticated"},
 	{"public.notes public.notes+c", "ALTER TABLE notes DISABLE ROW LEVEL SECURITY", "ALTER TABLE notes ENABLE ROW LEVEL SECURITY, ADD c int"},
-	{"public.notes public.notes+c", "ALTER TABLE notes ADD code int", "ALTER TABLE notes RENAME code TO c"},
+	{"public.notes+c public.notes+code", "ALTER TABLE notes ADD code int", "ALTER TABLE notes RENAME code TO c"},
+	{"public.notes+co public.notes+code", "ALTER TABLE notes ADD code int, ADD co int", "ALTER TABLE notes DROP code, DROP co"},
+	{"public.notes+code", "ALTER TABLE notes ADD code int; ALTER TABLE notes DROP code", "VACUUM pg_attribute"},
+	{"public.notes", "ALTER TABLE notes ADD code int, ADD códe int", "ALTER TABLE notes DROP code, DROP códe"},
 	{"public.notes public.notes+c", "ALTER TABLE notes ADD c int, OWNER TO barred", "ALTER TABLE notes OWNER TO clerk", "VACUUM pg_class"},
 	{"public.notes public.notes+c", "ALTER TABLE notes ADD c int, OWNER TO barred", "ALTER TABLE notes OWNER TO clerk", "VACUUM FULL pg_class"},
 	{"public.notes public.notes+c", "ALTER POLICY seen ON notes TO barred", "ALTER POLICY seen ON notes TO PUBLIC; ALTER TABLE notes ADD c int"},
@@ -86,7 +88,7 @@ var partCases = [][]string{
 	{"public.notes+a public.notes+c", "GRANT SELECT (a) ON notes TO barred", "REVOKE SELECT (a) ON notes FROM barred; ALTER TABLE notes ADD c int"},
 	{"notes", "CREATE POLICY adding ON notes USING (true)", "DROP POLICY adding ON notes; CREATE POLICY adding ON notes FOR UPDATE USING (true)"},
 	{"public.notes", "REVOKE SELECT ON notes FROM authenticated", "GRANT SELECT ON notes TO authenticated; TRUNCATE notes"},
-	{"public.notes", "ALTER TABLE notes RENAME a TO code", "ALTER TABLE notes RENAME code TO a"},
+	{"public.notes+a public.notes+code", "ALTER TABLE notes RENAME a TO code", "ALTER TABLE notes RENAME code TO a"},
 	{"public.notes+a", "ALTER TABLE notes ALTER a SET NOT NULL", "ALTER TABLE notes ALTER a DROP NOT NULL"},
 	{"public.notes+a public.notes+b", "ALTER TABLE notes DROP a", "", "ALTER TABLE notes RENAME b TO a", "ALTER TABLE notes RENAME a TO b"},
 	{"public.a public.b public.visits", newBranch, "INSERT INTO visits VALUES (1)"},
@@ -119,10 +121,23 @@ func TestOnlyWhatAChangeConcernsIsDoubted(t *testing.T) {
 			if got != c[0] {
 				t.Errorf("found %q, want %q", got, c[0])
 			}
-			if d := catalog.Changes(withoutMarks(r.truth()), withoutMarks(r.account.catalog)); d != nil {
-				t.Errorf("the catalog is wrong in %+v", d)
-			}
+			r.wantTruth()
 		})
+	}
+}
+
+func TestTheNextMigrationsUpdatesAreNotCounted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	for _, c := range [][2]string{
+		{"public.teams@barred", "GRANT SELECT ON teams TO barred"},
+		{"public.teams", "REVOKE SELECT ON teams FROM barred; GRANT SELECT ON teams TO barred"},
+	} {
+		r.exec(c[1], "BEGIN; GRANT INSERT ON teams TO barred; REVOKE INSERT ON teams FROM barred")
+		if got := r.parts(); got != c[0] {
+			t.Errorf("after %q found %q", c[1], got)
+		}
+		r.exec("ROLLBACK")
 	}
 }
 

@@ -69,11 +69,11 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 	if err := f.watch.askVersioned(ctx); err != nil {
 		return nil, err
 	}
-	found = &finding{before: f.account.catalog, earlier: f.inventory, changes: changes{}, passing: changes{}}
+	found = &finding{before: f.account.catalog, earlier: f.inventory, texts: f.texts, changes: changes{}, passing: changes{}}
 	if _, err = conn.Exec(ctx, anyPlan); err != nil {
 		return nil, err
 	}
-	if found.versions, found.shares, err = readVersions(ctx, conn); err != nil {
+	if found.digests, err = readDigests(ctx, conn, cmp.Or(f.inventory, &inventory{}).digests); err != nil {
 		return nil, err
 	}
 	found.changes.addVersions(found.before.Stamp.Versions, found.versions)
@@ -121,8 +121,8 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 
 // conclude ends the transaction of a look that has nothing to learn.
 func (f *finding) conclude(ctx context.Context, conn *pgx.Conn) (err error) {
-	if f.earlier == nil {
-		if f.inventory, err = readInventory(ctx, conn, f.shares, nil); err != nil {
+	if f.allMoved {
+		if f.inventory, err = readInventory(ctx, conn, f.digests, f.earlier); err != nil {
 			return err
 		}
 	}
@@ -132,15 +132,16 @@ func (f *finding) conclude(ctx context.Context, conn *pgx.Conn) (err error) {
 
 // describe ends the work of a look's transaction.
 func (f *finding) describe(ctx context.Context, conn *pgx.Conn) (_ *description, err error) {
-	if f.inventory, err = readInventory(ctx, conn, f.shares, f.earlier); err != nil {
+	if f.inventory, err = readInventory(ctx, conn, f.digests, f.earlier); err != nil {
 		return nil, err
 	}
 	if err = f.readHistories(ctx, conn); err != nil {
 		return nil, err
 	}
-	if f.known, err = readKnown(ctx, conn, f.before.Stamp.Known); err != nil {
+	if f.known, err = readKnown(ctx, conn, f.before.Stamp.Known, f.knownUntil()); err != nil {
 		return nil, err
 	}
+	f.inventory.knowsRows = true
 	rows, _ := conn.Query(ctx, relabelledSQL)
 	if f.relabelled, err = pgx.CollectRows(rows, pgx.RowTo[string]); err != nil {
 		return nil, err
@@ -179,7 +180,9 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	var loaded time.Time
 	var settingsErr error
 	var beside sync.WaitGroup
-	beside.Go(func() { settings, loaded, settingsErr = f.readSettings(ctx, found.reloaded) })
+	if !found.onlyRelationsChanged() {
+		beside.Go(func() { settings, loaded, settingsErr = f.readSettings(ctx, found.reloaded) })
+	}
 	read, err := found.describe(ctx, conn)
 	_, endErr := conn.Exec(ctx, "ROLLBACK")
 	beside.Wait()
@@ -189,6 +192,11 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	stamp := &catalog.Stamp{Versions: found.versions, Known: found.known, Server: f.watch.server, LoadedMicros: found.before.Stamp.LoadedMicros}
 	stamp.Namesakes = found.inventory.namesakes()
 	cat, err := read.assemble(found.before, stamp, settings)
+	if err == nil && settings == nil && found.bearsOnSettings(cat) {
+		if settings, _, err = f.readSettings(ctx, false); err == nil {
+			cat, err = read.assemble(found.before, stamp, settings)
+		}
+	}
 	if err != nil {
 		return err
 	}

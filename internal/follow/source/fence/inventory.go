@@ -3,7 +3,9 @@ package fence
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -20,14 +22,9 @@ type inventory struct {
 	// columns has those of each table, and formerNames the names that they have had and that still have dead rows.
 	columns     map[uint32][]columnRow
 	formerNames map[uint32][]string
-	// shares has each relation's part of the versions of its name.
-	shares map[share]int64
-}
-
-// share is the rows of one kind, kindRelation or kindDetail, that belong to a relation.
-type share struct {
-	kind     string
-	relation uint32
+	// knowsRows is set if the stamp's Known was read in the same snapshot.
+	knowsRows bool
+	*digests
 }
 
 // relation is a row of pg_class.
@@ -51,6 +48,11 @@ type columnRow struct {
 
 func (r relation) place() catalog.Place { return catalog.Place{Schema: r.Schema, Name: r.Name} }
 
+// plain reports whether it is a table of the application's, or nothing.
+func (r relation) plain() bool {
+	return r.ID == 0 || r.IsTable && r.Schema != "information_schema" && !strings.HasPrefix(r.Schema, "pg_")
+}
+
 // preset is a row of pg_db_role_setting. RoleName is empty for everyone's.
 type preset struct {
 	Role, Database uint32
@@ -60,26 +62,32 @@ type preset struct {
 	Bearing string
 }
 
-// readRelations gives an inventory without columns or settings.
-func readRelations(ctx context.Context, conn *pgx.Conn, shares map[share]int64) (*inventory, error) {
-	rows, _ := conn.Query(ctx, relationsSQL)
-	relations, err := pgx.CollectRows(rows, pgx.RowToStructByPos[relation])
-	if err != nil {
-		return nil, err
+// readRelations gives an inventory without columns or settings. The digests were read against those of earlier.
+func readRelations(ctx context.Context, conn *pgx.Conn, d *digests, earlier *inventory) (*inventory, error) {
+	in := &inventory{relations: map[uint32]relation{}, digests: d}
+	var rows pgx.Rows
+	if d.allMoved {
+		rows, _ = conn.Query(ctx, relationsSQL)
+	} else {
+		in.relations = maps.Clone(earlier.relations)
+		rows, _ = conn.Query(ctx, relationsSQL+" AND c.oid = ANY ($1::oid[])", d.moved)
 	}
-	in := &inventory{relations: make(map[uint32]relation, len(relations)), shares: shares}
+	for _, id := range d.moved {
+		delete(in.relations, id)
+	}
+	relations, err := pgx.CollectRows(rows, pgx.RowToStructByPos[relation])
 	for _, r := range relations {
 		in.relations[r.ID] = r
 	}
-	return in, nil
+	return in, err
 }
 
-func readInventory(ctx context.Context, conn *pgx.Conn, shares map[share]int64, earlier *inventory) (*inventory, error) {
-	in, err := readRelations(ctx, conn, shares)
+func readInventory(ctx context.Context, conn *pgx.Conn, d *digests, earlier *inventory) (*inventory, error) {
+	in, err := readRelations(ctx, conn, d, earlier)
 	if err != nil {
 		return nil, err
 	}
-	if err := in.readColumns(ctx, conn, cmp.Or(earlier, &inventory{})); err != nil {
+	if err := in.readColumns(ctx, conn, cmp.Or(earlier, &inventory{digests: &digests{}})); err != nil {
 		return nil, err
 	}
 	rows, _ := conn.Query(ctx, presetsSQL)
@@ -95,7 +103,7 @@ func (in *inventory) readColumns(ctx context.Context, conn *pgx.Conn, earlier *i
 		if names := earlier.formerNames[id]; names != nil {
 			in.formerNames[id] = names
 		}
-		if own := (share{kindRelation, id}); earlier.shares[own] == in.shares[own] {
+		if earlier.shares[id].own == in.shares[id].own {
 			in.columns[id] = earlier.columns[id]
 		} else if r.IsTable {
 			unread = append(unread, id)
@@ -113,8 +121,8 @@ func (in *inventory) readColumns(ctx context.Context, conn *pgx.Conn, earlier *i
 func (in *inventory) namesakes() map[string][]int64 {
 	byName := map[string][]int64{}
 	for id, r := range in.relations {
-		if version, found := in.shares[share{kindRelation, id}]; found {
-			byName[r.Name] = append(byName[r.Name], version)
+		if s, found := in.shares[id]; found {
+			byName[r.Name] = append(byName[r.Name], s.own)
 		}
 	}
 	for name, versions := range byName {
@@ -135,7 +143,7 @@ func (f *finding) placeByStamp(names []string) (places []catalog.Place, left []s
 	stamp, asked := f.before.Stamp, setOf(names)
 	same, narrowed := map[catalog.Place]bool{}, map[string]bool{}
 	for id, r := range f.inventory.relations {
-		version := f.shares[share{kindRelation, id}]
+		version := f.shares[id].own
 		known := version != 0 && (stamp.Versions[kindRelation+" "+r.Name] == version || slices.Contains(stamp.Namesakes[r.Name], version))
 		if known && asked[r.Name] && !slices.Contains(f.passing[kindRelation], r.Name) {
 			same[r.place()], narrowed[r.Name] = true, true
@@ -154,13 +162,11 @@ func (f *finding) placeByStamp(names []string) (places []catalog.Place, left []s
 
 // changedSince lists the relations that have come or gone, or whose rows of a kind have other versions.
 func (in *inventory) changedSince(earlier *inventory, kind string) (ids []uint32) {
-	for _, side := range []*inventory{earlier, in} {
-		for s := range side.shares {
-			if s.kind == kind && earlier.shares[s] != in.shares[s] {
-				ids = append(ids, s.relation)
-			}
-		}
+	ids = slices.Clone(in.moved)
+	if in.allMoved {
+		ids = slices.AppendSeq(slices.Collect(maps.Keys(earlier.shares)), maps.Keys(in.shares))
 	}
+	ids = slices.DeleteFunc(ids, func(id uint32) bool { return earlier.shares[id].of(kind) == in.shares[id].of(kind) })
 	slices.Sort(ids)
 	return slices.Compact(ids)
 }

@@ -15,9 +15,10 @@ const databaseOwner = "pg_database_owner"
 
 // finding is what a look knows before it describes anything.
 type finding struct {
-	before   *catalog.Catalog
-	versions map[string]int64
-	known    map[string]string
+	before *catalog.Catalog
+	*digests
+	texts texts
+	known map[string]string
 	// passing has those of changes that dead rows have shown.
 	changes, passing changes
 	newcomers        newcomers
@@ -26,7 +27,6 @@ type finding struct {
 	users    []uint32
 	// earlier is the inventory of the last look, if this reader made that. This look takes one if it has anything to learn.
 	earlier, inventory *inventory
-	shares             map[share]int64
 	// tables and presets have the histories of changed tables, and of roles' changed settings, as far as those are known.
 	tables   map[catalog.TableID]*tableHistory
 	presets  map[string][]*presetHistory
@@ -130,7 +130,7 @@ func (f *finding) scope() scope {
 	}
 	if len(changed)+len(relations) > 0 {
 		byName, byPlace := mentions(changed), mentionsRelations(f.places(relations))
-		places = append(places, relationsWhere(f.before, func(text []byte) bool { return byName(text) || byPlace(text) })...)
+		places = append(places, f.texts.relationsWhere(f.before, func(text []byte) bool { return byName(text) || byPlace(text) })...)
 	}
 	s := scope{bare: setOf(bare), places: setOf(places)}
 	for id, r := range f.inventory.relations {
@@ -138,11 +138,25 @@ func (f *finding) scope() scope {
 			s.ids = append(s.ids, id)
 		}
 	}
-	s.names = len(c[kindName])+len(c[kindCast])+len(c[kindOrder]) > 0 ||
-		slices.ContainsFunc(c[kindRelation], f.cameOrWent(kindRelation)) || slices.ContainsFunc(c[kindOther], f.cameOrWent(kindOther))
+	s.others = slices.Concat(c[kindRelation], c[kindOther], c[kindName])
+	// The row type of an extension's view is listed with the names, as is that of a table in a schema of the server's.
+	s.names = len(c[kindName])+len(c[kindCast])+len(c[kindOrder]) > 0 || slices.ContainsFunc(relationNames, f.cameOrWent(kindRelation)) ||
+		slices.ContainsFunc(relations, func(id uint32) bool { return !f.earlier.relations[id].plain() || !f.inventory.relations[id].plain() })
+	// ALTER EXTENSION moves a view to the others, or back, and changes no version. Read in only one of the
+	// two lists, it could end up in neither, and no longer hide a namesake.
+	for _, id := range s.ids {
+		if r := f.inventory.relations[id]; !r.IsTable {
+			s.others, s.names = append(s.others, r.Name), true
+		}
+	}
+	// A role, a publication or an old schema can bear on any table.
+	oldSchema := func(name string) bool { return f.before.Schema(name) != nil }
+	if !f.allMoved && len(c[kindRole])+len(c[kindRoleName])+len(c[kindOwner]) == 0 && !slices.ContainsFunc(c[kindName], oldSchema) {
+		s.covered = &coveredBefore{catalog: f.before, moved: slices.Concat(f.moved, s.ids), namesChanged: len(c[kindName])+len(c[kindCast]) > 0}
+	}
 	if words := slices.Concat(changed, c[kindRelation], doubted.Names); !s.names && len(words) > 0 {
 		rest := *f.before
-		rest.Tables, rest.Views, rest.Roles, rest.Stamp, rest.Doubt = nil, nil, nil, nil, nil
+		rest.Tables, rest.Views, rest.Relations, rest.Roles, rest.Stamp, rest.Doubt = nil, nil, nil, nil, nil, nil
 		s.names = mentions(words)(asJSON(&rest))
 	}
 	return s
@@ -197,7 +211,7 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 	roles := catalog.Doubt{Reason: catalog.ReasonRoles, Roles: c[kindRole]}
 	if len(c[kindOwner]) > 0 {
 		roles.Roles = append(roles.Roles, databaseOwner)
-		roles.Names = bareNames(relationsWhere(after, mentions([]string{databaseOwner})))
+		roles.Names = bareNames(f.texts.relationsWhere(after, mentions([]string{databaseOwner})))
 	}
 	settings := slices.DeleteFunc(slices.Clone(c[kindSettings]), func(role string) bool { return f.settingsOf(role) == unchanged })
 	doubt := catalog.QueryDifferences(withoutMarks(f.before), f.newcomers.leftOut(withoutMarks(after))).Join(catalog.DoubtOfParts(parts))

@@ -42,8 +42,24 @@ func (n numbered) statement(sql string) string {
 	return strings.NewReplacer("CATALOG", n.name, "IDENTITY", cmp.Or(n.identity, "oid"), "INDEX", cmp.Or(n.index, n.name+"_oid_index")).Replace(sql)
 }
 
+// A long multirange only has the new rows appended, each look's after a space, until there have been maxAppended of those.
+const (
+	longKnownBytes = 4 << 10
+	maxAppended    = 200
+	newRowsSQL     = `SELECT coalesce(string_agg(concat(',[', IDENTITY, ',', IDENTITY, ']'), ''), '') FROM CATALOG
+		WHERE age(xmin) <= (SELECT age($1::xid)) AND (IDENTITY >= 16384) IS TRUE`
+)
+
+// knownUntil gives a transaction before which the stamp knows every row, or zero.
+func (f *finding) knownUntil() uint32 {
+	if f.allMoved || !f.earlier.knowsRows {
+		return 0
+	}
+	return uint32(f.earlier.unseenFrom)
+}
+
 // readKnown gives the next catalog.Stamp.Known, in the transaction that read its versions.
-func readKnown(ctx context.Context, conn *pgx.Conn, before map[string]string) (map[string]string, error) {
+func readKnown(ctx context.Context, conn *pgx.Conn, before map[string]string, until uint32) (map[string]string, error) {
 	var release int
 	if err := conn.QueryRow(ctx, "SELECT to_number(current_setting('server_version_num'), '999999')::int / 10000").Scan(&release); err != nil {
 		return nil, err
@@ -51,7 +67,15 @@ func readKnown(ctx context.Context, conn *pgx.Conn, before map[string]string) (m
 	known := map[string]string{}
 	var batch pgx.Batch
 	for _, n := range numberedCatalogs {
-		if release >= n.since {
+		switch old := before[n.name]; {
+		case until != 0 && len(old) >= longKnownBytes && strings.Count(old, " ") < maxAppended:
+			batch.Queue(n.statement(newRowsSQL), until).QueryRow(func(row pgx.Row) error {
+				var added string
+				err := row.Scan(&added)
+				known[n.name] = strings.TrimSuffix(old, "}") + " " + added + "}"
+				return err
+			})
+		case release >= n.since:
 			batch.Queue(n.statement(knownSQL), cmp.Or(before[n.name], "{}")).QueryRow(func(row pgx.Row) error {
 				var ids string
 				err := row.Scan(&ids)

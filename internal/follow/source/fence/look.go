@@ -77,22 +77,6 @@ func cameOrWent(before, after map[string]int64, kind, name string) bool {
 	return was != is
 }
 
-// readVersions gives a stamp's Versions, and each relation's shares of them.
-func readVersions(ctx context.Context, conn *pgx.Conn) (versions map[string]int64, shares map[share]int64, err error) {
-	versions, shares = map[string]int64{}, map[share]int64{}
-	var s share
-	var name string
-	var version int64
-	rows, _ := conn.Query(ctx, versionsSQL)
-	_, err = pgx.ForEachRow(rows, []any{&s.kind, &name, &s.relation, &version}, func() error {
-		if versions[s.kind+" "+name] ^= version; s.kind == kindRelation || s.kind == kindDetail {
-			shares[s] = version
-		}
-		return nil
-	})
-	return versions, shares, err
-}
-
 // touch adds to an alarm the tables that may have changed since it was last called. That must be before the
 // snapshot of their versions is taken.
 func (w *watch) touch(ctx context.Context, a *alarm) error {

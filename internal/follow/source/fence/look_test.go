@@ -1,11 +1,9 @@
 package fence
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -96,29 +94,13 @@ func (r *rig) truth() *catalog.Catalog {
 	defer conn.Close(r.t.Context())
 	_, err := conn.Exec(r.t.Context(), "SET search_path = pg_catalog; "+beginLook)
 	check(r.t, err)
-	cat, err := describeAll(r.t.Context(), conn, surveyOnce)
+	cat, err := Describe(r.t.Context(), conn, surveyOnce)
 	check(r.t, err)
 	return cat
 }
 
-// surveyed holds for every server of these tests, since they read the same zone files.
-var surveyed struct {
-	sync.Mutex
-	zones *string
-}
-
-func surveyOnce(ctx context.Context, conn *pgx.Conn) (string, error) {
-	surveyed.Lock()
-	defer surveyed.Unlock()
-	if surveyed.zones == nil {
-		patches, err := zones.Survey(ctx, conn)
-		if err != nil {
-			return "", err
-		}
-		surveyed.zones = &patches
-	}
-	return *surveyed.zones, nil
-}
+// surveyOnce holds for every server of these tests, since they read the same zone files.
+var surveyOnce = pgtest.AskOnce(zones.Survey)
 
 // start replaces the fence with one that knows only a stored catalog.
 func (r *rig) start(cat *catalog.Catalog) {
@@ -134,7 +116,7 @@ func (r *rig) start(cat *catalog.Catalog) {
 func (r *rig) fenceFrom(cat *catalog.Catalog, head lsn.Position) *Fence {
 	return New(Config{
 		Lookout: NewLookout(r.pool), Head: head, Catalog: cat.Clone(),
-		In: queue.New[*decode.Commit](), Out: queue.New[*entry.Entry](), Expect: func(*catalog.Catalog) {},
+		In: queue.New[*decode.Commit](), Out: queue.New[*decode.Commit](), Expect: func(*catalog.Catalog) {},
 	})
 }
 

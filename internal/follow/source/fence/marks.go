@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -42,15 +43,27 @@ type tableChange struct {
 // noteEarlierColumns tells the decoder how to read the rows that were written before the look.
 func (c *tableChange) noteEarlierColumns() {
 	old, rows := c.oldRows, c.rows
+	rows.LongDropped = old.LongDropped
 	switch {
 	case rows.Columns == old.Columns:
 		rows.Earlier, rows.Dropped = old.Earlier, old.Dropped
 	case old.Earlier == nil:
 		rows.Earlier, rows.Dropped = append([]uint32{}, old.Types...), c.verdict.dropped
-	case old.Dropped != nil && len(old.Dropped) == 0:
-		rows.Earlier, rows.Dropped = old.Earlier, c.verdict.dropped
 	default:
-		rows.Earlier = old.Earlier
+		rows.Earlier, rows.LongDropped = old.Earlier, map[int]string{}
+		maps.Copy(rows.LongDropped, old.LongDropped)
+		maps.Copy(rows.LongDropped, old.Dropped)
+		if old.Dropped != nil { // The columns that were left have kept their names since Earlier.
+			rows.Dropped = c.verdict.dropped
+		}
+	}
+	// The log may leave out a generated column. One that has gone may have lost its expression first, and been sent.
+	const someType = 705
+	for i := range old.Formulas {
+		if _, generated := rows.Formulas[i]; !generated && i < len(rows.Earlier) && rows.Earlier[i] == 0 {
+			rows.Earlier = slices.Clone(rows.Earlier)
+			rows.Earlier[i] = someType
+		}
 	}
 }
 

@@ -32,15 +32,47 @@ func (f *finding) readHistories(ctx context.Context, conn *pgx.Conn) error {
 	for _, role := range f.changes[kindSettings] {
 		f.presets[role] = f.askPresets(&batch, role)
 	}
+	err := conn.SendBatch(ctx, &batch).Close()
+	for attempt := 0; attempt < 3 && err == nil; attempt++ { // The next migration can spoil a count.
+		err = f.searchNames(ctx, conn)
+	}
+	return err
+}
+
+// maxNameSearches bounds the tables whose dead rows a look spells out. Partitions share what one of them shows.
+const maxNameSearches = 8
+
+// searchNames finds the names that columns have had only between two looks. The counts alone prove that none is missing.
+func (f *finding) searchNames(ctx context.Context, conn *pgx.Conn) error {
+	var unexplained []*tableHistory
+	var searched []uint32
+	for _, h := range f.tables {
+		if !h.knowsAllNames() {
+			unexplained, searched = append(unexplained, h), append(searched, h.now.ID)
+		}
+	}
+	if len(unexplained) == 0 {
+		return nil
+	}
+	rows, _ := conn.Query(ctx, deadNamesSQL, searched[:min(len(searched), maxNameSearches)])
+	names, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return err
+	}
+	var batch pgx.Batch
+	for _, h := range unexplained {
+		h.formerNames = slices.Concat(h.formerNames, names)
+		f.askNames(&batch, h)
+	}
 	return conn.SendBatch(ctx, &batch).Close()
 }
 
 // askTable gives a history that the batch completes, or nil if none can be had.
 func (f *finding) askTable(batch *pgx.Batch, id uint32) *tableHistory {
-	old, now, own := f.earlier.relations[id], f.inventory.relations[id], share{kindRelation, id}
+	old, now := f.earlier.relations[id], f.inventory.relations[id]
 	h := &tableHistory{
 		old: old, now: now, oldColumns: f.earlier.columns[id], newColumns: f.inventory.columns[id], formerNames: f.earlier.formerNames[id],
-		rest: f.earlier.shares[own] ^ old.Version ^ f.inventory.shares[own] ^ now.Version,
+		rest: f.earlier.shares[id].own ^ old.Version ^ f.shares[id].own ^ now.Version,
 	}
 	if !old.IsTable || !now.IsTable || old.place() != now.place() || len(h.oldColumns) > len(h.newColumns) {
 		return nil
@@ -68,7 +100,7 @@ func (f *finding) askNames(batch *pgx.Batch, h *tableHistory) {
 	batch.Queue(columnNamesSQL, id, names) // This clears the dead rows that nobody needs.
 	batch.Queue(columnNamesSQL, id, names).QueryRow(func(row pgx.Row) error {
 		var counts []int
-		err := row.Scan(&h.deadRows, &counts)
+		err := row.Scan(&counts, &h.deadRows)
 		h.deadByName = map[string]int{}
 		delete(f.inventory.formerNames, id)
 		for i, dead := range counts {

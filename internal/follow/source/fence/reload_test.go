@@ -15,7 +15,7 @@ import (
 
 // beat passes a commit without rows, which logs the catalog if that is due.
 func (r *rig) beat(position lsn.Position) {
-	_, err := r.account.pass(&decode.Commit{Entry: &entry.Entry{Position: position}}, nil)
+	err := r.account.pass(&decode.Commit{Entry: &entry.Entry{Position: position}}, nil)
 	check(r.t, err)
 }
 
@@ -93,7 +93,7 @@ func TestASecondSetupDoubtsNoTableThatIsNamedLikeItsOwn(t *testing.T) {
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
 	r.exec("CREATE TABLE members (id int PRIMARY KEY); CREATE TABLE control (id int PRIMARY KEY); GRANT SELECT ON members, control TO anon")
 	r.settle()
-	_, err := setup.Install(t.Context(), r.url, setup.Options{})
+	_, err := setup.Install(t.Context(), r.url, setup.Options{KeepPassword: true})
 	check(t, err)
 	if got := strings.Fields(r.findings()); slices.ContainsFunc(got, func(name string) bool { return name[0] != '@' && name[0] != '+' && name != "fanlight" }) {
 		t.Errorf("found %q", got)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/follow/source/zones"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -56,7 +57,7 @@ func TestWhatIsDroppedDuringADescriptionIsLeftUnread(t *testing.T) {
 	_, err := conn.Exec(t.Context(), "SET search_path = pg_catalog;"+beginLook+"; SELECT")
 	check(t, err)
 	r.exec("DROP TYPE tone CASCADE")
-	cat, err := Describe(t.Context(), conn)
+	cat, err := Describe(t.Context(), conn, zones.Survey)
 	if check(t, err); cat.Doubt == nil || !strings.Contains(strings.Join(cat.Doubt.Names, " "), "quiet") {
 		t.Errorf("the doubt is %+v", cat.Doubt)
 	}

@@ -49,6 +49,8 @@ type watch struct {
 	server                        catalog.Server
 	// next is that of the last glance's snapshot.
 	next uint64
+	// database is the OID of the session's own.
+	database string
 	// pageBytes is the size of the log's pages.
 	pageBytes lsn.Position
 	// versioned is set if the session could read the roles' versions when it last tried.
@@ -81,6 +83,8 @@ type tick struct {
 	snapshot snapshot
 	// floor is as floorAt gives it. It counts only if the locks were listed.
 	floor uint32
+	// rewritten lists the relations that were locked as by the end of a refresh, if the locks were listed.
+	rewritten []uint32
 	// The rest was read after those.
 	alarm
 }
@@ -126,7 +130,8 @@ func newWatch(ctx context.Context, conn *pgx.Conn) (w *watch, err error) {
 	if _, err = conn.Exec(ctx, byIndex+";"+patient); err != nil {
 		return nil, err
 	}
-	if err = conn.QueryRow(ctx, "SELECT int8in(textout(current_setting('wal_block_size')))").Scan((*uint64)(&w.pageBytes)); err != nil {
+	const constants = "SELECT concat(oid), int8in(textout(current_setting('wal_block_size'))) FROM pg_database WHERE datname = current_database()"
+	if err = conn.QueryRow(ctx, constants).Scan(&w.database, (*uint64)(&w.pageBytes)); err != nil {
 		return nil, err
 	}
 	prepare := func(name, sql string) (statement *pgconn.StatementDescription) {
@@ -186,7 +191,7 @@ func (w *watch) tickPast(ctx context.Context, position lsn.Position) (t tick, er
 	send := func(statement *pgconn.StatementDescription, args ...[]byte) {
 		pipeline.SendQueryPrepared(statement.Name, args, nil, []int16{pgx.BinaryFormatCode})
 	}
-	send(w.running, strconv.AppendUint(nil, uint64(position), 10))
+	send(w.running, strconv.AppendUint(nil, uint64(position), 10), []byte(w.database))
 	pipeline.SendPipelineSync()
 	send(w.probes)
 	send(w.roles)
@@ -236,7 +241,7 @@ func (w *watch) tickPast(ctx context.Context, position lsn.Position) (t tick, er
 // scanEndings reads the answer to sql/running.sql.
 func (w *watch) scanEndings(pipeline *pgconn.Pipeline, t *tick) (err error) {
 	var encoded pgtype.UndecodedBytes
-	if err = w.scan(pipeline, (*uint64)(&t.written), &t.running, &encoded); err != nil {
+	if err = w.scan(pipeline, (*uint64)(&t.written), &t.running, &encoded, &t.rewritten); err != nil {
 		return err
 	}
 	t.snapshot, err = parseSnapshot(encoded)

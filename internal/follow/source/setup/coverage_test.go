@@ -60,20 +60,66 @@ func TestRefusalsGiveTheirReason(t *testing.T) {
 	pgtest.Exec(t, superuser, "ALTER ROLE app NOBYPASSRLS; CREATE TABLE theirs (id int PRIMARY KEY); GRANT SELECT ON theirs TO PUBLIC")
 	pgtest.Exec(t, db, `ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO anon;
 		CREATE UNLOGGED TABLE unlogged (); CREATE MATERIALIZED VIEW stored AS SELECT 1; CREATE TABLE secret ();
+		CREATE MATERIALIZED VIEW hollow AS SELECT 1 WITH NO DATA; CREATE MATERIALIZED VIEW secrets AS SELECT 1;
+		CREATE MATERIALIZED VIEW closed AS SELECT 1; REVOKE ALL ON closed FROM anon;
 		CREATE TABLE guarded (); ALTER TABLE guarded ENABLE ROW LEVEL SECURITY;
 		CREATE TABLE forced (); ALTER TABLE forced ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
 		CREATE TABLE keyed (n int PRIMARY KEY, twice int GENERATED ALWAYS AS (2 * n) STORED);
 		CREATE TABLE keyless (n int, twice int GENERATED ALWAYS AS (2 * n) STORED);
 		CREATE TABLE computed_key (n int, twice int GENERATED ALWAYS AS (2 * n) STORED PRIMARY KEY)`)
-	install(t, db, Options{LeaveOut: []string{"public.secret"}})
+	install(t, db, Options{LeaveOut: []string{"public.secret", "public.secrets"}})
 	conn := pgtest.Connect(t, db)
 	beforeUpgrade := queryText(t, conn, "CASE WHEN current_setting('server_version_num')::int < 180000 THEN 'twice' ELSE 'none' END")
 	for table, want := range map[string]string{
-		"theirs": "only its owner", "unlogged": "unlogged", "stored": "materialized", "secret": "--leave-out", "forced": "BYPASSRLS",
+		"theirs": "only its owner", "unlogged": "unlogged", "secret": "--leave-out", "forced": "BYPASSRLS",
+		"stored": "none", "hollow": "REFRESH", "secrets": "--leave-out", "closed": "--roles",
 		"guarded": "none", "keyed": "none", "keyless": beforeUpgrade, "computed_key": beforeUpgrade,
 	} {
 		if got := queryText(t, conn, "SELECT coalesce(refusal, 'none') FROM fanlight.coverage WHERE id = '"+table+"'::regclass"); !strings.Contains(got, want) {
 			t.Errorf("%s: the reason is %q, want it to have %q", table, got, want)
 		}
 	}
+}
+
+func TestSupabasesOwnTablesArePublished(t *testing.T) {
+	t.Parallel()
+	superuser, db := pgtest.Start(t).NewOwnedDatabase(t)
+	pgtest.Exec(t, superuser, `CREATE TABLE objects (id int PRIMARY KEY); CREATE TABLE keyless (); GRANT SELECT ON objects, keyless TO PUBLIC;
+		CREATE ROLE privileged ROLE app; ALTER ROLE app SET supautils.privileged_role = privileged`)
+	pgtest.Exec(t, db, "CREATE TABLE mine (id int PRIMARY KEY); GRANT SELECT ON mine TO anon")
+	install(t, db, Options{})
+	conn := pgtest.Connect(t, db)
+	publish := func(want string) {
+		t.Helper()
+		pgtest.Exec(t, db, publishAll)
+		if got := queryText(t, conn, `SELECT string_agg(relname, ' ' ORDER BY relname) FROM fanlight.coverage JOIN pg_class ON oid = id
+			WHERE refusal IS NULL AND publication IS NOT NULL`); got != want {
+			t.Errorf("the tables are %q, want %q", got, want)
+		}
+	}
+	publish("mine") // The setting alone gives no right.
+	// This stands for supautils, which runs ALTER PUBLICATION as a superuser.
+	pgtest.Exec(t, superuser, "ALTER FUNCTION fanlight.run OWNER TO CURRENT_USER; ALTER FUNCTION fanlight.run SECURITY DEFINER; GRANT ALL ON FUNCTION fanlight.run TO app")
+	publish("mine objects")
+	if got := queryText(t, conn, "SELECT refusal FROM fanlight.coverage WHERE id = 'keyless'::regclass"); !strings.Contains(got, "only its owner") {
+		t.Errorf("a table without a key is refused with %q", got)
+	}
+
+	// A word in a function's body must not bring passwords and tokens to the nodes.
+	pgtest.Exec(t, superuser, `CREATE SCHEMA IF NOT EXISTS auth; CREATE TABLE auth.users (id int PRIMARY KEY); CREATE TABLE auth.sessions (id int PRIMARY KEY);
+		CREATE SCHEMA realtime; CREATE TABLE realtime.messages (id int PRIMARY KEY); GRANT SELECT ON realtime.messages TO PUBLIC;
+		GRANT USAGE ON SCHEMA auth, realtime TO PUBLIC; GRANT SELECT ON auth.users, auth.sessions TO app`)
+	const helper = "CREATE OR REPLACE FUNCTION helper() RETURNS int LANGUAGE sql SECURITY DEFINER "
+	for _, c := range [][2]string{
+		{"AS 'SELECT id AS sessions FROM mine users WHERE auth.uid() IS NULL'", "mine objects"},
+		{`AS 'SELECT id FROM "auth" . "users"'`, "mine objects users"},
+		{"SET search_path = public, auth AS 'SELECT id FROM sessions'", "mine objects sessions"},
+	} {
+		pgtest.Exec(t, db, helper+c[0])
+		publish(c[1])
+	}
+
+	pgtest.Exec(t, superuser, "ALTER TABLE objects DROP CONSTRAINT objects_pkey")
+	pgtest.Exec(t, db, "SELECT fanlight.drop_tables(ARRAY(SELECT id FROM fanlight.chores() WHERE chore = 'drop'), true)")
+	pgtest.Exec(t, superuser, "UPDATE objects SET id = 1")
 }

@@ -1,1 +1,1 @@
-export * from "../../../../clients/js/src/index.js";
+export * from "../client.js";

@@ -1,6 +1,6 @@
 // What the two kinds of user subscribe to. No query names a region: the policies see to that.
 
-import { nameOf, post } from "./api.js";
+import { nameOf } from "./api.js";
 import { find, h } from "./dom.js";
 import { sql } from "./fanlight.js";
 import { list } from "./list.js";
@@ -11,6 +11,7 @@ import { reporting } from "./notice.js";
  * @import { Sql } from "./fanlight.js"
  * @import { Pane } from "./pane.js"
  * @typedef {{ id: bigint, title: string, priority: number, confidential: boolean, price: string, due_at: Date }} Job
+ * @typedef {Job & { skill: string, customer: string }} OpenJob
  */
 
 const money = new Intl.NumberFormat("en", { style: "currency", currency: "USD" });
@@ -34,14 +35,15 @@ const title = (/** @type {Job} */ job) =>
   );
 
 /**
+ * @param {Pane} pane of the user who assigns
  * @param {Job} job
  * @param {User} technician
  */
-async function assign(job, technician) {
+async function assign(pane, job, technician) {
   if (job.confidential && !technician.cleared) {
     throw new Error(`“${job.title}” is confidential, and ${nameOf(technician)} is not cleared.`);
   }
-  const { rows } = await post("assign", { user: technician.id, job: String(job.id) });
+  const { rows } = await pane.post("assign", { assignee: technician.id, job: String(job.id) });
   return rows ? `“${job.title}” went to ${nameOf(technician)}.` : `“${job.title}” was already taken.`;
 }
 
@@ -62,12 +64,12 @@ export function watchBoard(pane, technician) {
     find("#totals").replaceChildren(...tiles);
   });
 
-  /** @type {Sql<Job & { skill: string, customer: string }>} */
-  const board = sql`
+  /** @type {(search: string) => Sql<OpenJob>} */
+  const board = (search) => sql`
     SELECT j.id, j.title, j.skill, j.priority, j.confidential, j.price, j.due_at, c.name AS customer
     FROM jobs j JOIN customers c ON c.id = j.customer_id
-    WHERE j.status = 'open' ORDER BY j.created_at DESC, j.id DESC LIMIT 10`;
-  const row = (/** @type {NonNullable<typeof board.row>} */ job) =>
+    WHERE j.status = 'open' ${matching(search)} ORDER BY j.created_at DESC, j.id DESC LIMIT 10`;
+  const row = (/** @type {OpenJob} */ job) =>
     h(
       "tr",
       {},
@@ -76,9 +78,22 @@ export function watchBoard(pane, technician) {
       h("td", {}, job.skill),
       h("td", { className: "due" }, dayAndTime.format(job.due_at)),
       h("td", { className: "price" }, price(job.price)),
-      h("td", {}, h("button", { onclick: reporting(() => assign(job, technician())) }, "Assign →")),
+      h("td", {}, h("button", { onclick: reporting(() => assign(pane, job, technician())) }, "Assign →")),
     );
-  pane.watch("board", board, list(find("#board"), row));
+  const show = list(find("#board"), row);
+  /** @type {HTMLInputElement} */
+  const search = find("#search");
+  const watch = () => pane.watch("board", board(search.value), show);
+  search.oninput = watch;
+  watch();
+}
+
+/** The condition that each typed word begins one of the job's. Quotes keep any sign from being an operator. */
+function matching(/** @type {string} */ search) {
+  const prefixes = search.match(/\S+/g)?.map((word) => `'${word.replace(/['\\]/g, "$&$&")}':*`);
+  if (!prefixes) return sql``;
+  return sql`
+    AND to_tsvector('simple', j.title || ' ' || j.skill || ' ' || c.name) @@ to_tsquery('simple', ${prefixes.join(" & ")})`;
 }
 
 /**
@@ -106,7 +121,7 @@ export function watchFeed(pane) {
   const myCard = (/** @type {NonNullable<typeof mine.row>} */ job) => {
     const started = job.status === "started";
     return card(job, job.address ?? "address hidden", started ? "Finish" : "Start", async () => {
-      const { rows } = await post("advance", { user: user.id, job: String(job.id), status: job.status });
+      const { rows } = await pane.post("advance", { job: String(job.id), status: job.status });
       if (!rows) return `“${job.title}” is no longer ${job.status}, so nothing was done.`;
       return `${nameOf(user)} ${started ? "finished" : "started"} “${job.title}”.`;
     });
@@ -118,6 +133,6 @@ export function watchFeed(pane) {
     SELECT id, title, priority, confidential, price, due_at FROM jobs
     WHERE status = 'open' AND skill = ${user.skill} ORDER BY created_at DESC, id DESC LIMIT 3`;
   const openCard = (/** @type {Job} */ job) =>
-    card(job, `${user.skill} · ${price(job.price)}`, "Take", () => assign(job, user));
+    card(job, `${user.skill} · ${price(job.price)}`, "Take", () => assign(pane, job, user));
   pane.watch("feed", feed, list(find("#feed"), openCard));
 }

@@ -1,6 +1,6 @@
 import { find, h } from "./dom.js";
 
-const keptLines = 5;
+const keptLines = 8;
 
 /** @param {...string} cells who, at which position, what, and how soon */
 export function logEvent(...cells) {
@@ -9,14 +9,16 @@ export function logEvent(...cells) {
   log.children[keptLines]?.remove();
 }
 
-const listed = new Set();
+/** @type {Map<string, HTMLElement>} */
+const listed = new Map();
 
 /**
  * @param {string} name
  * @param {string} sql
  */
 export function showQuery(name, sql) {
-  if (listed.has(name)) return;
-  listed.add(name);
-  find("#queries").append(h("dt", {}, name), h("dd", {}, sql.replace(/\s+/g, " ").trim()));
+  const text = listed.get(name) ?? h("dd", {});
+  text.textContent = sql.replace(/\s+/g, " ").trim();
+  if (!listed.has(name)) find("#queries").append(h("dt", {}, name), text);
+  listed.set(name, text);
 }

@@ -1,11 +1,10 @@
-// The line that tells the visitor what came of an action.
+// The lines that tell the visitor what came of an action, and what is wrong. They float, so they move no list.
 
 import { lastWrite } from "./api.js";
 import { find } from "./dom.js";
 
 const shownMs = 8000;
 const confirmMs = 2000;
-const outage = "fanlight dev does not answer.";
 
 /** @type {(position: string, signal: AbortSignal) => Promise<unknown>} */
 let reach = async () => {};
@@ -18,20 +17,19 @@ export function confirmWith(/** @type {typeof reach} */ wait) {
 }
 
 function show(text = "", className = "") {
-  const notice = find("#notice");
-  // It never shrinks, or the lists would jump when it expires.
-  notice.style.minHeight = `${notice.offsetHeight}px`;
-  Object.assign(notice, { textContent: text, className });
+  Object.assign(find("#notice"), { textContent: text, className });
   clearTimeout(timer);
-  if (text && text !== outage) timer = setTimeout(show, shownMs);
+  if (text) timer = setTimeout(show, shownMs);
 }
+
+// It may cover a button.
+find("#notice").onclick = () => show();
 
 export const warn = (/** @type {string} */ text) => show(text, "failed");
 
-/** @param {boolean} down */
-export function showOutage(down) {
-  if (down) warn(outage);
-  else if (find("#notice").textContent === outage) show();
+/** Shows a lasting fault, or none if the text is empty. */
+export function showTrouble(/** @type {string} */ text) {
+  find("#trouble").textContent = text;
 }
 
 /**

@@ -1,6 +1,6 @@
 import { nameOf, post } from "./api.js";
 import { find, h } from "./dom.js";
-import { createClient, sql } from "./fanlight.js";
+import { createClient, offlineStorage, sql } from "./fanlight.js";
 import { logEvent, showQuery } from "./log.js";
 import { reporting } from "./notice.js";
 
@@ -9,13 +9,18 @@ import { reporting } from "./notice.js";
  * @import { Client, ClientEvent, Sql, Subscription } from "./fanlight.js"
  */
 
-/** One user's screen, with a connection of its own. */
+/**
+ * One user's screen, with a connection of its own. One that has a switch for its signal saves its rows.
+ * The tab remembers the user and the switch.
+ */
 export class Pane {
   /** @type {Client | undefined} */
   #client;
   /** @type {Map<Subscription<unknown>, string>} */
   #names = new Map();
   #counts = { steps: 0, resets: 0 };
+  /** @type {HTMLInputElement | null} */
+  #noSignal;
 
   /**
    * @param {HTMLElement} root
@@ -33,8 +38,16 @@ export class Pane {
       const traits = [nameOf(user), `region ${user.region}`, user.cleared && "cleared"];
       select.append(h("option", { value: String(user.id) }, traits.filter(Boolean).join(" · ")));
     }
+    const remembered = users.findIndex(({ id }) => String(id) === sessionStorage.getItem(root.id));
+    select.selectedIndex = Math.max(remembered, 0);
+    this.#noSignal = root.querySelector("#offline");
+    if (this.#noSignal) {
+      this.#noSignal.checked = sessionStorage.getItem("offline") === "true";
+      this.#noSignal.onchange = reporting(async () => this.#switchSignal());
+    }
     const signIn = () => {
       this.user = users[select.selectedIndex];
+      sessionStorage.setItem(root.id, select.value);
       this.#connect();
       subscribe(this);
     };
@@ -42,16 +55,36 @@ export class Pane {
     signIn();
   }
 
+  get offline() {
+    return !!this.#noSignal?.checked;
+  }
+
   /**
+   * Calls the backend as the pane's user.
+   * @type {typeof post}
+   */
+  post = async (action, request) => {
+    if (this.offline) throw new Error("The phone has no signal, so nothing was sent.");
+    return post(action, { user: this.user.id, ...request });
+  };
+
+  /**
+   * Starts a query in place of the last one of that name, whose rows stay on show until the new ones come.
    * @template Row
    * @param {string} name
    * @param {Sql<Row>} query
    * @param {(rows: readonly Row[], known: boolean) => void} show
    */
   watch(name, query, show) {
+    for (const [old, oldName] of this.#names) {
+      if (oldName !== name) continue;
+      this.#names.delete(old);
+      old.close();
+    }
     const subscription = /** @type {Subscription<Row>} */ (this.#client?.subscribe(query));
     this.#names.set(subscription, name);
     subscription.onChange(({ rows, state }) => {
+      if (!this.#names.has(subscription)) return;
       show(rows, state === "live" || state === "stale");
       this.#showStatus();
     });
@@ -59,12 +92,29 @@ export class Pane {
   }
 
   /**
-   * Resolves once the pane shows a commit.
+   * Resolves once the pane shows a commit, or at once if it has no signal.
    * @param {string} position
    * @param {AbortSignal} signal
    */
   async reach(position, signal) {
-    await this.#client?.waitFor(position, { signal });
+    if (!this.offline) await this.#client?.waitFor(position, { signal });
+  }
+
+  #switchSignal() {
+    sessionStorage.setItem("offline", String(this.offline));
+    if (this.offline) this.#client?.disconnect();
+    else this.#client?.reconnect();
+    this.#showStatus();
+    return this.offline
+      ? "The phone keeps its rows, even through a reload. Assign it a job meanwhile."
+      : "The phone has a signal again, and gets what it missed.";
+  }
+
+  /** The last token says whose saved rows to show while there is no signal. */
+  async #token(/** @type {User} */ { id }) {
+    const key = `token of ${id}`;
+    if (!this.offline) sessionStorage.setItem(key, await post("token", { user: id }));
+    return sessionStorage.getItem(key);
   }
 
   #connect() {
@@ -75,8 +125,10 @@ export class Pane {
     const { user } = this;
     this.#client = createClient({
       url: this.nodes.map(({ url }) => url),
-      token: () => post("token", { user: user.id }),
+      token: () => this.#token(user),
+      storage: this.#noSignal ? offlineStorage({ name: "tallyhouse" }) : undefined,
     });
+    if (this.offline) this.#client.disconnect();
     this.#client.onEvent((event) => this.#note(event));
 
     const button = find(".access", this.root);
@@ -85,7 +137,7 @@ export class Pane {
       button.hidden = !membership;
       button.textContent = membership?.active ? "Revoke access" : "Restore access";
       button.onclick = reporting(async () => {
-        await post("access", { user: user.id, on: !membership?.active });
+        await this.post("access", { on: !membership?.active });
         return `${nameOf(user)} ${membership?.active ? "lost" : "regained"} access to region ${user.region}.`;
       });
     });
@@ -112,6 +164,7 @@ export class Pane {
   }
 
   #nodeName() {
+    if (this.offline) return "no signal";
     return this.nodes.find(({ url }) => url === this.#client?.url)?.name ?? "no node";
   }
 

@@ -60,6 +60,8 @@ type Slots struct {
 	saving sync.Mutex
 	saved  []Slot
 	synced lsn.Position
+	// loadedFormat is that of the file at the start.
+	loadedFormat int
 
 	mu  sync.Mutex
 	all map[string]*Slot
@@ -83,7 +85,7 @@ func (s *Slots) load(storage *Storage) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	s.system, s.saved, s.synced = document.System, document.Slots, document.Synced
+	s.system, s.saved, s.synced, s.loadedFormat = document.System, document.Slots, document.Synced, document.Version
 	for _, slot := range document.Slots {
 		if s.all[slot.Name] = &slot; slot.Catalog != nil {
 			slot.Catalog.Upgrade()
@@ -102,11 +104,19 @@ func (s *Slots) start(changed bool) error {
 		}
 	}
 	if s.system != 0 && !changed {
-		return nil
+		return s.raiseFormat()
 	}
 	s.system = cmp.Or(s.system, uint64(time.Now().UnixNano()))
 	clear(s.all)
 	return s.write(nil)
+}
+
+// raiseFormat makes earlier releases refuse the directory before they change it. Each reads this file first.
+func (s *Slots) raiseFormat() error {
+	if s.loadedFormat == formatVersion {
+		return nil
+	}
+	return s.write(s.saved)
 }
 
 // System is the database's identifier.

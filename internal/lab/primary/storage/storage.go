@@ -21,8 +21,12 @@ import (
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
 
-// formatVersion covers the log's records, the checkpoint's header and the slots file.
-const formatVersion = 1
+// formatVersion covers the log's records, the checkpoint's header and the slots file. Format 2 has the layout of 1.
+// Its catalogs have fields that the releases of format 1 would drop without a word, such as a composite type's.
+const (
+	formatVersion = 2
+	oldestFormat  = 1
+)
 
 // Defaults of Options.
 const (
@@ -142,8 +146,8 @@ func (s *Storage) Close() error {
 }
 
 func checkVersion(version int) error {
-	if version != formatVersion {
-		return fmt.Errorf("%w: it is %d, and this release reads %d", changelog.ErrVersion, version, formatVersion)
+	if version < oldestFormat || version > formatVersion {
+		return fmt.Errorf("%w: it is %d, and this release reads up to %d, so run the release that wrote it", changelog.ErrVersion, version, formatVersion)
 	}
 	return nil
 }

@@ -210,12 +210,25 @@ func TestCapFreesTheLog(t *testing.T) {
 func TestUnknownVersionIsRefused(t *testing.T) {
 	for _, file := range []string{slotsFile, checkpointFile} {
 		dir := vfs.NewMemory()
-		err := changelog.WriteFile(dir, file, func(w io.Writer) error { _, err := io.WriteString(w, "{\"version\": 2}\n"); return err })
+		err := changelog.WriteFile(dir, file, func(w io.Writer) error { _, err := fmt.Fprintf(w, "{\"version\": %d}\n", formatVersion+1); return err })
 		if err != nil {
 			t.Fatal(err)
 		}
 		if _, err := Open(dir, Options{}); !errors.Is(err, changelog.ErrVersion) {
 			t.Errorf("%s: got %v", file, err)
 		}
+	}
+}
+
+func TestOpeningRaisesTheFormatAtOnce(t *testing.T) {
+	dir := vfs.NewMemory()
+	err := changelog.WriteFile(dir, slotsFile, func(w io.Writer) error { _, err := io.WriteString(w, `{"version": 1, "system": 7}`); return err })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer must(Open(dir, Options{})).Close()
+	var stored Slots
+	if err := stored.load(&Storage{dir: dir.PowerCut(nil)}); err != nil || stored.loadedFormat != formatVersion || stored.system != 7 {
+		t.Errorf("the file has format %d and system %d: %v", stored.loadedFormat, stored.system, err)
 	}
 }

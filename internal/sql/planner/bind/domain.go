@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
@@ -44,6 +45,7 @@ func (s *scope) guards(o operand, from, domain string) []expr {
 	if from == domain {
 		return nil
 	}
+	refuseIf(domain != "" && builtin.IsBits(o.typ.Element()) && !isNullConstant(o), "a cast to a domain over a bit string") // Its length is not described.
 	defer s.restoreMutable(s.mutable)
 	var guards []expr
 	for _, check := range s.domainChecks(domain, o) {

@@ -20,7 +20,14 @@ func (t *Tree) Apply(edits []Entry, horizon lsn.Position) {
 	if len(edits) == 0 {
 		return
 	}
-	roots := t.root.Load().apply(edits, t.startPass(horizon))
+	root, p := t.root.Load(), t.startPass(horizon)
+	for len(edits) <= maxSplices && root.splice(&edits[0], p) {
+		edits = edits[1:]
+		if len(edits) == 0 {
+			return
+		}
+	}
+	roots := root.apply(edits, p)
 	for len(roots) > 1 {
 		roots = t.arena.group(roots)
 	}
@@ -38,6 +45,36 @@ type pass struct {
 func (t *Tree) startPass(horizon lsn.Position) pass {
 	t.arena.collect()
 	return pass{horizon, &t.arena}
+}
+
+// splice makes one edit under n, if its leaf can be spliced.
+func (n *node) splice(edit *Entry, p pass) (done bool) {
+	i := n.route(edit.Key, true)
+	if n.height == 0 {
+		done = n.spliceLeaf(i, edit, p)
+	} else {
+		below := n.nodes[i].Load()
+		before := below.expiry
+		done = below.splice(edit, p)
+		if below.expiry == before {
+			return done
+		}
+		n.expiries[i] = below.expiry
+	}
+	if n.expiries[i] < n.expiry {
+		n.expiry = n.expiries[i]
+	}
+	return done
+}
+
+func (n *node) spliceLeaf(i int, edit *Entry, p pass) (done bool) {
+	old := n.leaf(i)
+	l, expiry := p.splice(old, edit)
+	if l != nil {
+		p.arena.replaced(old)
+		n.set(i, child{leaf: &l[0], expiry: expiry})
+	}
+	return l != nil
 }
 
 // task is the edits for one child, and then what replaces the child if it split.
@@ -127,14 +164,7 @@ func (n *node) applyInParallel(tasks []task, p pass) []task {
 
 // applyToChild changes child i in place, or else gives the several children that replace it.
 func (n *node) applyToChild(i int, edits []Entry, p pass) []child {
-	for n.height == 0 && len(edits) <= maxSplices {
-		old := n.leaf(i)
-		l, expiry := p.splice(old, &edits[0])
-		if l == nil {
-			break
-		}
-		p.arena.replaced(old)
-		n.set(i, child{leaf: &l[0], expiry: expiry})
+	for n.height == 0 && len(edits) <= maxSplices && n.spliceLeaf(i, &edits[0], p) {
 		if edits = edits[1:]; len(edits) == 0 {
 			return nil
 		}

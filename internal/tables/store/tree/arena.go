@@ -3,6 +3,7 @@ package tree
 import (
 	"sync"
 	"sync/atomic"
+	"unsafe"
 )
 
 const (
@@ -27,16 +28,33 @@ type arena struct {
 	epoch   atomic.Uint32
 	readers [2]atomic.Int32
 
-	mu      sync.Mutex // for the goroutines of a large Apply
-	waiting [2][]*byte // by the parity of the epoch in which they were replaced
-	free    [classes][]*byte
+	mu      sync.Mutex   // for the goroutines of a large Apply
+	waiting [2][]address // by the parity of the epoch in which they were replaced
+	free    [classes][]address
 	// Inner nodes are the collector's, but a few are kept, since every split of a leaf replaces one.
 	waitingNodes [2][]*node
 	freeNodes    []*node
+	// chunks keeps all its leaves alive, so that nothing else needs a pointer to each.
+	chunks [][]byte
 	// room is the unused end of the last chunk, and chunkBytes the size of all chunks.
 	room       []byte
 	chunkBytes int
 }
+
+// address is where a leaf starts. The collector does not follow it, which saves a cache miss for each leaf in
+// every cycle. So the leaf must be kept alive otherwise: by its arena, or if it has none by node.unpooled.
+type address struct{ first uintptr }
+
+func (a *address) load() *byte {
+	return (*byte)(atomic.LoadPointer((*unsafe.Pointer)(unsafe.Pointer(&a.first))))
+}
+
+func (a *address) store(first *byte) { atomic.StoreUintptr(&a.first, addressOf(first).first) }
+
+func addressOf(first *byte) address { return address{uintptr(unsafe.Pointer(first))} }
+
+// pooled reports whether a leaf lies in a chunk of its arena.
+func (l leaf) pooled() bool { return l[classAt] != 0 }
 
 // enter protects every leaf that the caller finds, until it subtracts one from the count.
 func (a *arena) enter() (count *atomic.Int32) {
@@ -52,8 +70,8 @@ func (a *arena) collect() {
 	if len(a.waiting[current])+len(a.waiting[next]) < epochLeaves || a.readers[next].Load() > 0 {
 		return
 	}
-	for _, first := range a.waiting[next] {
-		class := leafAt(first)[classAt]
+	for i, first := range a.waiting[next] {
+		class := leafAt(a.waiting[next][i].load())[classAt]
 		a.free[class] = append(a.free[class], first)
 	}
 	a.waiting[next] = a.waiting[next][:0]
@@ -70,11 +88,11 @@ func (a *arena) collect() {
 
 // replaced takes a leaf that is leaving the tree.
 func (a *arena) replaced(l leaf) {
-	if l[classAt] != 0 {
+	if l.pooled() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		waiting := &a.waiting[a.epoch.Load()%2]
-		*waiting = append(*waiting, &l[0])
+		*waiting = append(*waiting, addressOf(&l[0]))
 	}
 }
 
@@ -86,7 +104,7 @@ func (a *arena) allocate(bytes int) leaf {
 	// A larger piece will do. As full leaves split, nothing else would ask for theirs again.
 	for class := wanted; class < min(2*wanted, classes); class++ {
 		if last := len(a.free[class]) - 1; last >= 0 {
-			first := a.free[class][last]
+			first := a.free[class][last].load()
 			a.free[class] = a.free[class][:last]
 			return leafOfSize(first, bytes)
 		}
@@ -96,7 +114,7 @@ func (a *arena) allocate(bytes int) leaf {
 	}
 	if len(a.room) < wanted*classBytes {
 		a.room = make([]byte, min(max(a.chunkBytes/4, minChunkBytes), maxChunkBytes))
-		a.chunkBytes += len(a.room)
+		a.chunks, a.chunkBytes = append(a.chunks, a.room), a.chunkBytes+len(a.room)
 	}
 	l := leaf(a.room[:bytes])
 	a.room, l[classAt] = a.room[wanted*classBytes:], byte(wanted)

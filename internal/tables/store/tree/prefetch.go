@@ -1,50 +1,71 @@
 package tree
 
-// lineBytes is the size of a cache line.
-const lineBytes = 64
+import (
+	"runtime"
+	"slices"
+	"unsafe"
+
+	"github.com/fanlight/fanlight/internal/base/prefetch"
+)
+
+// leastLeafBytes is what is asked for of a leaf before its size is known. Few have less.
+const leastLeafBytes = 256
 
 // Probe is a key whose path through a tree is to be brought into the cache.
 type Probe struct {
 	Tree *Tree
 	Key  string
 
-	node  *node
-	child int
-	leaf  *byte
+	height, child int
+	leaf          address
 }
 
-// Prefetch reads the lowest node and the leaf of each probe. Each step is a short loop over all
-// probes, so that their cache misses overlap. It belongs to the writer. The result means nothing,
-// but the caller must keep it, or the compiler may drop the reads.
-func Prefetch(probes []Probe) (sum uint64) {
+// Prefetch asks for the lowest node and the leaf of each probe. Each step is a short loop over all
+// probes, so that their cache misses overlap. It must not run beside Apply or Sweep.
+func Prefetch(probes []Probe) {
+	for some := range slices.Chunk(probes, probedTogether) {
+		prefetchTogether(some)
+	}
+}
+
+const probedTogether = 256
+
+func prefetchTogether(probes []Probe) {
+	var nodes [probedTogether]*node // On the stack, writing them costs nothing more while the collector marks.
+	height := 0
 	for i := range probes {
 		p := &probes[i]
-		p.node = p.Tree.root.Load()
-		for range p.node.height {
-			p.node = p.node.nodes[p.node.route(p.Key, true)].Load()
+		nodes[i] = p.Tree.root.Load()
+		p.height = nodes[i].height
+		height = max(height, p.height)
+	}
+	for ; height > 0; height-- {
+		for i := range probes {
+			if p := &probes[i]; p.height >= height {
+				nodes[i] = nodes[i].nodes[nodes[i].route(p.Key, true)].Load()
+				prefetch.Bytes(nodes[i], unsafe.Offsetof(nodes[i].leaves)).Fetch()
+			}
 		}
 	}
 	for i := range probes {
-		n := probes[i].node
-		sum += uint64(n.count)
-		for word := lineWords - 1; word < nodeChildren; word += lineWords {
-			sum += n.words[word]
-		}
+		p := &probes[i]
+		p.child = nodes[i].route(p.Key, true)
+		prefetch.All([]prefetch.Span{prefetch.Of(&nodes[i].leaves[p.child]), prefetch.Of(&nodes[i].expiries[p.child])})
 	}
 	for i := range probes {
 		p := &probes[i]
-		p.child = p.node.route(p.Key, true)
+		p.leaf = nodes[i].leaves[p.child]
+		prefetch.Bytes(p.leaf.load(), leastLeafBytes).Fetch()
 	}
 	for i := range probes {
-		p := &probes[i]
-		p.leaf = p.node.leaves[p.child].Load()
-		sum += uint64(p.node.expiries[p.child]) + uint64(p.node.expiry) + uint64(*p.leaf)
-	}
-	for i := range probes {
-		l := leafAt(probes[i].leaf)
-		for at := len(l) - 1; at > 0; at -= lineBytes {
-			sum += uint64(l[at])
+		if l := leafAt(probes[i].leaf.load()); len(l) > leastLeafBytes {
+			prefetch.Items(l[leastLeafBytes:]).Fetch()
 		}
 	}
-	return sum
+}
+
+// FindLive is Tree.FindLive after Prefetch, while the tree is as it was then.
+func (p *Probe) FindLive() (slot uint32, found bool) {
+	defer runtime.KeepAlive(p.Tree)
+	return leafAt(p.leaf.load()).findLive(p.Key)
 }

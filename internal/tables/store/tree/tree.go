@@ -9,6 +9,7 @@ package tree
 import (
 	"math"
 	"math/bits"
+	"runtime"
 	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -65,7 +66,12 @@ func (t *Tree) Find(key string, at lsn.Position) (slot uint32, found bool) {
 // FindLive gives the slot of a key's live entry. It must not run beside Apply or Sweep, and so many
 // goroutines can call it without sharing a counter.
 func (t *Tree) FindLive(key string) (slot uint32, found bool) {
-	l, newest := t.newest(key)
+	defer runtime.KeepAlive(&t.arena)
+	return t.leafFor(key).findLive(key)
+}
+
+func (l leaf) findLive(key string) (slot uint32, found bool) {
+	newest := l.newest(key)
 	if newest < 0 || l.live()&(1<<newest) == 0 {
 		return 0, false
 	}
@@ -88,16 +94,25 @@ func (t *Tree) Newest(key string) (slot uint32, end lsn.Position, found bool) {
 
 // newest finds the last entry with a key. Its number in the leaf is -1 if there is none.
 func (t *Tree) newest(key string) (leaf, int) {
+	l := t.leafFor(key)
+	return l, l.newest(key)
+}
+
+// leafFor gives the last leaf that may hold a key.
+func (t *Tree) leafFor(key string) leaf {
 	n := t.root.Load()
 	for n.height > 0 {
 		n = n.nodes[n.route(key, true)].Load()
 	}
-	l := n.leaf(n.route(key, true))
+	return n.leaf(n.route(key, true))
+}
+
+func (l leaf) newest(key string) int {
 	k := l.keys()
 	if i := k.rank(key, true) - 1; i >= 0 && k.equal(i, key) {
-		return l, i
+		return i
 	}
-	return l, -1
+	return -1
 }
 
 // Entries calls yield with every entry that ends after horizon, in order. The key is valid during

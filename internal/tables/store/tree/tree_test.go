@@ -3,9 +3,11 @@ package tree
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
+	"weak"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 )
@@ -143,5 +145,42 @@ func TestLeavesAreReusedOnlyBehindEveryReader(t *testing.T) {
 	churn(func() lsn.Position { return at })
 	if w.check(t, "", "~", at); w.tree.arena.chunkBytes > before {
 		t.Errorf("without readers, the arena grew from %d to %d bytes", before, w.tree.arena.chunkBytes)
+	}
+}
+
+func (n *node) appendLeaves(leaves []weak.Pointer[byte]) []weak.Pointer[byte] {
+	for i := range n.count {
+		if n.height == 0 {
+			leaves = append(leaves, weak.Make(n.leaves[i].load()))
+		} else {
+			leaves = n.nodes[i].Load().appendLeaves(leaves)
+		}
+	}
+	return leaves
+}
+
+// Long keys and a slow reader make leaves that are not the arena's, and splits and joins move them to other nodes.
+func TestNoCollectionFreesALeafOfTheTree(t *testing.T) {
+	w := &twin{Rand: rand.New(rand.NewPCG(5, 6)), tree: New(), live: map[string]int{}, keys: 6000}
+	var slow Cursor
+	slow.Seek(w.tree, "", "~", 0, false)
+	defer slow.Close()
+	const commits = 40
+	for at := lsn.Position(1); at <= commits+1; at++ {
+		if at < commits {
+			w.toggle(w.Perm(w.keys)[:1000], true, at, at-1)
+		} else {
+			w.toggle(w.Perm(w.keys)[600:], false, at, at-1)
+		}
+		w.tree.Sweep(at, w.keys)
+		leaves := w.tree.root.Load().appendLeaves(nil)
+		runtime.GC()
+		if slices.ContainsFunc(leaves, func(l weak.Pointer[byte]) bool { return l.Value() == nil }) {
+			t.Fatalf("a leaf was freed at %d", at)
+		}
+	}
+	w.check(t, "", "~", commits+1)
+	if a := &w.tree.arena; len(a.waiting[0])+len(a.waiting[1]) < maxWaiting {
+		t.Error("the reader has not stopped the arena's growth")
 	}
 }

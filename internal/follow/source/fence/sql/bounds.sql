@@ -6,7 +6,7 @@ JOIN pg_attribute ON attrelid = partrelid AND attnum = partattrs[0]
 JOIN pg_inherits ON inhparent = partrelid
 JOIN pg_class c ON c.oid = inhrelid
 WHERE partstrat IN ('r', 'l') AND partclass[0] < 16384 AND c.relpartbound IS NOT NULL AND (
-  atttypid = ANY ('{int2,int4,int8,numeric,bool,uuid,date,timestamp,timestamptz}'::regtype[])
-  OR partstrat = 'l' AND atttypid = ANY ('{text,varchar}'::regtype[])
+  atttypid = ANY ('{21,23,20,1700,16,2950,1082,1114,1184}') -- integers, numeric, bool, uuid, date and timestamps, whatever their names
+  OR partstrat = 'l' AND atttypid = ANY ('{25,1043}') -- text and varchar
     AND NOT EXISTS (SELECT FROM pg_collation WHERE oid IN (attcollation, partcollation[0]) AND NOT collisdeterministic)
     AND (SELECT opcintype FROM pg_opclass WHERE oid = partclass[0]) = 'text'::regtype)

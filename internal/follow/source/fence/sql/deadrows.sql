@@ -58,7 +58,7 @@ SELECT 'pg_constraint', 'name', typname FROM pg_type t WHERE 'checks' = ANY ($2)
 UNION ALL
 SELECT 'pg_class', 'name', name FROM (
   SELECT relname AS name, range_agg(int8range(relnamespace::int8, relnamespace::int8 + 1)) AS own
-  FROM pg_class WHERE 'relations' = ANY ($2) AND oid >= 16384 AND relkind IN ('r', 'p', 'v') AND relpersistence <> 't' GROUP BY 1 OFFSET 0) n
+  FROM pg_class WHERE 'relations' = ANY ($2) AND oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm') AND relpersistence <> 't' GROUP BY 1 OFFSET 0) n
 WHERE CASE WHEN DEAD_ROWS{pg_class_relname_nsp_index: SELECT count(*) FROM pg_class WHERE relname = name} <> 0 THEN EXISTS (
   SELECT FROM unnest((SELECT ids FROM lasting) - own) other WHERE DEAD_ROWS{pg_class_relname_nsp_index: SELECT count(*) FROM pg_class
     WHERE relname = name AND relnamespace BETWEEN lower(other)::oid AND (upper(other) - 1)::oid} <> 0) END

@@ -2,13 +2,14 @@
 -- names. A row has a name that others may mention, or else a relation's OID.
 -- A printed expression has the columns of a function's result and the labels inside a constant, and
 -- one that was printed during a rename has a name that has gone.
-WITH RECURSIVE links (whole, part) AS MATERIALIZED (
-  SELECT oid, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END FROM pg_type WHERE oid >= 16384 AND (typelem >= 16384 OR typbasetype >= 16384)
-  UNION ALL SELECT reltype, atttypid FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE atttypid >= 16384 AND reltype <> 0
-  UNION ALL SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_range WHERE rngsubtype >= 16384
-), holders (id) AS (
-  SELECT oid FROM pg_type WHERE (typname = ANY ($1::name[]) OR typrelid = ANY ($2::oid[])) AND oid >= 16384
-  UNION SELECT whole FROM holders JOIN links ON part = id
+WITH RECURSIVE holders (id) AS (
+  SELECT oid FROM pg_type WHERE typname = ANY ($1::name[]) AND oid >= 16384
+  UNION SELECT reltype FROM pg_class WHERE oid = ANY ($2::oid[]) AND reltype >= 16384
+  -- An array, a domain, a range or a column depends on the type that it holds.
+  UNION SELECT whole FROM holders, LATERAL (
+    SELECT CASE classid WHEN 'pg_type'::regclass THEN objid WHEN 'pg_class'::regclass THEN (SELECT reltype FROM pg_class WHERE oid = objid) END
+    FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = id OFFSET 0) links (whole)
+  WHERE whole <> 0
 ), types AS MATERIALIZED (
   SELECT array_agg(id) AS ids FROM holders
 ), objects (class, id, name) AS MATERIALIZED (

@@ -1,11 +1,6 @@
--- A digest of the catalogs' rows for each kind of thing and bare name, and apart for each relation. A row's xmin changes with every
+-- A digest of the catalogs' rows for each kind of thing and bare name, without what shares.sql adds. A row's xmin changes with every
 -- update, also one that restores it. VACUUM, ANALYZE and CREATE INDEX write to pg_class in place.
-WITH relations AS MATERIALIZED (
-  SELECT oid, xmin, relname, relkind, relnamespace FROM pg_class
-  WHERE oid >= 16384 AND relpersistence <> 't' AND relnamespace <> 'pg_toast'::regnamespace
-    -- No query can name the setup's own.
-    AND (relnamespace IS DISTINCT FROM to_regnamespace('fanlight') OR oid IN (SELECT inhrelid FROM pg_inherits))
-), types AS MATERIALIZED (
+WITH types AS MATERIALIZED (
   SELECT oid, xmin, typname, typnamespace FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND (typarray <> 0 OR typelem = 0)
     AND typnamespace NOT IN (SELECT oid FROM pg_namespace WHERE starts_with(nspname, 'pg_temp'))
 ), edited (name, oid, xmin) AS MATERIALIZED (
@@ -13,25 +8,6 @@ WITH relations AS MATERIALIZED (
   UNION ALL SELECT oprname, oid, xmin FROM pg_operator o WHERE oid < 10000 AND EDITED{o}
 ), database AS (
   SELECT oid, xmin FROM pg_database WHERE datname = current_database()
-), shares (kind, name, relation, id, version) AS (
-  SELECT CASE WHEN relkind IN ('r', 'p', 'v', 'm', 'f') THEN 'relation' WHEN relkind = 'c' THEN 'name' ELSE 'other' END,
-    relname, oid, oid::int8, xmin FROM relations
-  UNION ALL SELECT CASE relkind WHEN 'c' THEN 'name' ELSE 'relation' END, relname, r.oid, (r.oid::int8 << 16) + attnum, a.xmin
-    FROM relations r JOIN pg_attribute a ON attrelid = r.oid WHERE attrelid >= 16384 AND attnum > 0 AND relkind IN ('r', 'p', 'v', 'c')
-  -- A policy's command never changes, and no query is under one for writes.
-  UNION ALL SELECT CASE WHEN polcmd IN ('r', '*') THEN 'relation' ELSE 'detail' END, relname, r.oid, p.oid::int8, p.xmin
-    FROM relations r JOIN pg_policy p ON polrelid = r.oid
-  UNION ALL SELECT 'relation', relname, r.oid, w.oid::int8, w.xmin FROM relations r JOIN pg_rewrite w ON ev_class = r.oid WHERE ev_type = '1'
-  UNION ALL SELECT 'relation', r.relname, r.oid, child.oid::int8, i.xmin FROM relations r JOIN pg_inherits i ON inhparent = r.oid
-    JOIN relations child ON child.oid = inhrelid WHERE r.relkind <> 'I'
-  UNION ALL SELECT 'detail', relname, r.oid, indexrelid::int8, i.xmin FROM relations r JOIN pg_index i ON indrelid = r.oid
-  UNION ALL SELECT 'detail', r.relname, r.oid, -x.oid::int8, x.xmin FROM relations r JOIN pg_index ON indrelid = r.oid JOIN relations x ON x.oid = indexrelid
-  UNION ALL SELECT 'detail', relname, r.oid, c.oid::int8, c.xmin FROM relations r JOIN pg_constraint c ON conrelid = r.oid WHERE contype = 'n'
-  UNION ALL SELECT 'detail', relname, r.oid, s.oid::int8, s.xmin FROM relations r JOIN pg_statistic_ext s ON stxrelid = r.oid
-  -- A schema that had another name for a while may have put all that is in it on a search path.
-  UNION ALL SELECT CASE relkind WHEN 'c' THEN 'name' ELSE 'relation' END, relname, r.oid, -r.oid::int8, n.xmin
-    FROM relations r JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'c') AND nspname <> 'fanlight' AND NOT starts_with(nspname, 'pg_')
 ), rows (kind, name, id, version) AS (
   SELECT 'name', typname, oid::int8, xmin FROM types
   UNION ALL SELECT 'name', typname, e.oid::int8, e.xmin FROM types t JOIN pg_enum e ON enumtypid = t.oid
@@ -71,6 +47,7 @@ WITH relations AS MATERIALIZED (
   UNION ALL SELECT 'role', rolname, hashtext((r.oid, rolsuper, rolinherit, rolbypassrls)::text), coalesce(v.version, '0')
     FROM pg_roles r LEFT JOIN fanlight.role_versions() v ON v.id = r.oid
   UNION ALL SELECT 'role', rolname, (roleid::int8 << 31) + grantor::int8, m.xmin FROM pg_roles r JOIN pg_auth_members m ON member = r.oid
+  UNION ALL SELECT 'role', rolname, -oid::int8, '0' FROM pg_roles WHERE rolcanlogin
   UNION ALL SELECT 'rolename', rolname, oid::int8, '0' FROM pg_roles
   UNION ALL SELECT 'owner', '', oid::int8, xmin FROM database
   UNION ALL SELECT 'settings', coalesce(rolname, ''), setdatabase::int8, s.xmin FROM pg_db_role_setting s LEFT JOIN pg_roles r ON r.oid = setrole
@@ -83,5 +60,4 @@ WITH relations AS MATERIALIZED (
   UNION ALL SELECT 'publication', '', oid::int8, xmin FROM pg_publication
   UNION ALL SELECT 'publication', '', oid::int8, xmin FROM pg_publication_rel
 )
-SELECT kind, name::text, relation, bit_xor(hashint8extended(int8in(xidout(version)), id)) FROM shares GROUP BY kind, name, relation
-UNION ALL SELECT kind, name::text, 0, bit_xor(hashint8extended(int8in(xidout(version)), id)) FROM rows GROUP BY kind, name
+SELECT concat(kind, ' ', name), bit_xor(hashint8extended(int8in(xidout(version)), id)) FROM rows GROUP BY kind, name

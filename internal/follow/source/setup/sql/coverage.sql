@@ -40,9 +40,11 @@ FROM pg_publication_rel r JOIN fanlight.publications p ON p.id = prpubid;
 CREATE OR REPLACE VIEW fanlight.fitness AS
 SELECT c.oid AS id, c.relkind AS kind, nspname AS schema, relname AS name, u.identified,
   CASE relreplident WHEN 'i' THEN 'fanlight_by_index' ELSE 'fanlight' END::name AS home,
-  pg_has_role(fanlight.publisher(), relowner, 'USAGE') IS NOT false AS owned,
+  pg_has_role((SELECT fanlight.publisher()), relowner, 'USAGE') IS NOT false AS owned,
   CASE
-    WHEN relkind = 'm' THEN 'it is a materialized view, whose changes are not in the log'
+    WHEN NOT relispopulated THEN 'it has not been populated. Run REFRESH MATERIALIZED VIEW'
+    WHEN CASE relkind WHEN 'm' THEN NOT fanlight.plans_safely(c.oid) END
+      THEN 'a copy would run another role''s function, which one of its indexes calls. Make that expression a column of the materialized view'
     WHEN relkind = 'f' THEN 'it is a foreign table, whose changes are not in the log'
     WHEN relkind = 'r' AND relpersistence <> 'p' THEN 'it is unlogged, so its changes are not in the log'
     WHEN fanlight.in_extension('pg_class', c.oid) THEN 'it belongs to an extension'
@@ -82,7 +84,7 @@ END $$;
 CREATE OR REPLACE FUNCTION fanlight.tables_like(patterns text[]) RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN QUERY SELECT c.oid FROM fanlight.like_patterns(patterns) pattern
-  JOIN (pg_class c JOIN pg_namespace n ON n.oid = relnamespace) ON c.oid >= 16384 AND relkind IN ('r', 'p')
+  JOIN (pg_class c JOIN pg_namespace n ON n.oid = relnamespace) ON c.oid >= 16384 AND relkind IN ('r', 'p', 'm')
     AND nspname || '.' || relname LIKE pattern;
 END $$;
 
@@ -114,7 +116,7 @@ BEGIN
   watched := ARRAY(SELECT unnest(patterns) INTERSECT SELECT unnest(fanlight.option('left_out')));
   RETURN QUERY WITH RECURSIVE tables AS MATERIALIZED (
     SELECT c.oid, nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'f') AND relpersistence <> 't'
+    WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'm', 'f') AND relpersistence <> 't'
   ), remembered AS MATERIALIZED (
     SELECT r.*, t.oid AS namesake FROM fanlight.remembered_tables() r LEFT JOIN tables t ON (nspname, relname) = (r.schema, r.name)
     WHERE r.pattern = ANY (patterns)
@@ -138,32 +140,54 @@ BEGIN
   RETURN QUERY SELECT DISTINCT id FROM fanlight.left_out_by(fanlight.option('left_out'));
 END $$;
 
--- `refusal` says why a table is not followed. `publication` is NULL unless the log has all of the
+-- Whether the setup's login may publish others' tables. On Supabase it may, by the module supautils. It still cannot
+-- give one a replica identity.
+CREATE OR REPLACE FUNCTION fanlight.publishes_any() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_roles
+    WHERE (rolname = current_setting('supautils.privileged_role', true)) IS TRUE AND pg_has_role(fanlight.publisher(), oid, 'USAGE'));
+END $$;
+
+-- What a table's own state says. `denial` is for rights that are lacking. `publication` is NULL unless the log has all of the
 -- table's changes. It takes a new value whenever some of them may have been left out.
+CREATE OR REPLACE VIEW fanlight.standing AS
+SELECT f.id, f.kind, f.identified, f.home, f.hazard, CASE
+    WHEN f.kind = 'p' THEN NULL
+    -- Supabase lets every client's role select from the schema realtime, which has a row for each broadcast and no data of the application's.
+    WHEN NOT f.owned AND f.kind <> 'm' AND (m.version IS NULL AND NOT (f.identified AND f.schema <> 'realtime' AND (SELECT fanlight.publishes_any()))
+      OR NOT has_table_privilege(e.reader, f.id, 'SELECT'))
+      THEN format('only its owner can publish it, and fanlight setup was run as %I', pg_get_userbyid(fanlight.publisher()))
+    WHEN NOT (has_table_privilege(e.reader, c.oid, 'SELECT') AND has_schema_privilege(e.reader, relnamespace, 'USAGE'))
+      THEN format('the nodes'' role %I may not read it', e.name)
+    WHEN relrowsecurity AND NOT e.bypasses AND (relforcerowsecurity OR NOT pg_has_role(e.reader, relowner, 'USAGE'))
+      THEN format('its row security would filter the copy, since the nodes'' role %I lacks BYPASSRLS', e.name)
+  END AS denial,
+  -- Each refresh of a materialized view writes its row in pg_class, also a concurrent one.
+  CASE f.kind WHEN 'm' THEN concat('refreshed ', c.xmin) ELSE m.version END AS publication
+FROM fanlight.fitness f JOIN pg_class c ON c.oid = f.id
+LEFT JOIN fanlight.members m ON m.id = f.id AND m.publication = f.home AND m.whole AND NOT m.filtered AND f.identified
+LEFT JOIN (
+  SELECT oid AS reader, rolname AS name, rolsuper OR rolbypassrls AS bypasses FROM pg_roles
+  WHERE (rolname = (SELECT (fanlight.option('engine'))[1]) OR oid = (SELECT fanlight.publisher())) IS TRUE
+  ORDER BY oid = (SELECT fanlight.publisher()) LIMIT 1) e ON true
+WHERE fanlight.is_user_schema(f.schema);
+
+-- The tables that are not wanted, and why.
+CREATE OR REPLACE FUNCTION fanlight.exclusions() RETURNS TABLE (id oid, exclusion text) LANGUAGE plpgsql STABLE SET jit = off AS $$
+BEGIN
+  RETURN QUERY WITH left_out AS MATERIALIZED (SELECT fanlight.left_out())
+  SELECT *, 'it is left out, by fanlight setup --leave-out, under this name or an earlier one' FROM left_out
+  UNION ALL SELECT *, 'it is not published, since none of the reading node''s --roles can reach it' FROM (
+    SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'm') EXCEPT (SELECT fanlight.reached() UNION ALL TABLE left_out)) unreached;
+END $$;
+
+-- `refusal` says why a table is not followed.
 -- After a migration the catalogs' statistics are far too low, and nested loops would take seconds.
 CREATE OR REPLACE FUNCTION fanlight.cover() RETURNS TABLE (id oid, kind "char", identified boolean, home name, refusal text, publication text)
 LANGUAGE plpgsql STABLE SET jit = off SET enable_nestloop = off AS $$
 BEGIN
-  RETURN QUERY
-  SELECT f.id, f.kind, f.identified, f.home, CASE
-      WHEN f.hazard IS NOT NULL THEN f.hazard
-      WHEN f.id IN (SELECT fanlight.left_out()) THEN 'it is left out, by fanlight setup --leave-out, under this name or an earlier one'
-      WHEN f.id NOT IN (SELECT fanlight.reached()) THEN 'it is not published, since none of the reading node''s --roles can reach it'
-      WHEN f.kind = 'p' THEN NULL
-      WHEN NOT f.owned AND (m.version IS NULL OR NOT has_table_privilege(e.reader, f.id, 'SELECT'))
-        THEN format('only its owner can publish it, and fanlight setup was run as %I', pg_get_userbyid(fanlight.publisher()))
-      WHEN NOT (has_table_privilege(e.reader, c.oid, 'SELECT') AND has_schema_privilege(e.reader, relnamespace, 'USAGE'))
-        THEN format('the nodes'' role %I may not read it', e.name)
-      WHEN relrowsecurity AND NOT e.bypasses AND (relforcerowsecurity OR NOT pg_has_role(e.reader, relowner, 'USAGE'))
-        THEN format('its row security would filter the copy, since the nodes'' role %I lacks BYPASSRLS', e.name)
-    END AS refusal,
-    m.version AS publication
-  FROM fanlight.fitness f JOIN pg_class c ON c.oid = f.id
-  LEFT JOIN fanlight.members m ON m.id = f.id AND m.publication = f.home AND m.whole AND NOT m.filtered AND f.identified
-  LEFT JOIN (
-    SELECT oid AS reader, rolname AS name, rolsuper OR rolbypassrls AS bypasses FROM pg_roles
-    WHERE (rolname = (fanlight.option('engine'))[1] OR oid = fanlight.publisher()) IS TRUE ORDER BY oid = fanlight.publisher() LIMIT 1) e ON true
-  WHERE fanlight.is_user_schema(f.schema);
+  RETURN QUERY SELECT s.id, s.kind, s.identified, s.home, coalesce(hazard, exclusion, denial), s.publication
+  FROM fanlight.standing s LEFT JOIN fanlight.exclusions() x ON x.id = s.id;
 END $$;
 
 CREATE OR REPLACE VIEW fanlight.coverage AS SELECT * FROM fanlight.cover();

@@ -46,6 +46,7 @@ SELECT c.oid, c.relname AS name, fanlight.describe_relation(c) || jsonb_build_ob
   'primary', CASE WHEN c.relkind = 'p' OR c.relreplident = 'i' THEN jsonb_build_object('columns',
     (SELECT fanlight.index_columns(indexrelid) FROM pg_index WHERE indrelid = c.oid AND indisprimary AND indimmediate)) END,
   'partitioned', c.relkind = 'p',
+  'materialized', nullif(c.relkind = 'm', false),
   'children', (SELECT jsonb_agg(inhrelid::bigint ORDER BY inhrelid) FROM pg_inherits
     WHERE inhparent = c.oid AND NOT inhdetachpending
       AND (SELECT relpersistence <> 't' FROM pg_class WHERE oid = inhrelid)),

@@ -126,6 +126,10 @@ SELECT p.oid, jsonb_build_object(
     ARRAY(SELECT label FROM unnest(proargnames, proargmodes) a (label, mode) WHERE coalesce(mode, 'i') IN ('i', 'b', 'v')) END,
   'defaults', nullif(pronargdefaults, 0),
   'variadic', nullif(provariadic <> 0, false),
+  'aggregate', CASE WHEN prokind = 'a' AND p.oid >= 16384 AND extname IS NULL THEN (
+    SELECT jsonb_build_object('step', fanlight.reference(aggtransfn), 'final', fanlight.reference(aggfinalfn), 'initial', agginitval,
+      'state', (SELECT name FROM fanlight.type_names WHERE oid = aggtranstype))
+    FROM pg_aggregate WHERE aggfnoid = p.oid AND NOT aggfinalextra) END,
   'origin', CASE WHEN p.oid < 16384 AND NOT replaced THEN 'pg_catalog'
     -- The manual suggests replacing earth() for other units. A body in the standard's form has the bytes of the radius.
     WHEN (extname, proname) = ('earthdistance', 'earth') AND concat(prosrc, prosqlbody)
@@ -176,7 +180,17 @@ SELECT dictname, dictnamespace FROM dictionaries d JOIN pg_extension ON (extname
 WHERE dictname = 'unaccent' AND definition = $$unaccent: rules = 'unaccent'$$
   AND NOT EXISTS (SELECT FROM pg_ts_dict WHERE dictname = d.dictname AND oid <> d.oid);
 
-CREATE OR REPLACE FUNCTION fanlight.described_names() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+-- The relations that no query can read. An index is listed only if it has the name of one that can.
+CREATE OR REPLACE VIEW fanlight.described_others AS
+SELECT c.oid, relname AS name, jsonb_build_object('schema', nspname, 'name', relname, 'kind', CASE
+  WHEN relkind = 'S' THEN 'sequence' WHEN relkind = 'c' THEN 'composite type' WHEN relkind IN ('i', 'I') THEN 'index'
+  WHEN is_users THEN 'extension''s view' ELSE 'system relation' END) AS description
+FROM pg_class c JOIN fanlight.named_schemas n ON n.oid = relnamespace
+WHERE c.oid >= 16384 AND CASE
+  WHEN relkind IN ('i', 'I') THEN EXISTS (SELECT FROM pg_class WHERE relname = c.relname AND relkind IN ('r', 'p', 'v') AND relpersistence <> 't')
+  ELSE NOT is_users OR relkind IN ('S', 'c') OR relkind = 'v' AND fanlight.in_extension('pg_class', c.oid) END;
+
+CREATE OR REPLACE FUNCTION fanlight.described_definitions() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (WITH builtin AS MATERIALIZED (SELECT * FROM fanlight.builtin_collations) SELECT jsonb_build_object(
     'builtin_collations', ARRAY(SELECT DISTINCT collname FROM builtin ORDER BY 1),
@@ -208,20 +222,14 @@ BEGIN
       SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', typname, 'kind', typtype, 'category', typcategory,
         'preferred', nullif(typispreferred, false), 'over', CASE WHEN typtype IN ('d', 'r', 'm') THEN (
           SELECT name FROM fanlight.type_names WHERE oid = coalesce(nullif(typbasetype, 0),
-            (SELECT CASE typtype WHEN 'r' THEN rngsubtype ELSE rngtypid END FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)))) END
+            (SELECT CASE typtype WHEN 'r' THEN rngsubtype ELSE rngtypid END FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)))) END,
+        'fields', CASE WHEN relkind = 'c' THEN fanlight.describe_columns(typrelid) END,
+        'continuous', CASE WHEN typtype = 'r' THEN (SELECT true FROM pg_range JOIN pg_opclass o ON o.oid = rngsubopc
+          WHERE rngtypid = t.oid AND rngcanonical::oid = 0 AND opcdefault AND o.oid < 16384) END
       ) ORDER BY t.oid)
       FROM pg_type t JOIN fanlight.named_schemas n ON n.oid = typnamespace LEFT JOIN pg_class c ON c.oid = typrelid
       WHERE t.oid >= 16384 AND typarray <> 0 AND (NOT is_users OR typtype IN ('b', 'r', 'm') OR relkind = 'c'
         OR relkind = 'v' AND fanlight.in_extension('pg_class', c.oid))),
-    -- An index is listed only if it has the name of something that can be read.
-    'relations', (
-      SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', relname, 'kind', CASE
-        WHEN relkind = 'S' THEN 'sequence' WHEN relkind = 'c' THEN 'composite type' WHEN relkind IN ('i', 'I') THEN 'index'
-        WHEN is_users THEN 'extension''s view' ELSE 'system relation' END) ORDER BY c.oid)
-      FROM pg_class c JOIN fanlight.named_schemas n ON n.oid = relnamespace
-      WHERE c.oid >= 16384 AND CASE
-        WHEN relkind IN ('i', 'I') THEN relname IN (SELECT relname FROM pg_class WHERE relkind IN ('r', 'p', 'v') AND relpersistence <> 't')
-        ELSE NOT is_users OR relkind IN ('S', 'c') OR relkind = 'v' AND fanlight.in_extension('pg_class', c.oid) END),
     'collations', (
       SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', collname, 'nondeterministic', nullif(NOT collisdeterministic, false),
         'rules', CASE WHEN collprovider <> 'd' THEN fanlight.describe_collation(to_jsonb(c)) END) ORDER BY c.oid)
@@ -254,4 +262,10 @@ BEGIN
       FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
       WHERE typtype = 'd' AND (fanlight.is_user_schema(nspname) OR nspname = 'information_schema'))
   ));
+END $$;
+
+CREATE OR REPLACE FUNCTION fanlight.described_names() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN fanlight.described_definitions() || (
+    SELECT jsonb_build_object('relations', jsonb_agg(description ORDER BY name, (description ->> 'schema') COLLATE "C")) FROM fanlight.described_others);
 END $$;

@@ -112,11 +112,23 @@ CREATE OR REPLACE FUNCTION fanlight.add_tables(ids oid[], patient boolean) RETUR
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET enable_nestloop = off AS $$
 DECLARE
   locked oid[] := ARRAY(SELECT fanlight.lock_tables(ids, 'SHARE UPDATE EXCLUSIVE', patient));
+  batch record;
 BEGIN
-  PERFORM fanlight.run(format('ALTER PUBLICATION %I ADD TABLE %s', home, string_agg(format('ONLY %s', id::regclass), ', ')))
-  FROM fanlight.fitness f WHERE id = ANY (locked) AND kind = 'r' AND identified AND hazard IS NULL
-    AND home IN (SELECT name FROM fanlight.publications) AND id NOT IN (SELECT m.id FROM fanlight.members m)
-  GROUP BY home;
+  FOR batch IN SELECT owned, format('ALTER PUBLICATION %I ADD TABLE %s', home, string_agg(format('ONLY %s', id::regclass), ', ')) AS statement
+    FROM fanlight.fitness f WHERE id = ANY (locked) AND kind = 'r' AND identified AND hazard IS NULL
+      AND home IN (SELECT name FROM fanlight.publications) AND id NOT IN (SELECT m.id FROM fanlight.members m)
+    GROUP BY home, owned ORDER BY owned DESC
+  LOOP
+    IF batch.owned THEN
+      PERFORM fanlight.run(batch.statement);
+    ELSE
+      -- Others' tables may not have been locked, and must not hold up the login's own.
+      BEGIN
+        PERFORM fanlight.run(batch.statement);
+      EXCEPTION WHEN insufficient_privilege OR lock_not_available THEN NULL;
+      END;
+    END IF;
+  END LOOP;
 END $$;
 
 CREATE OR REPLACE FUNCTION fanlight.drop_tables(ids oid[], patient boolean) RETURNS void

@@ -6,7 +6,7 @@ DROP FUNCTION IF EXISTS fanlight.settings_stamp;
 -- These and custom settings do. The planner has the same list.
 CREATE OR REPLACE FUNCTION fanlight.bearing_settings() RETURNS text[] LANGUAGE sql IMMUTABLE
   RETURN '{search_path, timezone, timezone_abbreviations, datestyle, intervalstyle, extra_float_digits, bytea_output,
-    array_nulls, row_security, transform_null_equals, standard_conforming_strings, lc_monetary, lc_numeric, lc_time, role,
+    array_nulls, quote_all_identifiers, row_security, transform_null_equals, standard_conforming_strings, lc_monetary, lc_numeric, lc_time, role,
     default_text_search_config, restrict_nonsystem_relation_kind, plpgsql.variable_conflict, plpgsql.extra_errors, plpgsql.check_asserts}'::text[];
 
 -- A role's settings are in the encoding of whichever database they were set from.
@@ -166,12 +166,15 @@ BEGIN
       WHERE rolcanlogin AND description <> empty AND coalesce(settings -> name, empty) = empty AND name <> ALL (bearing || fixed)
     )
     SELECT jsonb_build_object(
-      'settings', (TABLE everyones) || coalesce((SELECT jsonb_object_agg(name, description) FROM logins), '{}'),
+      'settings', (TABLE everyones) || coalesce((SELECT jsonb_object_agg(name, description) FROM logins), '{}')
+        -- A reader of 0.2.0 drops fixed_settings, and passes these on to the nodes that are upgraded before it.
+        || coalesce((SELECT jsonb_object_agg(concat('fixed ', name), empty) FROM unnest(fixed) name), '{}'),
       'role_settings', (SELECT jsonb_object_agg(rolname, own) FROM pg_roles r
         JOIN (SELECT setrole, jsonb_object_agg(name, description) AS own FROM altered GROUP BY setrole) a ON r.oid = setrole),
       'setting_claims', (SELECT jsonb_object_agg(setting, claim) FROM fanlight.mapped_settings),
       'asked_settings', (SELECT jsonb_object_agg(name, true) FROM unnest(claimed) name),
       'fixed_settings', (SELECT jsonb_object_agg(name, true) FROM unnest(fixed) name),
+      'facts', jsonb_build_object('version', version(), 'current_database', current_database()),
       'glibc', glibc,
       'icu', icu,
       'styled_types', (SELECT jsonb_object_agg(name, holds) FROM fanlight.styled_types)));

@@ -7,7 +7,7 @@ CREATE OR REPLACE FUNCTION fanlight.census() RETURNS jsonb LANGUAGE sql STABLE
     'system', (SELECT concat(system_identifier) FROM pg_control_system()),
     'schemas', (SELECT jsonb_object_agg(concat(oid), nspname) FROM pg_namespace WHERE nspname !~ '^pg_'),
     'tables', (SELECT jsonb_object_agg(concat(oid), concat(relnamespace, '.', relname)) FROM pg_class
-      WHERE oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence <> 't' AND relnamespace IS DISTINCT FROM (SELECT to_regnamespace('fanlight'))));
+      WHERE oid >= 16384 AND relkind IN ('r', 'p', 'm') AND relpersistence <> 't' AND relnamespace IS DISTINCT FROM (SELECT to_regnamespace('fanlight'))));
 
 -- The last census. It is NULL after a restore, which gives new OIDs.
 CREATE OR REPLACE FUNCTION fanlight.last_census() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
@@ -24,7 +24,7 @@ DECLARE
   seen jsonb := coalesce(census -> 'tables', '{}');
 BEGIN
   RETURN QUERY SELECT c.oid, (SELECT concat(a.xmin, ' ', a.cmin) FROM pg_attribute a WHERE attrelid = c.oid AND attnum = -1) FROM pg_class c
-  WHERE c.oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence <> 't' AND relnamespace <> (SELECT to_regnamespace('fanlight')) AND NOT seen ? concat(c.oid);
+  WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'm') AND relpersistence <> 't' AND relnamespace <> (SELECT to_regnamespace('fanlight')) AND NOT seen ? concat(c.oid);
 END $$;
 
 -- The names that such tables may have had. One that has moved may come from any schema. A rename writes the table's
