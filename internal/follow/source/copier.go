@@ -50,11 +50,11 @@ type copier struct {
 }
 
 func (c *copier) run(ctx context.Context, position lsn.Position, options store.Options) (*store.Store, error) {
-	cat, err := c.describe(ctx)
-	if err != nil {
+	if err := c.awaitVisible(ctx); err != nil { // PostgreSQL prints definitions as queries see them.
 		return nil, err
 	}
-	if err := c.awaitVisible(ctx); err != nil {
+	cat, err := c.describe(ctx)
+	if err != nil {
 		return nil, err
 	}
 	c.loader, c.drifted = store.NewLoader(cat, position, options), map[catalog.TableID][]int{}

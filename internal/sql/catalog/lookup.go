@@ -79,10 +79,14 @@ func (c *Catalog) DomainOf(written string) (domain *Domain, array bool) {
 	return domain, array
 }
 
-// Overloads lists the functions with one name.
+// Overloads lists the functions with one name. Each has a copy of the fields of its ResultRow, so that counts as looked up too.
 func (c *Catalog) Overloads(schema, name string) []*Function {
 	c.consult(name)
-	return filter(c.Functions, func(f *Function) bool { return f.Is(schema, name) })
+	found := filter(c.Functions, func(f *Function) bool { return f.Is(schema, name) })
+	for _, f := range found {
+		c.consultRowType(f.ResultRow)
+	}
+	return found
 }
 
 // Function finds the function that a reference points to, or returns nil if its body is not described.

@@ -26,6 +26,7 @@ var (
 	updatesSQL, columnsSQL       = statement("updates"), statement("columns")
 	columnNamesSQL, childrenSQL  = statement("columnnames"), statement("children")
 	unwrittenSQL, boundsSQL      = statement("unwritten"), statement("bounds")
+	untoldSQL, alteredEnumsSQL   = statement("untold"), statement("alteredenums")
 	edited                       = regexp.MustCompile(`EDITED\{(\w+)\}`)
 	counted                      = regexp.MustCompile(`(SCANS|DEAD_ROWS)\{([\w ]+): ([^}]+)\}`)
 )

@@ -106,7 +106,7 @@ func TestRolesHaveTheRightsThatPostgreSQLGivesThem(t *testing.T) {
 		check(t, r.owner.QueryRow(t.Context(), "SELECT pg_has_role($1, 'staff', 'USAGE'), pg_has_role($1, 'pg_database_owner', 'USAGE'),"+
 			"has_schema_privilege($1, 'early', 'USAGE')", role).Scan(&want[0], &want[1], &want[2]))
 		a := cat.Authority(role)
-		if got = [3]bool{a.Has("staff"), a.Has(databaseOwner), a.May("USAGE", &early.Object)}; got != want {
+		if got = [3]bool{a.Has("staff"), a.Has("pg_database_owner"), a.May("USAGE", &early.Object)}; got != want {
 			t.Errorf("%s has %v, want %v", role, got, want)
 		}
 	}

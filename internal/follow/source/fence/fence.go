@@ -174,6 +174,9 @@ func (f *Fence) Run(ctx context.Context) error {
 	})
 }
 
+// reached is the position up to which the stream has passed.
+func (f *Fence) reached() lsn.Position { return max(f.config.Head, f.account.position) }
+
 // take holds the commits that have come, and counts them.
 func (f *Fence) take() (int, error) {
 	commits, err := f.config.In.Poll()

@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"strconv"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -83,9 +81,9 @@ func (w *watch) glance(ctx context.Context, ended []uint32) (g glance, err error
 
 // withEpochs prints recent IDs as an array of xid8.
 func (w *watch) withEpochs(ids []uint32) []byte {
-	items := make([]string, len(ids))
+	full := make([]uint64, len(ids))
 	for i, id := range ids {
-		items[i] = strconv.FormatUint(w.next-uint64(uint32(w.next)-id), 10)
+		full[i] = w.next + uint64(int32(id-uint32(w.next)))
 	}
-	return []byte("{" + strings.Join(items, ",") + "}")
+	return arrayOf(full)
 }

@@ -43,13 +43,6 @@ func computedExpressions(cat *catalog.Catalog, table *catalog.Table) (joined str
 	return joined
 }
 
-// lacksLibraries reports whether a catalog is from a release that served columns without comparing them.
-func lacksLibraries(cat *catalog.Catalog) bool {
-	return slices.ContainsFunc(cat.Tables, func(table *catalog.Table) bool {
-		return computedExpressions(cat, table) != "" && cat.Stamp.Rows[table.ID].Libraries == ""
-	})
-}
-
 // mixedZones gives the MixedZones of a catalog that was just described.
 func mixedZones(before, after *catalog.Catalog, awaited *awaitedSurvey) []string {
 	if before.Stamp.Server.StartedMicros != after.Stamp.Server.StartedMicros {

@@ -28,6 +28,7 @@ const (
 	kindSettings    = "settings"    // of a role, or without a name of everyone
 	kindRow         = "row"         // one without an OID, by its place in an index, a slash and the rest of its key
 	kindSetup       = "setup"       // what describes the database, and the operator's options
+	kindExtension   = "extension"   // any, with its members
 	kindPublication = "publication" // any
 )
 
@@ -155,7 +156,7 @@ func (w *watch) noteClasses(ctx context.Context, a *alarm) error {
 func (w *watch) deadRows(ctx context.Context, stamp *catalog.Stamp, changed changes, tables []uint32, stirred []string) (map[string]changes, error) {
 	// A known dead row counts only if it is still kept after the scan.
 	var byCatalog map[string]changes
-	for known, settled := w.buried(stamp), false; !settled; {
+	for known, settled := buried(stamp.Buried), false; !settled; {
 		var err error
 		counted := known.places()
 		if byCatalog, err = w.scanDeadRows(ctx, tables, stirred, counted); err != nil {

@@ -51,7 +51,11 @@ func (f *Fence) recordUnseenDeadRows(ctx context.Context, running []uint32) (err
 			}
 			known[name] = ids
 		}
-		f.account.know(known)
+		until, err := insertPosition(ctx, conn)
+		if err != nil {
+			return err
+		}
+		f.account.know(known, f.account.catalog.Stamp.Ahead.Extended(f.reached(), until))
 		f.unseenDeadRows = nil
 	}
 	if len(f.unexplained) > 0 && f.unseenDeadRows == nil {

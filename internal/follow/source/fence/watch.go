@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -58,6 +59,8 @@ type watch struct {
 	stirredRoles map[string]lsn.Position
 	// planned has when the probe of each partitioned table was last planned.
 	planned map[uint32]time.Time
+	// parents lists the tables that have heirs, and are not partitioned.
+	parents []catalog.TableID
 	// late lists the tables whose probes were used up after the last look's snapshot.
 	late []uint32
 	// classesPlanned is when the probe of operator classes was last planned.
@@ -188,7 +191,7 @@ func (w *watch) tickPast(ctx context.Context, position lsn.Position) (t tick, er
 	}
 	send(w.running, strconv.AppendUint(nil, uint64(position), 10))
 	pipeline.SendPipelineSync()
-	send(w.probes)
+	send(w.probes, arrayOf(w.parents))
 	send(w.roles)
 	pipeline.SendPipelineSync()
 	var counts, droppedBefore, droppedAfter bool
@@ -231,6 +234,25 @@ func (w *watch) tickPast(ctx context.Context, position lsn.Position) (t tick, er
 	t.other, t.reloaded = digest != w.digest, loaded.UnixMicro() != w.loadedMicros
 	w.digest, w.loadedMicros, w.oldest, w.failed, w.rolesFailed = digest, loaded.UnixMicro(), oldest, false, false
 	return t, nil
+}
+
+// watchHeirsIn has the next ticks read the links of a catalog's parents. Another list gives another digest, and so one more look.
+func (w *watch) watchHeirsIn(cat *catalog.Catalog) {
+	w.parents = nil
+	for _, t := range cat.Tables {
+		if len(t.Children) > 0 && !t.Partitioned {
+			w.parents = append(w.parents, t.ID)
+		}
+	}
+}
+
+// arrayOf prints whole numbers as an array.
+func arrayOf[T ~uint32 | ~uint64](numbers []T) []byte {
+	items := make([]string, len(numbers))
+	for i, n := range numbers {
+		items[i] = strconv.FormatUint(uint64(n), 10)
+	}
+	return []byte("{" + strings.Join(items, ",") + "}")
 }
 
 // scanEndings reads the answer to sql/running.sql.

@@ -5,6 +5,8 @@ WITH relations AS MATERIALIZED (
   WHERE oid >= 16384 AND relpersistence <> 't' AND relnamespace <> 'pg_toast'::regnamespace
     -- No query can name the setup's own.
     AND (relnamespace IS DISTINCT FROM to_regnamespace('fanlight') OR oid IN (SELECT inhrelid FROM pg_inherits))
+), readable AS MATERIALIZED (
+  SELECT relname FROM relations WHERE relkind IN ('r', 'p', 'v')
 ), types AS MATERIALIZED (
   SELECT oid, xmin, typname, typnamespace FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND (typarray <> 0 OR typelem = 0)
     AND typnamespace NOT IN (SELECT oid FROM pg_namespace WHERE starts_with(nspname, 'pg_temp'))
@@ -14,7 +16,8 @@ WITH relations AS MATERIALIZED (
 ), database AS (
   SELECT oid, xmin FROM pg_database WHERE datname = current_database()
 ), shares (kind, name, relation, id, version) AS (
-  SELECT CASE WHEN relkind IN ('r', 'p', 'v', 'm', 'f') THEN 'relation' WHEN relkind = 'c' THEN 'name' ELSE 'other' END,
+  -- An index or a sequence can hide something of its name.
+  SELECT CASE WHEN relkind IN ('r', 'p', 'v', 'm', 'f') THEN 'relation' WHEN relkind = 'c' OR relname IN (SELECT relname FROM readable) THEN 'name' ELSE 'other' END,
     relname, oid, oid::int8, xmin FROM relations
   UNION ALL SELECT CASE relkind WHEN 'c' THEN 'name' ELSE 'relation' END, relname, r.oid, (r.oid::int8 << 16) + attnum, a.xmin
     FROM relations r JOIN pg_attribute a ON attrelid = r.oid WHERE attrelid >= 16384 AND attnum > 0 AND relkind IN ('r', 'p', 'v', 'c')
@@ -29,9 +32,10 @@ WITH relations AS MATERIALIZED (
   UNION ALL SELECT 'detail', relname, r.oid, c.oid::int8, c.xmin FROM relations r JOIN pg_constraint c ON conrelid = r.oid WHERE contype = 'n'
   UNION ALL SELECT 'detail', relname, r.oid, s.oid::int8, s.xmin FROM relations r JOIN pg_statistic_ext s ON stxrelid = r.oid
   -- A schema that had another name for a while may have put all that is in it on a search path.
-  UNION ALL SELECT CASE relkind WHEN 'c' THEN 'name' ELSE 'relation' END, relname, r.oid, -r.oid::int8, n.xmin
+  UNION ALL SELECT CASE WHEN relkind IN ('r', 'p', 'v', 'm', 'f') THEN 'relation' ELSE 'name' END, relname, r.oid, -r.oid::int8, n.xmin
     FROM relations r JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'c') AND nspname <> 'fanlight' AND NOT starts_with(nspname, 'pg_')
+    WHERE (relkind IN ('r', 'p', 'v', 'm', 'f', 'c') OR (relname IN (SELECT relname FROM readable)) IS TRUE)
+      AND nspname <> 'fanlight' AND NOT starts_with(nspname, 'pg_')
 ), rows (kind, name, id, version) AS (
   SELECT 'name', typname, oid::int8, xmin FROM types
   UNION ALL SELECT 'name', typname, e.oid::int8, e.xmin FROM types t JOIN pg_enum e ON enumtypid = t.oid
@@ -70,16 +74,18 @@ WITH relations AS MATERIALIZED (
 
   UNION ALL SELECT 'role', rolname, hashtext((r.oid, rolsuper, rolinherit, rolbypassrls)::text), coalesce(v.version, '0')
     FROM pg_roles r LEFT JOIN fanlight.role_versions() v ON v.id = r.oid
-  UNION ALL SELECT 'role', rolname, (roleid::int8 << 31) + grantor::int8, m.xmin FROM pg_roles r JOIN pg_auth_members m ON member = r.oid
+  UNION ALL SELECT 'role', rolname, (roleid::int8 << 32) + grantor::int8, m.xmin FROM pg_roles r JOIN pg_auth_members m ON member = r.oid
   UNION ALL SELECT 'rolename', rolname, oid::int8, '0' FROM pg_roles
   UNION ALL SELECT 'owner', '', oid::int8, xmin FROM database
-  UNION ALL SELECT 'settings', coalesce(rolname, ''), setdatabase::int8, s.xmin FROM pg_db_role_setting s LEFT JOIN pg_roles r ON r.oid = setrole
+  UNION ALL SELECT 'settings', coalesce(rolname, ''), (setrole::int8 << 32) + setdatabase::int8, s.xmin FROM pg_db_role_setting s LEFT JOIN pg_roles r ON r.oid = setrole
     WHERE setdatabase IN (0, (SELECT oid FROM database))
   UNION ALL SELECT 'row', concat('setting ', setrole, ' ', setdatabase, '/'), 0, '0' FROM pg_db_role_setting WHERE setdatabase IN (0, (SELECT oid FROM database))
   UNION ALL SELECT 'row', concat('member ', member, '/', roleid), 0, '0' FROM pg_auth_members
     WHERE int4in(textout(current_setting('server_version_num'))) < 160000
   UNION ALL SELECT 'setup', '', oid::int8, xmin FROM pg_class WHERE relnamespace = to_regnamespace('fanlight')
   UNION ALL SELECT 'setup', '', 0, xmin FROM pg_description WHERE (objoid, classoid) = (to_regnamespace('fanlight'), 'pg_namespace'::regclass)
+  UNION ALL SELECT 'extension', '', oid::int8, xmin FROM pg_extension
+  UNION ALL SELECT 'extension', '', (classid::int8 << 32) + objid::int8, xmin FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND deptype = 'e'
   UNION ALL SELECT 'publication', '', oid::int8, xmin FROM pg_publication
   UNION ALL SELECT 'publication', '', oid::int8, xmin FROM pg_publication_rel
 )

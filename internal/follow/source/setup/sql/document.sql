@@ -80,7 +80,7 @@ SELECT c.oid, c.relname AS name, fanlight.describe_relation(c) || jsonb_build_ob
   || coalesce((SELECT jsonb_object_agg(option_name, boolin(textout(option_value))) FROM pg_options_to_table(c.reloptions)
                WHERE option_name IN ('security_invoker', 'security_barrier')), '{}') AS description
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-WHERE c.relkind = 'v' AND fanlight.is_user_schema(n.nspname) AND NOT fanlight.in_extension('pg_class', c.oid);
+WHERE c.relkind = 'v' AND fanlight.is_user_schema(n.nspname);
 
 -- The document's fields for the tables and views with some names, or with NULL for all, and the fields that
 -- are cheap. The caller adds what fanlight.coverage says of each table.

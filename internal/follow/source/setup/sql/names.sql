@@ -211,17 +211,16 @@ BEGIN
             (SELECT CASE typtype WHEN 'r' THEN rngsubtype ELSE rngtypid END FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)))) END
       ) ORDER BY t.oid)
       FROM pg_type t JOIN fanlight.named_schemas n ON n.oid = typnamespace LEFT JOIN pg_class c ON c.oid = typrelid
-      WHERE t.oid >= 16384 AND typarray <> 0 AND (NOT is_users OR typtype IN ('b', 'r', 'm') OR relkind = 'c'
-        OR relkind = 'v' AND fanlight.in_extension('pg_class', c.oid))),
+      WHERE t.oid >= 16384 AND typarray <> 0 AND (NOT is_users OR typtype IN ('b', 'r', 'm') OR relkind = 'c')),
     -- An index is listed only if it has the name of something that can be read.
     'relations', (
       SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', relname, 'kind', CASE
         WHEN relkind = 'S' THEN 'sequence' WHEN relkind = 'c' THEN 'composite type' WHEN relkind IN ('i', 'I') THEN 'index'
-        WHEN is_users THEN 'extension''s view' ELSE 'system relation' END) ORDER BY c.oid)
+        ELSE 'system relation' END) ORDER BY c.oid)
       FROM pg_class c JOIN fanlight.named_schemas n ON n.oid = relnamespace
       WHERE c.oid >= 16384 AND CASE
         WHEN relkind IN ('i', 'I') THEN relname IN (SELECT relname FROM pg_class WHERE relkind IN ('r', 'p', 'v') AND relpersistence <> 't')
-        ELSE NOT is_users OR relkind IN ('S', 'c') OR relkind = 'v' AND fanlight.in_extension('pg_class', c.oid) END),
+        ELSE NOT is_users OR relkind IN ('S', 'c') END),
     'collations', (
       SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', collname, 'nondeterministic', nullif(NOT collisdeterministic, false),
         'rules', CASE WHEN collprovider <> 'd' THEN fanlight.describe_collation(to_jsonb(c)) END) ORDER BY c.oid)
