@@ -90,6 +90,18 @@ func (a *account) know(known map[string]string, ahead *catalog.Ahead) {
 	a.set(cat)
 }
 
+// prolong has a doubt last from the next commit until a position, and logs nothing if it lasts already.
+func (a *account) prolong(doubt *catalog.Doubt, until lsn.Position) {
+	a.spans = append(a.spans, span{doubt: doubt, until: until, shown: true})
+	a.reviseDoubt()
+}
+
+func (a *account) reviseDoubt() {
+	cat := a.doubting(a.catalog)
+	a.due = a.due || !reflect.DeepEqual(cat.Doubt, a.catalog.Doubt)
+	a.set(cat)
+}
+
 // doubting gives a catalog with the doubts that last.
 func (a *account) doubting(cat *catalog.Catalog) *catalog.Catalog {
 	doubt := unreadDoubt(cat.Stamp)
@@ -194,9 +206,7 @@ func (a *account) endSpans(position lsn.Position) {
 		a.spans[i].shown = true
 	}
 	if len(a.spans) < before {
-		cat := a.doubting(a.catalog)
-		a.due = a.due || !reflect.DeepEqual(cat.Doubt, a.catalog.Doubt)
-		a.set(cat)
+		a.reviseDoubt()
 	}
 }
 

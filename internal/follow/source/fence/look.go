@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -23,6 +24,7 @@ const (
 	kindBuiltin     = "builtin"     // any collation, type or cast that the server came with, or the number of its routines
 	kindEdited      = "edited"      // any function or operator that the server came with, which counts by its name too
 	kindRole        = "role"        // with its memberships
+	kindAnyRole     = "anyrole"     // one that cannot be named
 	kindRoleName    = "rolename"    // which role has it
 	kindOwner       = "owner"       // of the database
 	kindSettings    = "settings"    // of a role, or without a name of everyone
@@ -51,6 +53,27 @@ func (c changes) join(other changes) {
 	for kind, names := range other {
 		c.add(kind, names...)
 	}
+}
+
+// widestDoubt gives all that the changes could bear on, with nothing else known. A kind that it forgets doubts everyone.
+func (c changes) widestDoubt() (doubt *catalog.Doubt) {
+	for _, kind := range slices.Sorted(maps.Keys(c)) {
+		names := slices.Compact(slices.Sorted(slices.Values(c[kind])))
+		switch kind {
+		case kindDetail, kindOther, kindExtension, kindSetup, kindEdited:
+		case kindRelation, kindName, kindOrder:
+			doubt = doubt.Join(&catalog.Doubt{Reason: catalog.ReasonSchema, Names: names})
+		case kindRole:
+			doubt = doubt.Join(&catalog.Doubt{Reason: catalog.ReasonRoles, Roles: names})
+		case kindAnyRole, kindOwner:
+			doubt = doubt.Join(&catalog.Doubt{Reason: catalog.ReasonRoles, Everyone: true})
+		case kindSettings:
+			doubt = doubt.Join(settingsDoubt(names))
+		default:
+			doubt = doubt.Join(&catalog.Doubt{Reason: catalog.ReasonSchema, Everyone: true})
+		}
+	}
+	return doubt
 }
 
 // addVersions adds what differs between two stamps.

@@ -22,7 +22,7 @@ func TestAQueryIsDoubtedWhateverCatalogItsAnswerChangedIn(t *testing.T) {
 			"CREATE SEQUENCE early.teams", "ALTER SCHEMA early RENAME TO authenticated", "ALTER SCHEMA authenticated RENAME TO early"},
 		"an index's schema is on the path for a while": {"SELECT FROM teams",
 			"CREATE TABLE early.t (n int); CREATE INDEX teams ON early.t (n)", "ALTER SCHEMA early RENAME TO authenticated", "ALTER SCHEMA authenticated RENAME TO early"},
-		"a role owns the database for a while": {"SELECT FROM teams", "", "ALTER DATABASE THIS OWNER TO authenticated", "ALTER DATABASE THIS OWNER TO postgres"},
+		"a role owns the database for a while":  {"SELECT FROM teams", "", "ALTER DATABASE THIS OWNER TO authenticated", "ALTER DATABASE THIS OWNER TO postgres"},
 		"a result's fields swap and swap back":  {"SELECT a FROM two()", "CREATE TYPE duo AS (a int, b int)" + both, "ALTER TYPE duo" + swap, "ALTER TYPE duo" + swap},
 		"a result's columns swap and swap back": {"SELECT a FROM two()", "CREATE TABLE duo (a int, b int)" + both, swapColumns, swapColumns},
 		"a handler meets a passing grant": {"SELECT banned()", `CREATE FUNCTION banned() RETURNS bool LANGUAGE plpgsql STABLE AS $$
