@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"math"
-	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/sql/access"
@@ -74,9 +73,8 @@ func placesNulls(column, key value.Order) bool {
 	return (column.NullsFirst != key.NullsFirst) == (column.Descending != key.Descending)
 }
 
-// mayBeNull trusts NotNull only for the key. A catalog can come before the commits that filled in another column.
 func (v *view) mayBeNull(column int, r *access.Range) bool {
-	return (column < 0 || !v.definition.Columns[column].NotNull || !slices.Contains(v.definition.Key, column)) && (r.Span == nil || r.Span.Column != column)
+	return (column < 0 || !v.definition.Columns[column].NotNull) && (r.Span == nil || r.Span.Column != column)
 }
 
 // ideal reports whether no index could spare the path any row.

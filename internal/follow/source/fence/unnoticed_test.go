@@ -75,3 +75,17 @@ func TestAGrantOnTheDatabaseDoubtsNobody(t *testing.T) {
 	r.exec("GRANT CREATE ON DATABASE THIS TO clerk")
 	check(t, r.nothingFound())
 }
+
+// The catalog comes before the commit that filled in the column, and the parent's readers are not in doubt.
+func TestAPartitionsColumnHasNoNullsOnlyIfItsParentsHasNone(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.exec("ALTER TABLE visits ADD n int")
+	for _, table := range []string{"visits_30", "visits"} {
+		r.exec("ALTER TABLE " + table + " ALTER n SET NOT NULL")
+		r.findings()
+		if trusted := r.account.catalog.TableNamed("public", "visits_30").Columns[1].NotNull; trusted != (table == "visits") {
+			t.Errorf("with a constraint on %s, the partition's is trusted: %v", table, trusted)
+		}
+	}
+}
