@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -131,7 +132,7 @@ func (c *Catalog) OrderOf(typ string) *Order {
 	if c.consult(typ); !slices.Contains(FixedOrders, typ) {
 		c.consult(AnyOrder)
 	}
-	return find(c.Orders, func(o *Order) bool { return o.Name == typ })
+	return cmp.Or(c.alteredOrder(typ), find(c.Orders, func(o *Order) bool { return o.Name == typ }))
 }
 
 // CollationNamed finds one of Collations, or returns nil.

@@ -16,6 +16,11 @@ func noteLibraries(cat *catalog.Catalog) {
 			continue
 		}
 		rows.Libraries = fmt.Sprintln(cat.Glibc, cat.ICU, cat.Edited)
+		for _, s := range cat.Signatures {
+			if s.Altered {
+				rows.Libraries += fmt.Sprintln("altered", s.Name)
+			}
+		}
 		if strings.Contains(expressions, "to_ts") || strings.Contains(expressions, "ts_headline") {
 			rows.Libraries += fmt.Sprintln("search", cat.SearchVersion)
 		}
