@@ -125,7 +125,7 @@ func whileUnknown(to target) action {
 
 func decideResume(resumed *delivery.Resumed, now attempt) verdict {
 	unknown := asUnknown(now.err) != nil
-	outgrown := now.err != nil && sqlerr.From(now.err).Code == sqlerr.ProgramLimitExceeded
+	outgrown := sqlerr.IsOwn(now.err, sqlerr.ProgramLimitExceeded)
 	switch failed := now.err != nil && !unknown && !outgrown; {
 	case failed && window.IsRefusal(now.err): // Another node may have room, and spare the client a reset.
 		return verdict{action: doRefuse, err: now.err}

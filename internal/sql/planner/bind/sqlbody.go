@@ -2,6 +2,7 @@ package bind
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -215,8 +216,11 @@ func (s *scope) returned(columns []*column) []*column {
 		if !s.converts(o, c.typ, builtin.Assignment) {
 			fail(invalidDefinition, "return type mismatch in function %s: %s is not %s", s.routine.Name, o.typ, c.typ)
 		}
-		c.constants = o.constants
-		c.expr = s.toDomain(s.assign(o, c.typ, "the function's result"), o.domain, c.domain).expr
+		var converted operand
+		c.constants = slices.Concat(o.constants, s.withheld(func() {
+			converted = s.convertedAhead(o, func(o operand) operand { return s.assign(o, c.typ, "the function's result") })
+		}))
+		c.expr = s.toDomain(converted, o.domain, c.domain).expr
 	}
 	return declared
 }

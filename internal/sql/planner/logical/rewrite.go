@@ -80,7 +80,7 @@ func Rebuild(r Rel, rel func(Rel) Rel, expr func(Expr) Expr) Rel {
 	case *Select:
 		return &Select{Items: Each(r.Items, func(i Item) Item { i.Rel = rel(i.Rel); return i }), Where: exprs(r.Where)}
 	case *Compute:
-		return &Compute{Input: rel(r.Input), Defs: Each(r.Defs, def), Barrier: r.Barrier, View: r.View}
+		return &Compute{Input: rel(r.Input), Defs: Each(r.Defs, def), Barrier: r.Barrier, View: r.View, Guard: expr(r.Guard)}
 	case *Group:
 		return &Group{Input: rel(r.Input), Keys: Each(r.Keys, def), Aggregates: Each(r.Aggregates, func(a Aggregate) Aggregate {
 			a.Args, a.Filter, a.Order = exprs(a.Args), expr(a.Filter), Each(a.Order, sort)

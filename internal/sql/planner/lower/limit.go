@@ -109,6 +109,7 @@ func (l *Lowerer) limitBranches(r *logical.Limit) *logical.Limit {
 	}
 	count, limited := rowsUpToEnd(r), *r
 	limited.Input = &logical.Union{Vars: union.Vars, Branches: logical.Each(union.Branches, func(b logical.Branch) logical.Branch {
+		b = l.tiedBranch(union, b, input.Where)
 		order := slices.Clone(r.Order)
 		for i, key := range forBranch(union, b, logical.Keys(order)) {
 			order[i].Expr = key
