@@ -44,6 +44,8 @@ export interface Compiled extends Statement {
   /** Equal for two hooks' queries only if their results are, before `remake`. */
   readonly key: string;
   rowMaker(columns: readonly Column[], options: RowOptions): RowMaker;
+  /** The parameters with every Date in UTC, so that they are the same in any zone. */
+  portableParams?(): Cell[];
   readonly maker?: Maker | undefined;
 }
 
@@ -83,7 +85,8 @@ function compiled(
   printDate?: (date: Date) => string,
 ): Compiled {
   const cells = Array.from(params, (parameter) => toCell(parameter, printDate));
-  return { sql, params: cells, key: JSON.stringify([sql, cells, variant]), rowMaker };
+  const portableParams = () => Array.from(params, (parameter) => toCell(parameter));
+  return { sql, params: cells, key: JSON.stringify([sql, cells, variant]), rowMaker, portableParams };
 }
 
 function shaped(columns: readonly Column[], shaper: Shaper): RowMaker {

@@ -126,7 +126,7 @@ function useShown<R extends Result<unknown>>(views: Views, shared: R, query: Com
   const result = useOwnRows(shared, query);
   // biome-ignore lint/correctness/useExhaustiveDependencies: the key stands for the query
   const overlay = useMemo(() => query && new Overlay(query), [views, query?.key]);
-  return useStore(views.watchShared, () => overlay?.show(result, views.patches) ?? result);
+  return useStore(views.watchShared, () => overlay?.show(result, views.patches, shared.rows) ?? result);
 }
 
 /**

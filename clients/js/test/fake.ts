@@ -6,6 +6,9 @@ import { type ClientOptions, createClient } from "../src/index.js";
 
 const requestNames = ["", "hello", "resume", "subscribe", "unsubscribe", "refresh", "ping", "await"];
 
+export const jwt = (claims: string) => `h.${Buffer.from(claims).toString("base64url")}.s`;
+export const tokenOf = (sub: string, more = {}) => jwt(JSON.stringify({ role: "authenticated", sub, ...more }));
+
 /** Writes one item of a step. */
 type Item = (out: Writer) => void;
 

@@ -137,3 +137,30 @@ test("a write that follows another at once counts from its outcome", async (t) =
   await world.pass(40);
   assert.equal(app.page.textContent, "live[a++]live[]");
 });
+
+test("rows that first load during a write are not patched, since they may hold it", async (t) => {
+  const { client, node, addOne } = await tally(t);
+  addOne();
+  const late = client.subscribe(list("open"));
+  node.step(reset(node.ids[1]!, ["1", "II"]));
+  assert.equal(late.result.rows[0]!.title, "II");
+});
+
+for (const slow of ["open", "done"]) {
+  test(`a settled write's row can be deleted while an earlier write to the ${slow} list lasts`, async (t) => {
+    const { world, client, app, node, open } = await twoLists(t);
+    const add = (status: string, job: Job) =>
+      begin(client, ({ patch }) =>
+        patch(list(status), (rows) => (rows.some(({ id }) => id === job.id) ? rows : [...rows, job])),
+      );
+    add(slow, { id: 8n, title: "V" });
+    const quick = add("open", { id: 9n, title: "R" });
+    quick.answer("0/2");
+    await world.pass(10);
+    node.step(insert(open, 2, ["9", "R"]));
+    await quick.done;
+    node.step(reset(open, ["1", "a"]));
+    await world.pass(40);
+    assert.equal(app.page.textContent, slow === "open" ? "live[aV]live[]" : "live[a]live[V]");
+  });
+}

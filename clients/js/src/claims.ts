@@ -1,5 +1,3 @@
-import { sha256 } from "./sha256.js";
-
 const stringOrNumber = /"(?:[^"\\]|\\.)*"|-?\d[\d.eE+-]*/g;
 
 /** Makes a string of each number, marked apart from the others. As doubles, two tenants' 64-bit ids could be equal. */
@@ -12,17 +10,19 @@ const sortKeys = (_: string, value: unknown) =>
     : value;
 
 /**
- * Names a token's security context: its role and other claims, without those that differ at each refresh. A token
- * with no `sub` may have only its `jti` to tell two visitors apart. What is not a JWT has no name.
+ * A security context: a token's role and other claims, unverified, without those that differ at each refresh. It is a
+ * JSON object whose strings begin with `'`. No token gives the empty text.
  */
-export function ownerOf(token: string): string | undefined {
+export type Claims = string;
+
+export function claimsOf(token: string): Claims {
   try {
     const claims = JSON.parse(keepDigits(atob(token.split(".")[1]!.replace(/-/g, "+").replace(/_/g, "/"))));
     for (const name of ["'exp", "'iat", "'nbf"]) delete claims[name];
+    // A token with no `sub` may have only its `jti` to tell two visitors apart.
     if (claims["'sub"]?.length > 1) delete claims["'jti"];
-    const digest = sha256(new TextEncoder().encode(JSON.stringify(claims, sortKeys)));
-    return Array.from(digest, (byte) => byte.toString(16).padStart(2, "0")).join("");
+    return JSON.stringify(claims, sortKeys);
   } catch {
-    return undefined;
+    return token && "not a JWT";
   }
 }
