@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/follow/source/silence"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -124,4 +125,21 @@ func TestTheSetupGivesUpAConnectionThatIsLost(t *testing.T) {
 	if _, err := setup.Install(ctx, withHosts(t, db, network.host), setup.Options{}); !errors.Is(err, silence.ErrSilent) {
 		t.Errorf("the setup gave %v", err)
 	}
+}
+
+func TestASenderThatSeemsBusyAndSendsNothingIsGivenUp(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	m.source.Close()
+	network := newLossyNetwork(t, hostOf(t, m.engineURL))
+	m.source = open(t, Config{URL: withHosts(t, m.engineURL, network.host), Roles: []string{"postgres"}})
+	connect.AfterLogin(m.source.conns.Replication, "SET wal_sender_timeout = 0;", "")
+	m.source.senderLimit = silenceLimit // So it comes before the sender is twice seen to be idle.
+	m.copy()
+	check(t, m.connect())
+	network.at.Store(new("unheard"))
+	m.exec("INSERT INTO notes VALUES (2, 'unheard')")
+	_, err := m.tryCatchUp()
+	wantError(t, err, errSilent)
+	wantEqual(t, "the next limit", m.source.senderPatience.Stretch(silenceLimit), 2*silenceLimit)
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/follow/source/silence"
 )
 
 const (
@@ -97,6 +98,9 @@ type Source struct {
 	maxEarlyBytes int
 	maxHeldBytes  int
 	costlyBytes   int
+	// senderLimit is the first for a sender that seems busy, and sends nothing.
+	senderLimit    time.Duration
+	senderPatience silence.Patience
 
 	mu sync.Mutex
 	// slotHolder is the connection that a temporary slot lives in, between Copy and Stream.
@@ -112,7 +116,7 @@ type querier interface {
 // Open checks the URL. It does not connect.
 func Open(config Config) (*Source, error) {
 	id := strings.ToLower(rand.Text()[:8])
-	s := &Source{config: config}
+	s := &Source{config: config, senderLimit: 2 * silence.WorkLimit}
 	s.seals = decode.NewClusterSeals(config.Secret, config.AlternateSecret)
 	s.maxEarlyBytes, s.maxHeldBytes, s.costlyBytes = maxEarlyBytes, maxHeldBytes, costlyBytes
 	conns, err := connect.Open(connect.Config{

@@ -104,7 +104,8 @@ func (st *Stream) keepTables(ctx context.Context) {
 // watch notices a connection that died without a sign. Silence alone proves nothing, since a sender
 // may be busy with a large transaction for any length of time. But a primary that hears no reports
 // ends its sender, and then the slot shows as unused. And a sender that is not busy replies when asked.
-// That must fail twice running, because this process or the primary may have been paused.
+// That must fail twice running, because this process or the primary may have been paused. A sender that seems busy
+// and sends not even a keepalive may be stopped, and gets a limit that grows.
 func (st *Stream) watch(ctx context.Context) error {
 	for unanswered := false; wait.Sleep(ctx, quietLimit) == nil; {
 		if st.heard.Swap(false) {
@@ -115,9 +116,12 @@ func (st *Stream) watch(ctx context.Context) error {
 		slot, err := st.source.Slot(askCtx, st.generation)
 		silent := err == nil && st.socket.silence() > silenceLimit && st.senderWaits(askCtx, "WalSender%")
 		cancel()
-		switch {
+		switch limit := st.source.senderPatience.Stretch(st.source.senderLimit); {
 		case err == nil && !slot.Active:
 			return errAbandoned
+		case st.socket.silence() > limit:
+			st.source.senderPatience.Outlast(limit)
+			return errSilent
 		case unanswered && silent && st.socket.silence() > silenceLimit+quietLimit:
 			return errSilent
 		}

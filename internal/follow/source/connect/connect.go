@@ -96,7 +96,10 @@ func Open(config Config) (*Connections, error) {
 		}
 	}
 	c := &Connections{config: config, limiter: newLimiter(config.Private), polling: semaphore.NewWeighted(1)}
-	c.silence.Beside = c.AsLogin
+	c.silence.Ask = func(ctx context.Context, sql string, args ...any) (value string, err error) {
+		err = c.AsLogin(ctx, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, sql, args...).Scan(&value) })
+		return value, err
+	}
 	c.configureLogins(pooled.ConnConfig, open)
 
 	pooled.MinConns, pooled.MinIdleConns, pooled.MaxConns = 0, 0, ReaderPlaces

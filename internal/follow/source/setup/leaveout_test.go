@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -162,6 +163,18 @@ func TestATableThatNobodySawUnderItsLeftOutNameStaysOut(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestARenameThatANewKeyAndOwnerHideIsNoticed(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t).URL()
+	install(t, db, Options{LeaveOut: []string{"public.cards"}})
+	pgtest.Exec(t, db, "CREATE TABLE cards (id int); ALTER TABLE cards RENAME TO a; ALTER TABLE a ADD PRIMARY KEY (id); ALTER TABLE a OWNER TO anon")
+	var published error
+	if leftOut(t, db) != "a" {
+		published = errors.New("a table that was made under a matching name is not left out")
+	}
+	testkit.KnownBug(t, "known-7", published)
 }
 
 func TestARestoreForgetsNoTableThatIsLeftOut(t *testing.T) {

@@ -27,16 +27,20 @@ func SessionOf(conn *pgconn.PgConn) silence.Session {
 	return silence.Session{PID: conn.PID(), Name: conn.ParameterStatus("application_name")}
 }
 
+// commandWorkLimit is long, since nobody tries a command's statement again with more patience.
+const commandWorkLimit = time.Hour
+
 // boundSilence gives a command's login a bound on silence.
 func boundSilence(plain *pgx.ConnConfig) *pgx.ConnConfig {
-	judge := &silence.Judge{Beside: func(ctx context.Context, use func(*pgx.Conn) error) error {
+	judge := &silence.Judge{Ask: func(ctx context.Context, sql string, args ...any) (value string, err error) {
 		conn, err := pgx.ConnectConfig(ctx, plain)
 		if err != nil {
-			return err
+			return "", err
 		}
 		defer conn.Close(ctx)
-		return AsLogin(ctx, conn, use)
-	}}
+		err = AsLogin(ctx, conn, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, sql, args...).Scan(&value) })
+		return value, err
+	}, WorkLimit: commandWorkLimit}
 	config := plain.Copy()
 	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := plain.DialFunc(ctx, network, address)

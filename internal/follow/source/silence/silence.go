@@ -5,16 +5,14 @@
 package silence
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/jackc/pgx/v5"
 )
 
 const (
@@ -22,26 +20,51 @@ const (
 	lookEvery = 500 * time.Millisecond
 	// The server is asked after each askAfter of silence, and has askTimeout to answer.
 	askAfter, askTimeout = 2 * time.Second, 5 * time.Second
-	// firstLimit is for a silence that the server cannot be asked about.
-	firstLimit = 15 * time.Second
+	// unaskedLimit is the first for a silence that the server cannot be asked about.
+	unaskedLimit = 15 * time.Second
+	// WorkLimit is the first for a session that runs and sends nothing. A stopped process looks the same.
+	WorkLimit = 30 * time.Second
 	// slowestLink, in bytes a second, gives a long statement time to get from the buffers on the way to the server.
 	slowestLink = 4 << 10
 	// A limit that has grown is forgotten when it has ended nothing for forgetAfter times its length.
-	forgetAfter = 10
+	forgetAfter = 100
 )
 
 // ErrSilent is the error of a read or a write that was given up.
 var ErrSilent = errors.New("the connection to the database has gone silent")
 
-// Judge decides for the connections of one login. Its methods may be called concurrently.
-type Judge struct {
-	// Beside runs something on another connection of that login.
-	Beside func(context.Context, func(*pgx.Conn) error) error
-
-	mu sync.Mutex
-	// grown is twice the last silence that was ended unasked, so that slow work gets done in the end.
+// Patience stretches a limit each time that it has ended something, so that slow work gets done in the end.
+// Its methods may be called concurrently.
+type Patience struct {
+	mu      sync.Mutex
 	grown   time.Duration
 	grownAt time.Time
+}
+
+// Stretch gives the limit that holds now.
+func (p *Patience) Stretch(first time.Duration) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Since(p.grownAt) > forgetAfter*p.grown {
+		return first
+	}
+	return max(first, p.grown)
+}
+
+// Outlast takes a limit that has ended something.
+func (p *Patience) Outlast(limit time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.grown, p.grownAt = 2*limit, time.Now()
+}
+
+// Judge decides for the connections of one login. Its methods may be called concurrently.
+type Judge struct {
+	// Ask runs a query on another connection of that login, and gives its one value.
+	Ask func(ctx context.Context, sql string, args ...any) (string, error)
+	// WorkLimit, if set, replaces the package's.
+	WorkLimit time.Duration
+	patience  Patience
 }
 
 // Socket counts what moves on a connection.
@@ -111,7 +134,14 @@ func (j *Judge) Watch(s *Socket, session Session, hangUp func() error) {
 	}()
 }
 
-// isSilent returns false as soon as the socket moves or rests, or its session is found at work.
+// A session waits for its client, runs, or else waits for something in the server, such as a lock. One that is gone gives no word.
+const (
+	doing = `CASE WHEN wait_event IN ('ClientRead', 'ClientWrite') THEN ''
+		WHEN wait_event_type IN ('Lock', 'Timeout', 'IPC', 'Client') THEN '` + waitsInServer + `' ELSE '` + runs + `' END`
+	waitsInServer, runs = "waits", "runs"
+)
+
+// isSilent returns false as soon as the socket moves or rests, or its session is found to wait in the server.
 func (j *Judge) isSilent(s *Socket, session Session) bool {
 	ended := s.ended.Load()
 	waits := s.begun.Load() != ended
@@ -119,53 +149,41 @@ func (j *Judge) isSilent(s *Socket, session Session) bool {
 		time.Sleep(lookEvery)
 		return waits && s.ended.Load() == ended && !s.released.Load()
 	}
-	for silent, limit, suspect := time.Duration(0), j.limit(), false; ; {
+	for silent, idle := time.Duration(0), false; ; {
 		for range askAfter / lookEvery {
 			if !stillWaits() {
 				return false
 			}
 		}
 		asked := time.Now()
-		works, err := j.ask(session, "coalesce(wait_event, '') NOT IN ('ClientRead', 'ClientWrite')")
+		word, err := j.ask(session, doing)
 		silent += askAfter + min(time.Since(asked), askTimeout)
+		limit := j.patience.Stretch(unaskedLimit)
+		if word == runs {
+			limit = j.patience.Stretch(cmp.Or(j.WorkLimit, WorkLimit))
+		}
 		switch {
-		case works:
+		case word == waitsInServer:
 			return false
 		case silent < time.Duration(s.unanswered.Load())*time.Second/slowestLink:
-		case err == nil && !suspect: // A lost packet, or the server's answer, may be on the way.
-			suspect = true
-		case err == nil:
-			return stillWaits()
+		case err == nil && word == "":
+			if idle {
+				return stillWaits()
+			}
+			idle = true // A lost packet, or the server's answer, may be on the way.
 		case silent >= limit && stillWaits():
-			j.grow(2 * limit)
+			j.patience.Outlast(limit)
 			return true
 		}
 	}
 }
 
-// ask reports whether the server has the session, and a condition holds for its row of pg_stat_activity.
-func (j *Judge) ask(session Session, condition string) (holds bool, err error) {
+// ask gives the text of an expression over the session's row of pg_stat_activity, or none if it is gone.
+func (j *Judge) ask(session Session, expression string) (string, error) {
 	if session.PID == 0 {
-		return false, errors.ErrUnsupported
+		return "", errors.ErrUnsupported
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
 	defer cancel()
-	sql := fmt.Sprintf("SELECT coalesce(bool_or(%s), false) FROM pg_stat_activity WHERE pid = $1 AND application_name = $2 AND usename = session_user", condition)
-	err = j.Beside(ctx, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, sql, session.PID, session.Name).Scan(&holds) })
-	return holds, err
-}
-
-func (j *Judge) limit() time.Duration {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	if time.Since(j.grownAt) > forgetAfter*j.grown {
-		return firstLimit
-	}
-	return j.grown
-}
-
-func (j *Judge) grow(limit time.Duration) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	j.grown, j.grownAt = limit, time.Now()
+	return j.Ask(ctx, "SELECT concat((SELECT "+expression+" FROM pg_stat_activity WHERE pid = $1 AND application_name = $2 AND usename = session_user))", session.PID, session.Name)
 }
