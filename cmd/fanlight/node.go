@@ -66,7 +66,7 @@ type nodeCommand struct {
 
 	History      time.Duration `group:"Limits" default:"60s" help:"How long a client can be away and still resume."`
 	MaxLogMiB    int64         `group:"Limits" name:"max-log-mib" default:"2048" help:"The size of the node's own log on disk."`
-	MaxTablesMiB *int64        `group:"Limits" name:"max-tables-mib" placeholder:"INT" help:"The rows and indexes that stay in memory. Others are read from the disk. The default is a third of the node's memory."`
+	MaxTablesMiB *int64        `group:"Limits" name:"max-tables-mib" placeholder:"INT" help:"The rows and indexes that stay in memory. Others are read from the disk. The default is about a third of the node's memory."`
 	sqlLimitFlag
 	MaxSubscriptions     int           `group:"Limits" default:"1000" help:"The subscriptions of one connection."`
 	MaxUserConnections   int           `group:"Limits" default:"100" help:"The connections of one user to this node. A user is a role and a sub claim."`

@@ -341,3 +341,18 @@ func TestAnImageOpensOnADiskThatAMergeHasFilled(t *testing.T) {
 		t.Errorf("got %d entries of %d, and %v", len(got), len(want), err)
 	}
 }
+
+func TestWritingALargeValueTakesLittleMemory(t *testing.T) {
+	in, err := Pebble{}.Create(vfs.NewMemory(), prefix)
+	check(t, err)
+	defer in.Close()
+	large := make([]byte, 8<<20)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	check(t, in.Write(func(w Writer) error { return w.Set([]byte("key"), large) }))
+	runtime.ReadMemStats(&after)
+	if copies := int(after.TotalAlloc-before.TotalAlloc) / len(large); copies > 1 {
+		err = fmt.Errorf("it took %d times the value's size", copies)
+	}
+	testkit.KnownBug(t, "known-46", err)
+}

@@ -35,6 +35,9 @@ type disk struct {
 	// fetchingAhead lets one of those read at a time.
 	fetchingAhead sync.Mutex
 
+	// saving is set during a Save.
+	saving atomic.Bool
+
 	reads, readNanos atomic.Int64
 	numbers          numbering
 

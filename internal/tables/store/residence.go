@@ -108,7 +108,11 @@ func (s *Store) weigh(current *schema, ops int) {
 	r.spareBytes.Store(max(room-divided-r.leavingBytes.Load(), room/readShare-r.readBytes))
 	r.fetchableBytes.Store(max(room, minOverdueBytes) - max(divided-s.history.maxBytes/arrivalWeight-room, 0))
 	overdueBytes := max(r.maxBytes/overdueShare, minOverdueBytes)
-	r.overdue = s.history.bytesBetween(s.nextHorizon, s.Retained()) > overdueBytes ||
+	savable := s.oldest
+	if s.disk.saving.Load() { // Its own pin holds that back.
+		savable = s.Retained()
+	}
+	r.overdue = s.history.bytesBetween(s.nextHorizon, savable) > overdueBytes ||
 		whole > threeQuarters(r.maxBytes)+overdueBytes && len(s.outgrown(current.at(s.oldest))) > 0
 	r.crowded = r.maxBytes > 0 && whole > threeQuarters(r.maxBytes)
 	r.wholeBytes, r.outgrownKeyless = whole, s.outgrownKeyless(current)

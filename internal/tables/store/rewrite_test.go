@@ -304,3 +304,24 @@ func TestTheKeysOfATableWithoutAKeyNeverChange(t *testing.T) {
 		t.Errorf("a row is filed under %s", name)
 	}
 }
+
+func TestTheFirstClashInALargeTableLeavesItOnDisk(t *testing.T) {
+	const rows, budget = 2000, 16 << 10
+	saved := emptyImage(t)
+	l := NewLoader(documents(1), 1, Options{MaxBytes: budget, Image: saved})
+	keyed := func(key float64) value.Row { return value.NewRow(value.Float8(key), value.Null, value.Null) }
+	for n := range rows {
+		l.Add(jobs, keyed(float64(n)))
+	}
+	s, err := l.Finish()
+	testkit.Check(t, err)
+	saveHead(t, s, saved)
+	commit(t, s, insert(keyed(math.Copysign(0, -1))))
+	settle(t, s, saved)
+	if held := s.TableStats()[0]; held.Rows != rows+1 {
+		t.Fatalf("it has %d rows", held.Rows)
+	} else if held.MemoryBytes > budget {
+		err = fmt.Errorf("it takes %d bytes of memory", held.MemoryBytes)
+	}
+	testkit.KnownBug(t, "known-43", err)
+}

@@ -57,6 +57,8 @@ type tableSave struct {
 // A store has one image: the one that it was loaded from, or an empty one that it was saved to at its head.
 // Calls must not overlap, and their positions must not go back.
 func (s Snapshot) Save(to image.Image, note json.RawMessage, progress func(bytes int) error) error {
+	s.store.disk.saving.Store(true)
+	defer s.store.disk.saving.Store(false)
 	before, found, err := findRecord(to)
 	if err != nil {
 		return err
