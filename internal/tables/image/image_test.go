@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/base/vfs"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 const prefix = "image-"
