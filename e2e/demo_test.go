@@ -117,7 +117,8 @@ func TestDemoInABrowser(t *testing.T) {
 	p.addJob(1, job, false)
 	p.shows(job, "#board", "#feed")
 	p.shows(secret)
-	p.act("#board tr:first-child button", "went to Technician 1")
+	p.aim("#board tr:first-child button") // This write must show within the page's real deadline.
+	p.WaitText("#notice", "went to Technician 1")
 	p.shows(job, "#mine")
 	p.signIn("30", "2")
 	p.shows(job)
