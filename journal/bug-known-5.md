@@ -6,7 +6,7 @@
 
 **Fix.** A read gives way to whoever waits for its lock or its snapshot. So does the first copy's exported snapshot, whose remaining tables are left to the stream. That snapshot also ends before the indexes are built.
 
-**Cost.** The read starts again, so builds that come sooner than it takes keep its table stale.
+**Cost.** The read starts again, and [the third in a row lets the build wait](bug-refix-concurrent-index-starves-copy.md).
 
 **What remains.** Over a Unix socket, a node that is paused while it is sent a large part of the catalogs still keeps its snapshot.
 

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -211,4 +212,24 @@ func TestSlowDecodersDoNotEndARead(t *testing.T) {
 func Busy(err error) bool {
 	const tooManyClients, cannotConnectNow = "53300", "57P03"
 	return sqlState(err) == tooManyClients || sqlState(err) == cannotConnectNow
+}
+
+func TestConcurrentIndexesDoNotKeepATableFromBeingRead(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes+"; CREATE TABLE long AS SELECT repeat('x', 100000) FROM generate_series(1, 8)")
+	table := must(setup.Describe(t.Context(), m.ownerURL))(t).TableNamed("public", "long")
+	ctx, stop := context.WithCancel(t.Context())
+	var builds sync.WaitGroup
+	defer builds.Wait()
+	defer stop()
+	builder := pgtest.Connect(t, m.ownerURL)
+	builds.Go(func() {
+		for ctx.Err() == nil {
+			_, _ = builder.Exec(ctx, "REINDEX TABLE CONCURRENTLY notes") // The last is cut short.
+		}
+	})
+	eventually(t, "a read to end", func() bool {
+		_, err := m.source.read(ctx, tableRead{table: table, chunking: chunking{1, 1}, take: func([]value.Row) { time.Sleep(4 * yieldPoll) }})
+		return err == nil
+	})
 }

@@ -64,7 +64,7 @@ func (c *copier) run(ctx context.Context, position lsn.Position, options store.O
 	defer stop(nil)
 	if c.exporter != 0 {
 		watcher.Go(func() {
-			if err := c.source.awaitRival(ctx, reading, c.exporter); errors.Is(err, errRaced) {
+			if err := c.source.awaitRival(ctx, reading, c.exporter, true); errors.Is(err, errRaced) {
 				stop(err)
 			}
 		})

@@ -81,6 +81,8 @@ type Source struct {
 	denial    grantWatch
 	options   optionsMemory
 	restorers restoreLatch
+	// racedReads has a tableRead's raced for each catalog.TableID.
+	racedReads sync.Map
 	// readTurns is set if each read of a table needs a watchdog.
 	readTurns *semaphore.Weighted
 	clearing  rate.Sometimes

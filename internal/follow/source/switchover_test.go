@@ -71,3 +71,9 @@ func TestAFormerPrimarysSlotIsToldFromACopyByItsPosition(t *testing.T) {
 	p.ownerURL = p.first.URL()
 	eventually(t, "the former primary to lose its slot", func() bool { return p.ask("SELECT count(*) FROM pg_replication_slots") == "0" })
 }
+
+func TestTheReaderLetsAListedStandbyShutDown(t *testing.T) {
+	p := newPair(t)
+	p.read(p.follower())
+	p.second.Run(t, "pg_ctl", "stop", "--pgdata=data", "--mode=smart", "--timeout=50")
+}

@@ -18,6 +18,8 @@ const (
 	watchEvery = 100 * time.Millisecond
 	// A host that is down is tried once in returnEvery. One that refuses logs each try, and gets one in refusedEvery.
 	returnEvery, refusedEvery = 250 * time.Millisecond, time.Second
+	// stoppingEvery is how long that session can keep its server from a smart shutdown.
+	stoppingEvery = 2 * time.Second
 )
 
 // Watch is for the reader, as Check is. It keeps a session at each other host until ctx ends, and calls changed, from
@@ -62,10 +64,27 @@ func (l *List) watchHost(ctx context.Context, host string, streamed choice.Serve
 func (l *List) stay(ctx context.Context, conn *pgconn.PgConn, found choice.Server) {
 	l.watched.Store(found.Host, found)
 	defer l.watched.Delete(found.Host)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, leave := context.WithCancel(ctx)
+	defer leave()
+	asking.Go(func() { l.awaitStopping(ctx, found.Host); leave() })
 	for wait.Sleep(ctx, watchEvery) == nil {
 		limited, cancel := context.WithTimeout(ctx, shortWait)
 		err := conn.Exec(limited, "SELECT 1").Close() // The server reports a promotion with its answer.
 		if cancel(); err != nil || dburl.IsStandby(conn) != (found.State == choice.Standby) {
+			return
+		}
+	}
+}
+
+// awaitStopping returns when a host waits for its sessions to end, which it tells only to a new login.
+func (l *List) awaitStopping(ctx context.Context, host string) {
+	for wait.Sleep(ctx, stoppingEvery) == nil {
+		conn, err := l.LogIn(ctx, host)
+		if err == nil {
+			conn.Close(ctx)
+		} else if sqlState(err) == stateCannotConnectNow {
 			return
 		}
 	}
