@@ -41,7 +41,6 @@ func TestACallerMayCloseItsHalfOfTheSocket(t *testing.T) {
 	for _, c := range []struct{ target, body, want string }{
 		{"POST /query", `{"queries": [{"sql": "SELECT body FROM letters WHERE id = 2"}]}`, "private-two"},
 		{"POST /query", `{"queries": [{"sql": "SELECT 1"}], "after": "FF/0"}`, "closed its half"},
-		{"GET /live?sql=SELECT+body+FROM+letters", "", "event: progress"},
 	} {
 		for got := ""; !strings.Contains(got, c.want); {
 			response := askAndCloseHalf(t, cluster, c.target, c.body)
@@ -54,6 +53,18 @@ func TestACallerMayCloseItsHalfOfTheSocket(t *testing.T) {
 			if !strings.Contains(got, c.want) && !strings.Contains(got, "closed its half") {
 				t.Fatalf("%s %s gave %s: %s", c.target, c.body, response.Status, got)
 			}
+		}
+	}
+}
+
+// A stream that lingered would go on counting among its user's connections.
+func TestAStreamEndsWithItsInput(t *testing.T) {
+	t.Parallel()
+	response := askAndCloseHalf(t, startLetters(t, local.Config{Nodes: 1}, nil), "GET /live?sql=SELECT+body+FROM+letters", "")
+	defer response.Body.Close()
+	for lines, events := bufio.NewScanner(response.Body), 0; lines.Scan(); {
+		if events += strings.Count(lines.Text(), "event: progress"); events > 3 || strings.Contains(lines.Text(), "XX000") {
+			t.Fatalf("after %d events of progress it sent %s", events, lines.Text())
 		}
 	}
 }

@@ -635,6 +635,10 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [record-takeover-after-large-commit](bug-record-takeover-after-large-commit.md): A takeover after a large transaction takes 8 s
 - [record-takeover-after-late-log](bug-record-takeover-after-late-log.md): A takeover after a late log takes 6 s
 - [refix-bulk-update-rewrites-table](bug-refix-bulk-update-rewrites-table.md): An update of 40,000 rows rewrote a table of 1.5 million
+- [refix-closed-streams-hold-quota](bug-refix-closed-streams-hold-quota.md): Closed streams went on counting as connections
+- [refix-closing-tab-restores-revoked-row](bug-refix-closing-tab-restores-revoked-row.md): A disconnected tab's last save brought a revoked row back
+- [refix-concurrent-index-starves-copy](bug-refix-concurrent-index-starves-copy.md): Concurrent index builds keep a table from being copied
+- [refix-definer-loop-keeps-masked-rows](bug-refix-definer-loop-keeps-masked-rows.md): A definer's loop kept a masked value on show
 - [refix-guess-crosses-tenants](bug-refix-guess-crosses-tenants.md): A guess passed to the next tenant after an outage
 - [refix-index-budget-refuses-join](bug-refix-index-budget-refuses-join.md): A narrow table's fifth automatic index was refused
 - [refix-new-tables-taken-for-left-out](bug-refix-new-tables-taken-for-left-out.md): Everyday new tables are taken for left-out ones
@@ -644,6 +648,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [refix-refresh-hides-guess](bug-refix-refresh-hides-guess.md): A write just after a refresh showed no patch
 - [refix-rewrites-multiply-disk](bug-refix-rewrites-multiply-disk.md): Each rewrite left a copy of its table on the disk
 - [refix-sort-passes-refuse-query](bug-refix-sort-passes-refuse-query.md): A sort with a long list of keys was refused
+- [refix-watch-holds-standby-shutdown](bug-refix-watch-holds-standby-shutdown.md): The reader keeps a listed standby from a smart shutdown
 - [report-closed-tab-keeps-revoked-rows](bug-report-closed-tab-keeps-revoked-rows.md): A revoked row that a closed tab saved stayed on the device
 - [report-kept-queries-fail-open-one](bug-report-kept-queries-fail-open-one.md): Closed queries failed the open one
 - [report-lost-write-stays-on-show](bug-report-lost-write-stays-on-show.md): A write that a failover lost stayed on show

@@ -4,8 +4,8 @@
 
 **Cause.** `net/http` cancels a request's context at the end of its input. The queue of handshakes dropped such a caller too, after 500 ms.
 
-**Fix.** The answer goes on until it has been silent for 5 s, and then gives 57P03. The queue keeps a plain request, and any cancelled context is 57P03.
+**Fix.** The answer to `POST /query` may take 5 s more, and then gives 57P03. The queue keeps a plain request, and any cancelled context is 57P03.
 
-**Cost.** A caller that has really gone keeps its connection until a write fails, or for those 5 s.
+**Cost.** A caller that has really gone keeps its connection until it is answered, or for those 5 s. [Streams do not linger](bug-refix-closed-streams-hold-quota.md).
 
 **Test.** `TestACallerMayCloseItsHalfOfTheSocket`.

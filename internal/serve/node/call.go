@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -20,8 +19,8 @@ import (
 )
 
 const (
-	// lingerLimit is how long a call may stay silent after the end of its input. Only a write tells a caller
-	// that has gone from one that has closed its half of the socket.
+	// lingerLimit is how long a single answer may take after the end of its input. Only a write tells a caller
+	// that has gone from one that has closed its half of the socket. A stream gets no such time, since that is how each ends.
 	lingerLimit = 5 * time.Second
 	// A body may be a list of empty items, each of which becomes a struct in a slice that grows.
 	decodedPerItem = 96
@@ -29,7 +28,7 @@ const (
 )
 
 var errInputEnded = &client.Error{
-	Code: string(codeCannotConnectNow), Message: fmt.Sprintf("there was nothing to send for %s after the caller closed its half of the socket: ask again", lingerLimit),
+	Code: string(codeCannotConnectNow), Message: "the caller closed its half of the socket before the answer was complete: ask again",
 }
 
 // call is a user's request over plain HTTP.
@@ -38,9 +37,6 @@ type call struct {
 	queries []client.Query
 	memory  *streamMemory
 	expires time.Time
-	// writing is set while an event is being written, and lastWrite is when that last ended.
-	writing   atomic.Bool
-	lastWrite atomic.Pointer[time.Time]
 }
 
 // decoder fills in a call's queries from its request.
@@ -50,11 +46,15 @@ type decoder func(r *http.Request, body []byte, call *call) error
 //
 // That is an ordinary client of this node's own gateway. That costs two more sockets and a copy of the
 // result, and leaves tokens, quotas, limits and staleness with the one implementation that they have.
-func (n *node) serveAsClient(w http.ResponseWriter, r *http.Request, decode decoder, answer func(context.Context, *call)) {
+func (n *node) serveAsClient(w http.ResponseWriter, r *http.Request, linger time.Duration, decode decoder, answer func(context.Context, *call)) {
 	c := new(call)
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(r.Context()))
 	defer cancel(nil)
-	defer context.AfterFunc(r.Context(), func() { cancel(c.linger(ctx)) })()
+	defer context.AfterFunc(r.Context(), func() {
+		if wait.Sleep(ctx, linger) == nil {
+			cancel(errInputEnded)
+		}
+	})()
 
 	token, grant, err := n.readToken(ctx, r)
 	if err != nil {
@@ -100,23 +100,6 @@ func (c *call) read(r *http.Request, decode decoder) error {
 		c.memory.keepQueries(c.queries)
 	})
 	return err
-}
-
-func (c *call) wrote() {
-	c.lastWrite.Store(new(time.Now()))
-	c.writing.Store(false)
-}
-
-// linger returns once the call has been silent for lingerLimit, or has ended.
-func (c *call) linger(ctx context.Context) error {
-	for left := lingerLimit; left > 0 && wait.Sleep(ctx, left) == nil; {
-		if left = 0; c.writing.Load() {
-			left = lingerLimit
-		} else if last := c.lastWrite.Load(); last != nil {
-			left = lingerLimit - time.Since(*last)
-		}
-	}
-	return errInputEnded
 }
 
 func (n *node) dialOnce(front *gateway.Gateway, memory *streamMemory) func(ctx context.Context, network, address string) (net.Conn, error) {

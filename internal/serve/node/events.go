@@ -25,7 +25,7 @@ var (
 
 // serveEvents streams one query's results as server-sent events, for trying a query with curl.
 func (n *node) serveEvents(w http.ResponseWriter, r *http.Request) {
-	n.serveAsClient(w, r, readSubscription, func(ctx context.Context, call *call) {
+	n.serveAsClient(w, r, 0, readSubscription, func(ctx context.Context, call *call) {
 		stream := &eventStream{response: w, lines: watch.NewJSON(w), call: call}
 		_ = watch.Run(ctx, call.config, call.queries[0], stream) // The stream has had any error.
 		if errors.Is(context.Cause(ctx), errInputEnded) {
@@ -100,8 +100,6 @@ func (s *eventStream) fail(err *client.Error) error {
 
 func (s *eventStream) write(event *watch.Event) error {
 	defer s.memory.settle()
-	s.writing.Store(true)
-	defer s.wrote()
 	if !s.started && event.Err != nil {
 		writeFailure(s.response, event.Err)
 		return nil

@@ -35,7 +35,7 @@ type queryRequest struct {
 
 // serveQuery answers several queries once, all at one position.
 func (n *node) serveQuery(w http.ResponseWriter, r *http.Request) {
-	n.serveAsClient(w, r, readQueries, func(ctx context.Context, call *call) {
+	n.serveAsClient(w, r, lingerLimit, readQueries, func(ctx context.Context, call *call) {
 		history, results, err := askOnce(ctx, call.config, call.queries)
 		if err == nil && !call.expires.IsZero() && !time.Now().Before(call.expires) {
 			err = errStreamExpired

@@ -38,6 +38,7 @@ export class Saver {
   #saved: unknown[] = [];
   #place: Place | undefined;
   #placeAt = -Infinity;
+  #heardAt = -Infinity;
 
   /** `current` gives the subscriptions, in the order in which to restore them. */
   constructor(
@@ -49,6 +50,7 @@ export class Saver {
 
   plan(): void {
     this.#begun = true;
+    this.#heardAt = performance.now();
     if (this.#timer) return;
     this.#timer = setTimer(this.#whenFree, Math.max(this.#notBefore - performance.now(), 0));
     for (const name of leaveEvents) globalThis.addEventListener?.(name, this.flush);
@@ -95,11 +97,13 @@ export class Saver {
     const state = [claims, place.history, ...distinct.flatMap(({ held }) => [held!.cursor, held!.share()])];
     const changed = state.length !== this.#saved.length || state.some((part, i) => part !== this.#saved[i]);
     if (!changed && (last ? place.position === this.#place?.position : started - this.#placeAt < placeEveryMs)) return;
+    // Another tab may have saved later rows since this one last heard a node.
+    const mayReplace = started - this.#heardAt <= saveEveryMs;
     const written =
-      changed || last
+      changed || (last && mayReplace)
         ? this.shelf.save({ claims, place, results: distinct.map(resultOf) })
         : this.shelf.advance(claims, place).then((stands) => {
-            if (stands) return;
+            if (stands || !mayReplace) return;
             this.forget();
             this.flush();
           });
