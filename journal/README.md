@@ -592,6 +592,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [load-silent-connection-stops-slot](bug-load-silent-connection-stops-slot.md): One silent connection stops the slot
 - [load-slow-peer-holds-new-node](bug-load-slow-peer-holds-new-node.md): A new node stays with a slow peer
 - [load-stand-in-fails-where-postgres-waits](bug-load-stand-in-fails-where-postgres-waits.md): The stand-in failed statements that PostgreSQL lets wait
+- [merged-reset-names-no-span](bug-merged-reset-names-no-span.md): A merged step with only a first result named no span
 - [operator-foreign-timeline-never-ready](bug-operator-foreign-timeline-never-ready.md): A node with another cluster's directory ignores its peers' word on the primary
 - [operator-old-node-loses-its-directory](bug-operator-old-node-loses-its-directory.md): An upgraded peer's checkpoint destroyed an old node's own
 - [operator-other-publication-hides-partition](bug-operator-other-publication-hides-partition.md): An edit of the other publication loses a partition's writes
@@ -635,19 +636,25 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [record-takeover-after-large-commit](bug-record-takeover-after-large-commit.md): A takeover after a large transaction takes 8 s
 - [record-takeover-after-late-log](bug-record-takeover-after-late-log.md): A takeover after a late log takes 6 s
 - [refix-bulk-update-rewrites-table](bug-refix-bulk-update-rewrites-table.md): An update of 40,000 rows rewrote a table of 1.5 million
+- [refix-cast-in-join-key-quotes-hidden-row](bug-refix-cast-in-join-key-quotes-hidden-row.md): A view's cast in a join's key quotes a hidden row
 - [refix-closed-streams-hold-quota](bug-refix-closed-streams-hold-quota.md): Closed streams went on counting as connections
 - [refix-closing-tab-restores-revoked-row](bug-refix-closing-tab-restores-revoked-row.md): A disconnected tab's last save brought a revoked row back
 - [refix-concurrent-index-starves-copy](bug-refix-concurrent-index-starves-copy.md): Concurrent index builds keep a table from being copied
 - [refix-definer-loop-keeps-masked-rows](bug-refix-definer-loop-keeps-masked-rows.md): A definer's loop kept a masked value on show
 - [refix-guess-crosses-tenants](bug-refix-guess-crosses-tenants.md): A guess passed to the next tenant after an outage
 - [refix-index-budget-refuses-join](bug-refix-index-budget-refuses-join.md): A narrow table's fifth automatic index was refused
+- [refix-large-result-erases-offline-screens](bug-refix-large-result-erases-offline-screens.md): One large result erased all queries that were kept for offline use
+- [refix-list-comments](bug-refix-list-comments.md): Prose in a list of queries was taken for a retired query
 - [refix-new-tables-taken-for-left-out](bug-refix-new-tables-taken-for-left-out.md): Everyday new tables are taken for left-out ones
 - [refix-old-preload-hides-converted-rows](bug-refix-old-preload-hides-converted-rows.md): An old preload hid later rows that a hook had converted
 - [refix-open-migration-resets-everyone](bug-refix-open-migration-resets-everyone.md): An open migration reset everyone
 - [refix-partitions-times-list-kill-node](bug-refix-partitions-times-list-kill-node.md): A list of keys over many partitions ended the node
 - [refix-refresh-hides-guess](bug-refix-refresh-hides-guess.md): A write just after a refresh showed no patch
+- [refix-remounted-hook-loses-guess](bug-refix-remounted-hook-loses-guess.md): A component that mounts during a write lacks its patch
 - [refix-rewrites-multiply-disk](bug-refix-rewrites-multiply-disk.md): Each rewrite left a copy of its table on the disk
+- [refix-settled-swap-repeats-row](bug-refix-settled-swap-repeats-row.md): Two overlapping optimistic reorders showed a row twice
 - [refix-sort-passes-refuse-query](bug-refix-sort-passes-refuse-query.md): A sort with a long list of keys was refused
+- [refix-views-and-definers-lose-probes](bug-refix-views-and-definers-lose-probes.md): Narrow queries of some views and definers read the whole table
 - [refix-watch-holds-standby-shutdown](bug-refix-watch-holds-standby-shutdown.md): The reader keeps a listed standby from a smart shutdown
 - [report-closed-tab-keeps-revoked-rows](bug-report-closed-tab-keeps-revoked-rows.md): A revoked row that a closed tab saved stayed on the device
 - [report-kept-queries-fail-open-one](bug-report-kept-queries-fail-open-one.md): Closed queries failed the open one
