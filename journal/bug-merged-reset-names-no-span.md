@@ -9,4 +9,6 @@ With most clients merging, that came once in 56 runs. The failed run did not pri
 
 **Fix.** Each step that ends a span names it. It costs a few bytes.
 
+**The checker was wrong in a like case.** It faulted changes that cancel out and end in progress, which the manual allows. It now takes progress without changes. A model that did not write that found it as strict.
+
 **Test.** `TestAStepNamesItsSpanThoughTheChangesCancelOut`.
