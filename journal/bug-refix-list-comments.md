@@ -1,6 +1,11 @@
-# Prose in a list of queries was taken for a retired query
+# Prose passed for a query that was commented out
 
-**Found by** a tester (a model) of the gateway's fixes. It is in no release.
+**How it showed.** `-- with their addresses; oldest first.` kept a node from starting, or hid a misplaced `@roles`. Found by a tester of the fixes (a model).
 
-A comment such as "with their addresses; oldest first" under `@roles` kept a node from starting. Under a misplaced `@roles` it opened the query to visitors.
-The cause was the first fix of [gate-commented-query-lends-roles](bug-gate-commented-query-lends-roles.md), whose pattern matched prose. That entry has the fix and its tests.
+**Cause.** The fix of [lent roles](bug-gate-commented-query-lends-roles.md) knew a query by its first word and a semicolon.
+
+**Fix.** The semicolon must end a line, and the text must parse.
+
+**Cost.** None.
+
+**Test.** `TestAQueryThatIsCommentedOutLendsNothing`.

@@ -36,3 +36,11 @@
 
 The commit "Keep the work that followed b3c56ee2 and never landed" has features and speed work that nobody tested from outside. None of it is in the tree,
 except the fixes that were brought over one by one. Its `journal/bug-rare-errors.md` has differences in bit strings and `RANGE` offsets that were not tried here.
+
+Three fixes came too late for a full run, and are not in the tree either:
+
+| commit | has |
+|---|---|
+| 4da0f929 | A join's key that can fail waits for the joins before it. It may cover part of refix-cast-in-join-key-quotes-hidden-row. The planner's tests pass. |
+| a4fa290b | A test that is expected to fail, for what is left of query-definer-order-ranks-hidden-value. |
+| 6828e0f5 | Fixes for refix-remounted-hook-loses-guess and refix-settled-swap-repeats-row, which were not run. |
