@@ -162,3 +162,14 @@ var withheldDraws = flag.Int("withheld-draws", 2, "the random queries for each v
 func definitionOf(ddl, source string) string {
 	return regexp.MustCompile(`CREATE \w+ ` + regexp.MustCompile(`s\d+`).FindString(source) + `\b(?s:.*?);\n`).FindString(ddl)
 }
+
+func TestAViewsJoinKeyFailsOnNoHiddenRow(t *testing.T) {
+	db := sqltest.Open(t, withheldSchema, `
+		INSERT INTO people VALUES (2, 'blue', 0, 'hidden', true);
+		CREATE VIEW seated AS SELECT p.id FROM people p JOIN shares ON person = p.id AND `+isMine+` JOIN desks d ON d.id = code::int;
+		GRANT SELECT ON seated TO authenticated`)
+	_, err := db.Query("authenticated", `{"sub": "1"}`, "SELECT id FROM seated WHERE id = 2")
+	if err != nil {
+		t.Error(err)
+	}
+}

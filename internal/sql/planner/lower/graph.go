@@ -73,7 +73,7 @@ func (l *Lowerer) graph(r *logical.Select, where []expr) *graph {
 		}
 		overtakes = overtakes || sum.Subquery
 	}
-	g.postponeFunctions()
+	g.postponeItems()
 	return g
 }
 

@@ -59,7 +59,7 @@ func (g *graph) first(guess step, want request) step {
 		remoteness = 1
 	}
 	for _, m := range g.members {
-		if m != guess.member && !m.Outer && g.available(m.reads, nil, nil) {
+		if m != guess.member && !m.Outer && len(m.awaits) == 0 && g.available(m.reads, nil, nil) {
 			candidates = append(candidates, g.step(m, nil, true, want.hints))
 		}
 	}

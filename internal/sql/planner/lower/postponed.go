@@ -49,13 +49,32 @@ func postponedIn(e expr) expr {
 	return nil
 }
 
-// postponeFunctions has each lateral item that can fail on a withheld column wait for the earlier items that are joined to that column's.
-func (g *graph) postponeFunctions() {
+// quotedBy gives the withheld columns of other items on which m can fail, or the key by which it is joined.
+func (g *graph) quotedBy(m *member) logical.Set {
+	quoted := logical.Set{}
+	add := func(r logical.Rel, reads logical.Set) {
+		withheld := withheldAmong(reads, g.own)
+		maps.DeleteFunc(withheld, func(v *logical.Var, _ bool) bool { return m.vars[v] })
+		if len(withheld) > 0 && logical.FailsOn(&logical.Subquery{Rel: logical.WithoutSizeFailures(r, false, logical.MayFail)}, withheld) {
+			maps.Copy(quoted, withheld)
+		}
+	}
+	add(m.Rel, m.reads)
+	for _, c := range g.conditions {
+		if c.reads.Meets(m.vars) && !isHint(c.expr) {
+			add(&logical.Select{Where: []expr{c.expr}}, c.reads)
+		}
+	}
+	return quoted
+}
+
+// postponeItems has each item that can fail on a withheld column wait for the earlier items that are joined to that column's.
+func (g *graph) postponeItems() {
 	for i, m := range g.members {
-		withheld := withheldAmong(m.reads, g.own)
-		if i < 2 || len(withheld) == 0 || !logical.FailsOn(&logical.Subquery{Rel: m.Rel}, withheld) {
+		if i < 2 {
 			continue
 		}
+		withheld := g.quotedBy(m)
 		awaited, waiting := partition(g.members[:i], func(earlier *member) bool { return earlier.vars.Meets(withheld) })
 		for ; len(awaited) > 0; awaited = awaited[1:] {
 			var joined []*member
