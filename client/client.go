@@ -14,6 +14,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/format/protocol"
@@ -31,7 +32,7 @@ type Config struct {
 	// Token is the JWT to sign in with. It may be empty if RefreshToken is set.
 	Token string
 	// RefreshToken, if set, gives a new token: before the current one expires, and when a node has
-	// refused it. After an error it is called again. Without it, an expired token ends the client.
+	// refused it. After an error, or 15 s without an answer, it is called again. Without it, an expired token ends the client.
 	RefreshToken func(context.Context) (string, error)
 	// Merge lets one step cover several commits. It saved 28% of the packets and 21% of the bytes, and no CPU. It is off
 	// because it hides single commits and made the p99 four times as long. Turn it on for a slow link or a very hot
@@ -56,10 +57,10 @@ type Client struct {
 	tls    *tls.Config
 	stop   context.CancelFunc
 	done   chan struct{}
-	// wake makes the client's goroutine look again at offline, while it has no link.
+	// wake makes the client's goroutine look again at offline and the clock, while it has no link.
 	wake chan struct{}
-	// fetchingToken keeps attempts that overlap from each asking for a token.
-	fetchingToken sync.Mutex
+	// markDue is when the results turn stale with no more news, or zero once the pulse has seen that pass.
+	markDue atomic.Int64
 
 	// Only the client's goroutine uses these.
 	nodes   *nodes
@@ -75,7 +76,9 @@ type Client struct {
 	subscriptions map[uint32]*Subscription
 	lastID        uint32
 	waiters       []waiter
+	leftHistory   time.Time // when it last went from one history to another
 	askingAgain   bool
+	expiry        *time.Timer // nil until watchExpiry needs it
 	tokens        tokens
 	link          *link            // nil unless a hello has been sent on an open connection
 	feeds         map[*Client]bool // the connections of Changes
@@ -170,6 +173,10 @@ func (c *Client) setOffline(offline bool) {
 	if offline && c.link != nil {
 		_ = c.link.drop(errOffline)
 	}
+	c.wakeUp()
+}
+
+func (c *Client) wakeUp() {
 	select {
 	case c.wake <- struct{}{}:
 	default:

@@ -5,7 +5,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
+	"io"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -91,7 +94,7 @@ func (c *Client) dial(ctx context.Context, n *node) (*link, error) {
 	dialer := ws.Dialer{NetDial: c.config.Dial, TLSConfig: c.tls, WrapConn: func(conn net.Conn) net.Conn {
 		l.timing.TCP = lap()
 		// A failed handshake gives its error again at the first write.
-		if secure, ok := conn.(*tls.Conn); ok && secure.HandshakeContext(ctx) == nil {
+		if secure, ok := conn.(*tls.Conn); ok && c.shakeHands(ctx, secure) == nil {
 			l.timing.TLS, l.timing.TLSResumed = lap(), secure.ConnectionState().DidResume
 		}
 		return conn
@@ -107,6 +110,20 @@ func (c *Client) dial(ctx context.Context, n *node) (*link, error) {
 		ws.PutReader(buffered)
 	}
 	return l, nil
+}
+
+// shakeHands gives up the client's ticket only if that may be why the handshake failed. One that is
+// abandoned or cut off, as many are when a node is lost, says nothing against it.
+func (c *Client) shakeHands(ctx context.Context, conn *tls.Conn) error {
+	err := conn.HandshakeContext(ctx)
+	_, broke := errors.AsType[*os.SyscallError](err)
+	if err == nil || ctx.Err() != nil || broke || errors.Is(err, io.EOF) {
+		return err
+	}
+	if ticket, ok := c.tls.ClientSessionCache.(*lastTicket); ok {
+		ticket.session.Store(nil)
+	}
+	return err
 }
 
 // withTicket has a configuration resume sessions, unless it has a cache of its own, or a check of
@@ -130,4 +147,9 @@ func (t *lastTicket) Get(string) (*tls.ClientSessionState, bool) {
 	return session, session != nil
 }
 
-func (t *lastTicket) Put(_ string, session *tls.ClientSessionState) { t.session.Store(session) }
+// Put is given nil after any failure, which is for shakeHands to judge.
+func (t *lastTicket) Put(_ string, session *tls.ClientSessionState) {
+	if session != nil {
+		t.session.Store(session)
+	}
+}

@@ -20,6 +20,11 @@ func (f freshness) left(now time.Time) time.Duration {
 	return protocol.MarkAfter - since(f.asOf, now)
 }
 
+func (f freshness) covers(then time.Time) bool {
+	now := time.Now()
+	return since(f.asOf, now) <= since(then, now)
+}
+
 // nodeClock translates readings of a node's monotonic clock to local times that are never too late,
 // so a result can only seem older than it is. The two clocks need not agree, only run at about the
 // same rate.
@@ -52,8 +57,38 @@ func (c *Client) confirm(asOf, now time.Time) {
 	defer c.mu.Unlock()
 	if since(asOf, now) < since(c.freshness.asOf, now) {
 		c.freshness.asOf = asOf
+		c.markDue.Store(int64(asOf.Sub(programStart) + protocol.MarkAfter))
 	}
 	c.releaseWaiters()
+	if c.expiry != nil {
+		pending := c.expiry.Reset(c.freshness.left(time.Now()))
+		if !pending {
+			c.notifyUnmarked()
+		}
+	}
+}
+
+// watchExpiry has Changed fire on time while a callback holds up the client's goroutine. It needs mu.
+func (c *Client) watchExpiry() {
+	if c.expiry != nil || c.config.OnEvent == nil && c.config.OnFresh == nil {
+		return
+	}
+	if left := c.freshness.left(time.Now()); left > 0 {
+		c.expiry = time.AfterFunc(left, func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.notifyUnmarked()
+		})
+	}
+}
+
+// notifyUnmarked tells of a change of state that only the clock shows. It needs mu.
+func (c *Client) notifyUnmarked() {
+	for _, s := range c.subscriptions {
+		if s.held() && !c.stale {
+			s.notify()
+		}
+	}
 }
 
 // report emits an event of the connection, after any mark that fell due while the client was held up.
@@ -78,8 +113,8 @@ func (c *Client) markStaleness(now time.Time) time.Duration {
 	c.mu.Unlock()
 	if stale {
 		c.emit(Event{Kind: EventStale})
-	} else {
-		c.emit(Event{Kind: EventLive})
+		return left
 	}
-	return left
+	c.emit(Event{Kind: EventLive})
+	return c.markStaleness(time.Now()) // The application may have been slow over that.
 }

@@ -18,6 +18,8 @@ var (
 // run is the client's goroutine. It makes one connection after another until the client ends.
 func (c *Client) run(ctx context.Context) {
 	defer close(c.done)
+	c.joinPulse()
+	defer c.leavePulse()
 	var next *link // the one that the last session moved to
 	for {
 		a := attempt{link: next}

@@ -17,10 +17,13 @@ func (c *Client) advance(record *protocol.Record) error {
 		return err
 	}
 	moved := record.History != c.history || record.Position != c.position
-	before := c.position
+	before, leaves := c.position, c.history != 0 && record.History != c.history
 	c.history, c.position, c.commitMicros = record.History, record.Position, record.CommitMicros
 	for i := range record.Items {
 		c.applyItem(&record.Items[i], before)
+	}
+	if leaves {
+		c.leaveHistory()
 	}
 	c.mu.Unlock()
 

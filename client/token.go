@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -19,14 +20,20 @@ const (
 	// counted again for repeatGrace after its refusal, or for expiryGrace if a node had accepted it.
 	repeatGrace = 3 * time.Second
 	expiryGrace = time.Minute
+	// fetchLimit is how long Config.RefreshToken may take. It doubles twice while that runs out, so a slow one still works.
+	fetchLimit = 15 * time.Second
 )
 
 // tokens is the token to sign in with, and what nodes have said of it. The client's mu guards it.
 type tokens struct {
 	current string
 	setAt   time.Time
-	// changes counts how often a token was set.
-	changes uint64
+	// replaced is closed when the next token is set. It is nil until somebody waits for that.
+	replaced chan struct{}
+	// turn keeps attempts that overlap from each asking for a token.
+	turn chan struct{}
+	// lateFetches counts those in a row that ran out of time.
+	lateFetches int
 	// unanswered are those that the last link was given and has not accepted, oldest first.
 	unanswered []string
 	// judged is the one that a refusal is known to be about: the hello's, or the last that was accepted.
@@ -56,7 +63,10 @@ func (c *Client) setToken(token string) {
 		return
 	}
 	t.current, t.setAt = token, time.Now()
-	t.changes++
+	if t.replaced != nil {
+		close(t.replaced)
+		t.replaced = nil
+	}
 	if c.link != nil {
 		t.unanswered = append(t.unanswered, token)
 		c.send(&protocol.Request{Kind: protocol.RequestRefresh, Token: token})
@@ -111,30 +121,61 @@ func (c *Client) mendToken(e *Error) bool {
 }
 
 func (c *Client) ensureToken(ctx context.Context) error {
-	c.fetchingToken.Lock()
-	defer c.fetchingToken.Unlock()
-	c.mu.Lock()
-	missing := c.tokens.current == "" && c.config.RefreshToken != nil
-	c.mu.Unlock()
-	if !missing {
-		return nil
+	turn := c.knownTokens().turn
+	select {
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	return c.refreshToken(ctx)
+	if known := c.knownTokens(); known.current == "" && c.config.RefreshToken != nil {
+		return c.refreshToken(ctx, known)
+	}
+	return nil
 }
 
-// refreshToken drops what it gets if a token was set meanwhile, since that is newer and may be another user's.
-func (c *Client) refreshToken(ctx context.Context) error {
+func (c *Client) knownTokens() tokens {
 	c.mu.Lock()
-	before := c.tokens.changes
-	c.mu.Unlock()
-	token, err := c.config.RefreshToken(ctx)
-	if err != nil {
-		return fmt.Errorf("get a token: %w", err)
+	defer c.mu.Unlock()
+	if c.tokens.turn == nil {
+		c.tokens.turn = make(chan struct{}, 1)
+	}
+	if c.tokens.replaced == nil {
+		c.tokens.replaced = make(chan struct{})
+	}
+	return c.tokens
+}
+
+// refreshToken gives up once a token has been set since known, as that is newer and may be another user's.
+// It does not rely on the application to heed its context.
+func (c *Client) refreshToken(ctx context.Context, known tokens) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchLimit<<min(known.lateFetches, 2))
+	defer cancel()
+	var token string
+	fetched := make(chan error, 1)
+	go func() {
+		var err error
+		token, err = c.config.RefreshToken(ctx)
+		fetched <- err
+	}()
+	var err error
+	select {
+	case err = <-fetched:
+	case <-ctx.Done():
+		err = ctx.Err()
+	case <-known.replaced:
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.tokens.changes == before {
+	switch {
+	case c.tokens.replaced != known.replaced:
+		return nil
+	case err == nil:
+		c.tokens.lateFetches = 0
 		c.setToken(token)
+		return nil
+	case errors.Is(err, context.DeadlineExceeded):
+		c.tokens.lateFetches++
 	}
-	return nil
+	return fmt.Errorf("get a token: %w", err)
 }

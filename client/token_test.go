@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/fanlight/fanlight/client"
@@ -136,5 +137,34 @@ func TestARefreshThatItsNodeNeverAnsweredIsAnExplicitReset(t *testing.T) {
 	session.Sink.Refuse(&delivery.Refusal{Message: "this node is stopping"})
 	if reason := n.Session().Options.Resume.Reset; reason != delivery.ReasonClaims {
 		t.Errorf("a cursor served other claims: the resume is due the reset %q", reason)
+	}
+}
+
+func TestAHungRefreshHoldsUpNeitherSetTokenNorTheNextOne(t *testing.T) {
+	for sets, within := range map[bool]time.Duration{true: time.Second, false: 25 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			var asked, dialed atomic.Bool
+			c, err := client.New(client.Config{
+				URLs: []string{"ws://a"},
+				RefreshToken: func(context.Context) (string, error) {
+					if !asked.Swap(true) {
+						<-t.Context().Done()
+					}
+					return "fetched", nil
+				},
+				Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+					dialed.Store(true)
+					return neverAnswers(ctx)
+				},
+			})
+			gt.Check(t, err)
+			defer c.Close()
+			if synctest.Wait(); sets {
+				c.SetToken("given")
+			}
+			if time.Sleep(within); !dialed.Load() {
+				t.Errorf("it had not dialled after %v", within)
+			}
+		})
 	}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,11 +12,15 @@ import (
 // askAgainAfter is half the usual time between a cluster's heartbeats.
 const askAgainAfter = 50 * time.Millisecond
 
+// ErrLostPosition ends a wait for a position that went with an earlier history, as after a failover to a standby that was behind.
+var ErrLostPosition = &Error{Code: "08007", Message: "the database has a new history that lacks this position, so the write may be lost"}
+
 type waiter struct {
 	position Position
-	// called is the time as of which the results must be fresh, or zero.
-	called  time.Time
-	reached chan struct{}
+	called   time.Time
+	// needsProof says that the results must be fresh as of the call.
+	needsProof bool
+	outcome    chan error
 }
 
 // WaitFor returns when every result is at or past a position, also one that got ChangeStale. To read
@@ -23,8 +28,9 @@ type waiter struct {
 //
 // It also waits for a heartbeat that began after the call, which the node brings forward. A position
 // alone proves nothing after a failover, when the client may still be in a history that has ended.
+// If a later history is still short of the position at such a heartbeat, it gives ErrLostPosition.
 func (c *Client) WaitFor(ctx context.Context, position Position) error {
-	return c.wait(ctx, waiter{position: position, called: time.Now()})
+	return c.wait(ctx, waiter{position: position, needsProof: true})
 }
 
 // Reach is WaitFor without the heartbeat, for a position that is known to be of the client's history.
@@ -33,25 +39,26 @@ func (c *Client) Reach(ctx context.Context, position Position) error {
 }
 
 func (c *Client) wait(ctx context.Context, w waiter) error {
+	w.called = time.Now()
 	c.mu.Lock()
 	if c.hasReached(w.position) && c.isFreshFor(w) {
 		c.mu.Unlock()
 		return nil
 	}
-	w.reached = make(chan struct{})
+	w.outcome = make(chan error, 1)
 	c.waiters = append(c.waiters, w)
 	c.send(&protocol.Request{Kind: protocol.RequestAwait, Position: w.position})
 	c.mu.Unlock()
 
 	select {
-	case <-w.reached:
-		return nil
+	case err := <-w.outcome:
+		return err
 	case <-ctx.Done():
 	case <-c.done:
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.waiters = slices.DeleteFunc(c.waiters, func(other waiter) bool { return other.reached == w.reached })
+	c.waiters = slices.DeleteFunc(c.waiters, func(other waiter) bool { return other.outcome == w.outcome })
 	if c.err != nil {
 		return c.err
 	}
@@ -77,6 +84,10 @@ func (c *Client) releaseWaiters() {
 		return
 	}
 	c.waiters = slices.DeleteFunc(c.waiters, func(w waiter) bool {
+		if c.hasLost(w) {
+			w.outcome <- ErrLostPosition
+			return true
+		}
 		if !c.hasReached(w.position) {
 			return false
 		}
@@ -84,14 +95,32 @@ func (c *Client) releaseWaiters() {
 			c.askAgain()
 			return false
 		}
-		close(w.reached)
+		w.outcome <- nil
 		return true
 	})
 }
 
-func (c *Client) isFreshFor(w waiter) bool {
-	now := time.Now()
-	return w.called.IsZero() || since(c.freshness.asOf, now) <= since(w.called, now)
+func (c *Client) isFreshFor(w waiter) bool { return !w.needsProof || c.freshness.covers(w.called) }
+
+// hasLost needs a heartbeat of the new history, since that may be the one which took the write.
+func (c *Client) hasLost(w waiter) bool {
+	return !c.leftHistory.IsZero() && c.position < w.position && c.freshness.covers(w.called) && c.freshness.covers(c.leftHistory)
+}
+
+// leaveHistory asks again for what waits for a position that the new history may never reach. A first result
+// holds every commit before its request all the same.
+func (c *Client) leaveHistory() {
+	c.leftHistory = time.Now()
+	for _, id := range slices.Sorted(maps.Keys(c.subscriptions)) {
+		s := c.subscriptions[id]
+		if s.history != 0 || s.query.After <= c.position {
+			continue
+		}
+		if s.lostAfter = true; s.retry == nil {
+			c.send(&protocol.Request{Kind: protocol.RequestUnsubscribe, ID: id})
+			s.subscribe()
+		}
+	}
 }
 
 // askAgain asks for another progress record in a moment, in case the one that follows the heartbeat seems too old.

@@ -2,9 +2,11 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -43,5 +45,33 @@ func TestWaitForIncludesAResultThatWasLeftBehind(t *testing.T) {
 			session.AnswerAwaits(40)
 			gt.Check(t, gt.Receive(t, waited))
 		})
+	}
+}
+
+func TestNothingWaitsForAPositionThatANewHistoryLacks(t *testing.T) {
+	t.Parallel()
+	n := gt.Start(t)
+	c := start(t, client.Config{}, n)
+	c.Subscribe(client.Query{SQL: "q", After: 500})
+	session := n.Session()
+	gt.Expect[delivery.Subscription](session)
+	session.Sink.Flush(gt.History, 400, 0)
+	session.Sink.Flush(gt.History+1, 300, 0)
+	for asked := (delivery.Subscription{}); asked.ID == 0; {
+		if asked, _ = gt.Expect[any](session).(delivery.Subscription); asked.After != 0 {
+			t.Fatalf("it still asks for a result after %s", asked.After)
+		}
+	}
+	waited := make(chan error, 2)
+	go func() { waited <- c.WaitFor(t.Context(), 500) }()
+	go func() { waited <- c.Reach(t.Context(), 500) }()
+	testkit.Eventually(t, "both waits end", func() bool {
+		session.Sink.Flush(gt.History+1, 300, 0)
+		return len(waited) == 2
+	})
+	for range 2 {
+		if err := <-waited; !errors.Is(err, client.ErrLostPosition) {
+			t.Errorf("a wait gave %v", err)
+		}
 	}
 }

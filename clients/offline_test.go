@@ -99,7 +99,7 @@ func newPhone(t *testing.T, history time.Duration) *phone {
 			CASE WHEN n = 2 THEN 'The vault' ELSE 'Job ' || left(md5(n::text), 7) END,
 			(ARRAY['open', 'done', 'held'])[1 + n * n % 7 % 3], timestamptz '2030-01-01' + n * n % 9973 * interval '7 minutes'
 		FROM generate_series(1, 4403) n`)
-	cluster := startNodes(t, local.Config{Nodes: 2, DB: db}, map[string]string{"FANLIGHT_HISTORY": history.String()})
+	cluster := startNodes(t, local.Config{Nodes: 2, DB: db}, map[string]string{"FANLIGHT_HISTORY": history.String(), "FANLIGHT_COMPRESS": "true"})
 	p := &phone{Page: browsertest.Open(t, "about:blank"), t: t, site: site, cluster: cluster, network: newNetwork(t)}
 	p.network.lead(cluster.Nodes[0])
 	return p

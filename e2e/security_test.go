@@ -51,8 +51,9 @@ func TestTheAllowedQueriesFollowTheirFiles(t *testing.T) {
 	want(count, "42501")
 	wantParts(t, output(t, 1, "explain", "--admin", node.Admin, "--token", token, count), "allowed queries")
 
-	write("count.sql", count)
+	write("count.sql", "-- @name total\n"+count)
 	waitForMetric(t, node, "fanlight_allowed_queries 2")
+	wantParts(t, output(t, 0, "explain", "--admin", node.Admin, "--token", token, "@total"), "letters")
 	want(count, "")
 
 	write("count.sql", "\nSELEC 1")

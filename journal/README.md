@@ -2,7 +2,7 @@
 
 Each entry records one decision or one bug: the problem, the options with their numbers, what failed, and why one won.
 Entries describe the code of their time. [The manual](../README.md#documentation) describes today's, and
-[known issues](../docs/known-issues.md) lists the bugs that are open.
+[known issues](../README.md#known-issues) lists the bugs that are open.
 
 To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its topic here.
 
@@ -357,7 +357,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [late-marks](bug-late-marks.md): Go clients marked results stale late on a starved machine
 - [late-move](bug-late-move.md): A client that was a minute late moved to another node, and was reset
 - [lingering-limit](bug-lingering-limit.md): Unmounted hooks took the subscriptions of those on show
-- [long-scroll](bug-long-scroll.md): After a long scroll, the visible rows stay loading
+- [known-20](bug-known-20.md): After a long scroll, the visible rows stay loading
 - [map-with](bug-map-with.md): Hooks got wrong values from Drizzle's `mapWith`
 - [null-elements](bug-null-elements.md): A NULL in an array of Drizzle's read as 0, or ended the subscription
 - [old-error](bug-old-error.md): A hook that mounted got an error that no longer held
@@ -473,3 +473,213 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [user-4](bug-user-4.md): --leave-out silently left tables in
 - [user-5](bug-user-5.md): A table that was left out stayed on every disk
 - [user-12](bug-user-12.md): The setup printed a URL that nodes could not use
+
+## Bugs found before 0.3.0
+
+These are in the order of their ids. One that starts with `refix` was found by trying to break another's fix. [What is left to do](left-to-do.md) has the unfinished work and the leads.
+
+- [app-owner-search-path-refuses-all](bug-app-owner-search-path-refuses-all.md): `setup` and `check` pass, and nodes refuse every query
+- [app-standin-custom-settings](bug-app-standin-custom-settings.md): The stand-in dropped SET FROM CURRENT, and forgot custom settings
+- [app-standin-second-grant-inherits](bug-app-standin-second-grant-inherits.md): On the stand-in, a second GRANT undid INHERIT FALSE
+- [catalog-extension-view-late-reset](bug-catalog-extension-view-late-reset.md): A view that joined an extension was reset later
+- [catalog-extension-view-uncovers-table](bug-catalog-extension-view-uncovers-table.md): A view that joined an extension uncovered a table
+- [catalog-handler-misses-passing-grant](bug-catalog-handler-misses-passing-grant.md): A handler missed a brief grant
+- [catalog-heir-leaves-unseen](bug-catalog-heir-leaves-unseen.md): An heir left unnoticed
+- [catalog-partition-not-null-ahead](bug-catalog-partition-not-null-ahead.md): A partition's NOT NULL was trusted too early
+- [catalog-passing-database-owner](bug-catalog-passing-database-owner.md): A brief owner of the database went unnoticed
+- [catalog-renamed-schema-hides-unseen](bug-catalog-renamed-schema-hides-unseen.md): A schema that was briefly on the path went unnoticed
+- [catalog-replaced-extension-function](bug-catalog-replaced-extension-function.md): A replaced function of an extension was answered as shipped
+- [catalog-result-type-swapped-back](bug-catalog-result-type-swapped-back.md): Fields of a result swapped names and back
+- [catalog-second-namesake-unseen](bug-catalog-second-namesake-unseen.md): A second sequence of one name went unnoticed
+- [catalog-two-settings-cancel-out](bug-catalog-two-settings-cancel-out.md): Two first settings cancelled out
+- [client-giving-up-leaves-rows](bug-client-giving-up-leaves-rows.md): Giving up left the rows of earlier claims
+- [client-idle-tab-saves-after-sign-out](bug-client-idle-tab-saves-after-sign-out.md): An idle tab saved rows after a sign-out
+- [client-late-marks](bug-client-late-marks.md): The TypeScript client told of stale results late
+- [client-patch-outlives-claims](bug-client-patch-outlives-claims.md): One tenant's guessed row showed in another's result
+- [client-preload-in-another-zone](bug-client-preload-in-another-zone.md): A preload with a Date was not found in another zone
+- [client-preload-shown-to-next-user](bug-client-preload-shown-to-next-user.md): One user's preload showed to the next
+- [client-quick-worker-never-catches-up](bug-client-quick-worker-never-catches-up.md): A quick worker never caught up
+- [client-reload-loses-last-save](bug-client-reload-loses-last-save.md): The last save before a reload was never written
+- [client-saved-rows-replace-preload](bug-client-saved-rows-replace-preload.md): Older saved rows replaced preloaded ones
+- [client-tenant-switch-in-outage](bug-client-tenant-switch-in-outage.md): One tenant's rows stayed under another's token
+- [client-unchanged-row-is-new-object](bug-client-unchanged-row-is-new-object.md): Unchanged rows became new objects
+- [clients-go-hung-token-blocks-set-token](bug-clients-go-hung-token-blocks-set-token.md): A hung `RefreshToken` kept the Go client offline
+- [clients-kysely-hook-shows-half-transaction](bug-clients-kysely-hook-shows-half-transaction.md): A hook of Kysely showed half a transaction
+- [clients-kysely-pages-repeat-rows](bug-clients-kysely-pages-repeat-rows.md): An endless list of Kysely repeated a row
+- [clients-kysely-schema-cannot-resume](bug-clients-kysely-schema-cannot-resume.md): A query with `withSchema` could not use rows at hand
+- [clients-late-token-resets-worker](bug-clients-late-token-resets-worker.md): A late token made a worker miss transactions
+- [clients-mapwith-keeps-old-values](bug-clients-mapwith-keeps-old-values.md): An inline `mapWith` that read a store kept its old values
+- [clients-migration-forgets-closed-queries](bug-clients-migration-forgets-closed-queries.md): A migration took closed queries out of the store for good
+- [clients-orm-parameter-differs-from-pg](bug-clients-orm-parameter-differs-from-pg.md): A parameter with `toPostgres` found other rows than under `pg`
+- [clients-patch-hits-other-query](bug-clients-patch-hits-other-query.md): A patch reached a select that it did not name
+- [clients-plain-refresh-drops-patches](bug-clients-plain-refresh-drops-patches.md): A plain refresh dropped all patches
+- [design-function-column-shows-in-error](bug-design-function-column-shows-in-error.md): An error revealed what a definer's result masks
+- [design-generated-column-shows-in-error](bug-design-generated-column-shows-in-error.md): An error revealed the column behind a generated one
+- [disk-batched-load-passes-memory](bug-disk-batched-load-passes-memory.md): A load in small transactions ended the node
+- [disk-bulk-updates-copy-large-values](bug-disk-bulk-updates-copy-large-values.md): Thirty updates of 40 MiB took 800
+- [disk-cold-reads-never-freed](bug-disk-cold-reads-never-freed.md): Rows that were read from the disk stayed in memory
+- [disk-default-column-stops-restart](bug-disk-default-column-stops-restart.md): After a new column with a default, no node could start
+- [disk-drop-then-large-load-ends-nodes](bug-disk-drop-then-large-load-ends-nodes.md): A dropped table and then a large transaction ended all nodes
+- [disk-many-cores-pass-limit](bug-disk-many-cores-pass-limit.md): On many busy cores, a node died under `ulimit -d`
+- [disk-many-partitions-stay-in-memory](bug-disk-many-partitions-stay-in-memory.md): Many small partitions never went to disk
+- [disk-ordered-partitions-load-whole-table](bug-disk-ordered-partitions-load-whole-table.md): An ordered search of partitions ended the node
+- [disk-queries-multiply-disk](bug-disk-queries-multiply-disk.md): A visitor's queries multiplied the directory
+- [disk-search-loads-whole-table](bug-disk-search-loads-whole-table.md): One search of a large table ended the node
+- [disk-sort-loads-whole-table](bug-disk-sort-loads-whole-table.md): A sort without an index ended the node
+- [disk-truncate-during-index-hangs-user](bug-disk-truncate-during-index-hangs-user.md): A TRUNCATE during an index's build hung a user's queries
+- [disk-truncated-rows-stay-on-disk](bug-disk-truncated-rows-stay-on-disk.md): An emptied table's rows stayed on the disk
+- [disk-visitor-waits-for-index](bug-disk-visitor-waits-for-index.md): One visitor's wait for an index held up others
+- [disk-wide-commits-copy-large-values](bug-disk-wide-commits-copy-large-values.md): Updates of a small table with a few large values ended the node
+- [disk-wide-keys-pass-budget](bug-disk-wide-keys-pass-budget.md): With a long key, indexes took three times the budget
+- [fence-first-copy-stale-function](bug-fence-first-copy-stale-function.md): A function that was replaced during the first copy kept its old body
+- [fence-stale-function-body](bug-fence-stale-function-body.md): A replaced function kept its old body
+- [fence-write-passes-ending-policy](bug-fence-write-passes-ending-policy.md): A write passed a migration that was logged and had not ended
+- [gate-check-ignores-annotations](bug-gate-check-ignores-annotations.md): `check` ignored roles and names
+- [gate-column-names-fill-memory](bug-gate-column-names-fill-memory.md): Headings of empty results filled a node
+- [gate-comment-inside-keywords](bug-gate-comment-inside-keywords.md): A comment inside `NOT IN` was a syntax error
+- [gate-commented-query-lends-roles](bug-gate-commented-query-lends-roles.md): A query that was commented out lent its roles to the next
+- [gate-compressed-requests-stall-node](bug-gate-compressed-requests-stall-node.md): One user's compressed requests made others late
+- [gate-explain-named-query](bug-gate-explain-named-query.md): `explain` gave a syntax error for a query's name
+- [gate-half-closed-request](bug-gate-half-closed-request.md): A caller that closed its half got XX000
+- [gate-nested-rows-kill-node](bug-gate-nested-rows-kill-node.md): A query of 156 bytes printed as 6 GB
+- [gate-padded-requests-end-streams](bug-gate-padded-requests-end-streams.md): A visitor's padded requests ended another's stream
+- [gate-printing-stalls-node](bug-gate-printing-stalls-node.md): Printing one user's results made others late
+- [gate-query-replaces-bad-bytes](bug-gate-query-replaces-bad-bytes.md): POST /query answered for other text than was sent
+- [gate-raised-sql-limit](bug-gate-raised-sql-limit.md): `--max-sql-bytes` could not raise the limit
+- [gate-refused-queries-stall-node](bug-gate-refused-queries-stall-node.md): One user's refused queries made others late
+- [gate-short-parameters-kill-node](bug-gate-short-parameters-kill-node.md): Short parameters were parsed to gigabytes
+- [gate-slow-reader-refuses-others](bug-gate-slow-reader-refuses-others.md): One slow reader kept others from their results
+- [gate-stranger-outstays-sign-in](bug-gate-stranger-outstays-sign-in.md): A stranger outstayed the time to sign in
+- [gate-swapped-list-goes-unseen](bug-gate-swapped-list-goes-unseen.md): A list of the same size and time was never loaded
+- [gate-unread-pongs-fill-memory](bug-gate-unread-pongs-fill-memory.md): Unread pongs took memory without bound
+- [go-late-marks](bug-go-late-marks.md): The Go client announced stale marks late
+- [go-lost-position](bug-go-lost-position.md): The Go client waited for a position that a failover had lost
+- [known-5](bug-known-5.md): `CREATE INDEX CONCURRENTLY` waits for a copy
+- [known-7](bug-known-7.md): A table that had a left-out name between two looks is published
+- [known-22](bug-known-22.md): A former primary stays live for 11 s after a listed standby is promoted
+- [known-23](bug-known-23.md): A former primary stays live while its successor refuses the login
+- [known-24](bug-known-24.md): A reload that is undone can have failed a query unseen
+- [known-25](bug-known-25.md): Another role's trigger runs as the superuser who reruns the setup
+- [known-26](bug-known-26.md): Withdrawn keys were trusted for as long as the key server failed
+- [known-30](bug-known-30.md): An error quoted a view's constant
+- [known-31](bug-known-31.md): One tenant's preload showed under another's token
+- [known-32](bug-known-32.md): A restore publishes tables that were left out
+- [known-33](bug-known-33.md): The sizes of compressed packets told of a result's text
+- [known-34](bug-known-34.md): An insert of a cold row's key went unnoticed
+- [known-35](bug-known-35.md): The stand-in took damage to its last commit for a torn write
+- [known-39](bug-known-39.md): A query that loaded during a write counted it twice
+- [known-42](bug-known-42.md): Deleted rows stayed on the nodes' disks with no bound
+- [known-43](bug-known-43.md): One large transaction, or a first grant, ended every node
+- [known-44](bug-known-44.md): Nothing bounded the sum of a node's memory
+- [known-46](bug-known-46.md): A row of many MiB takes many times that in a save or a merge
+- [known-47](bug-known-47.md): A long transfer of a checkpoint started again without end
+- [known-48](bug-known-48.md): A busy new table without a key leaves its readers stale
+- [known-50](bug-known-50.md): Two nodes that are paused amid their logins keep everyone from reading
+- [known-51](bug-known-51.md): A node could not start after a merge had filled its disk
+- [known-52](bug-known-52.md): A damaged image counted as a copy until it was read
+- [known-53](bug-known-53.md): An edited built-in stops the reader, and `status` does not say why
+- [known-54](bug-known-54.md): Late nodes passed `/readyz` after a migration
+- [known-56](bug-known-56.md): One visitor held up 63 others
+- [known-57](bug-known-57.md): Under load, a failover takes longer than the manual said
+- [known-58](bug-known-58.md): A parallel dump under another name can fail behind the reader
+- [known-61](bug-known-61.md): A slow shutdown needs `fanlight follow`
+- [known-65](bug-known-65.md): A slow key server delayed a new key by a failed fetch
+- [known-66](bug-known-66.md): An effect could loop on an inline `mapWith`
+- [load-cascade-misses-migration](bug-load-cascade-misses-migration.md): On the stand-in, a cascade that waited for a migration went by the old keys
+- [load-create-table-as-takes-no-snapshot](bug-load-create-table-as-takes-no-snapshot.md): On the stand-in, copying and then emptying a table lost a row
+- [load-silent-connection-stalls-cluster](bug-load-silent-connection-stalls-cluster.md): One silent connection stops all results
+- [load-silent-connection-stalls-first-copy](bug-load-silent-connection-stalls-first-copy.md): One silent connection stops the first copy
+- [load-silent-connection-stops-slot](bug-load-silent-connection-stops-slot.md): One silent connection stops the slot
+- [load-slow-peer-holds-new-node](bug-load-slow-peer-holds-new-node.md): A new node stays with a slow peer
+- [load-stand-in-fails-where-postgres-waits](bug-load-stand-in-fails-where-postgres-waits.md): The stand-in failed statements that PostgreSQL lets wait
+- [merged-reset-names-no-span](bug-merged-reset-names-no-span.md): A merged step with only a first result named no span
+- [operator-foreign-timeline-never-ready](bug-operator-foreign-timeline-never-ready.md): A node with another cluster's directory ignores its peers' word on the primary
+- [operator-old-node-loses-its-directory](bug-operator-old-node-loses-its-directory.md): An upgraded peer's checkpoint destroyed an old node's own
+- [operator-other-publication-hides-partition](bug-operator-other-publication-hides-partition.md): An edit of the other publication loses a partition's writes
+- [operator-primary-full-disk-starts-history](bug-operator-primary-full-disk-starts-history.md): A primary that is short of disk for seconds starts a new history
+- [operator-undo-drops-foreign-slot](bug-operator-undo-drops-foreign-slot.md): Nodes and `setup --undo` drop the application's slots
+- [operator-whole-restore-not-announced](bug-operator-whole-restore-not-announced.md): A late client was not told of a restore of every disk
+- [ops-going-back-publishes-left-out](bug-ops-going-back-publishes-left-out.md): The setup of 0.2.0 publishes what a later one left out
+- [ops-listed-former-primary-keeps-slot](bug-ops-listed-former-primary-keeps-slot.md): A listed former primary keeps its slot
+- [ops-moved-address-goes-unnoticed](bug-ops-moved-address-goes-unnoticed.md): The database's address moves, and the old server stays live
+- [ops-restore-meets-publication](bug-ops-restore-meets-publication.md): The reader fails a restore through psql
+- [ops-setup-fails-a-dump](bug-ops-setup-fails-a-dump.md): Running the setup again fails a dump
+- [ops-upgrade-before-setup](bug-ops-upgrade-before-setup.md): Nodes that are upgraded before the setup look well until none can read
+- [ops-upgrade-keeps-old-description](bug-ops-upgrade-keeps-old-description.md): An upgrade kept the old release's description
+- [outside-cleared-storage-undoes-sign-out](bug-outside-cleared-storage-undoes-sign-out.md): Clearing the site's storage undid a sign-out
+- [outside-huge-pages-use-up-address-limit](bug-outside-huge-pages-use-up-address-limit.md): A small node died under a large `ulimit -v`
+- [outside-lost-write-keeps-old-label](bug-outside-lost-write-keeps-old-label.md): A row kept its old label after a failover
+- [outside-reused-transaction-id-hides-migration](bug-outside-reused-transaction-id-hides-migration.md): A transaction ID that was used again hid a migration
+- [outside-sending-checkpoint-takes-all-files](bug-outside-sending-checkpoint-takes-all-files.md): Sending a checkpoint took all open files
+- [outside-stalled-key-connection](bug-outside-stalled-key-connection.md): One silent connection kept a withdrawn key trusted
+- [pool-merged-step-of-another-position](bug-pool-merged-step-of-another-position.md): A merging client got the step of another position
+- [pool-old-route-meets-new-type](bug-pool-old-route-meets-new-type.md): A change of a column's type ended the node
+- [pool-visitor-with-steady-cost-stalls-strangers](bug-pool-visitor-with-steady-cost-stalls-strangers.md): One visitor's steady cost made others 10 s late
+- [pool-visitors-share-one-memory-limit](bug-pool-visitors-share-one-memory-limit.md): Visitors ended each other's queries
+- [query-aggregates-pair-wrong-rows](bug-query-aggregates-pair-wrong-rows.md): Two aggregates paired wrong rows
+- [query-climb-runs-past-its-end](bug-query-climb-runs-past-its-end.md): A bounded climb failed on a cycle
+- [query-definer-argument-oracle](bug-query-definer-argument-oracle.md): A failing argument told whether a hidden row exists
+- [query-definer-order-ranks-hidden-value](bug-query-definer-order-ranks-hidden-value.md): An order in a definer's function ranked hidden values
+- [query-guarded-statement-runs-first](bug-query-guarded-statement-runs-first.md): A statement behind a definer's guard ran first
+- [query-half-of-definer-confirms-guess](bug-query-half-of-definer-confirms-guess.md): An error told that half of a definer's condition holds
+- [query-handler-misses-error](bug-query-handler-misses-error.md): A handler missed the errors of aggregates and OFFSET
+- [query-handler-misses-raised-class](bug-query-handler-misses-raised-class.md): WHEN OTHERS missed an application's error of class 53
+- [query-loop-order-ranks-hidden-column](bug-query-loop-order-ranks-hidden-column.md): A definer's loop ranked hidden salaries
+- [query-masked-column-shows-in-error](bug-query-masked-column-shows-in-error.md): An error revealed a masked value
+- [query-nested-recursions-stall-planning](bug-query-nested-recursions-stall-planning.md): Nested recursions stalled planning
+- [query-raised-code-taken-for-overload](bug-query-raised-code-taken-for-overload.md): A function's own 53000 left a subscriber without an answer
+- [query-repeated-row-stalls-recursion](bug-query-repeated-row-stalls-recursion.md): A recursion escaped the limit on time
+- [query-set-function-confirms-guess](bug-query-set-function-confirms-guess.md): A set function's error confirmed a guess
+- [query-unreached-branch-raises](bug-query-unreached-branch-raises.md): A branch that is never reached raised its error
+- [record-distant-switchover](bug-record-distant-switchover.md): A clean switchover is missed at a round trip of 80 ms
+- [record-switchover-after-migration](bug-record-switchover-after-migration.md): A clean switchover is missed while the stream is being opened
+- [record-takeover-after-large-commit](bug-record-takeover-after-large-commit.md): A takeover after a large transaction takes 8 s
+- [record-takeover-after-late-log](bug-record-takeover-after-late-log.md): A takeover after a late log takes 6 s
+- [refix-bulk-update-rewrites-table](bug-refix-bulk-update-rewrites-table.md): An update of 40,000 rows rewrote a table of 1.5 million
+- [refix-cast-in-join-key-quotes-hidden-row](bug-refix-cast-in-join-key-quotes-hidden-row.md): A view's cast in a join's key quotes a hidden row
+- [refix-closed-streams-hold-quota](bug-refix-closed-streams-hold-quota.md): Closed streams went on counting as connections
+- [refix-closing-tab-restores-revoked-row](bug-refix-closing-tab-restores-revoked-row.md): A disconnected tab's last save brought a revoked row back
+- [refix-concurrent-index-starves-copy](bug-refix-concurrent-index-starves-copy.md): Concurrent index builds keep a table from being copied
+- [refix-definer-loop-keeps-masked-rows](bug-refix-definer-loop-keeps-masked-rows.md): A definer's loop kept a masked value on show
+- [refix-guess-crosses-tenants](bug-refix-guess-crosses-tenants.md): A guess passed to the next tenant after an outage
+- [refix-index-budget-refuses-join](bug-refix-index-budget-refuses-join.md): A narrow table's fifth automatic index was refused
+- [refix-large-result-erases-offline-screens](bug-refix-large-result-erases-offline-screens.md): One large result erased all queries that were kept for offline use
+- [refix-list-comments](bug-refix-list-comments.md): Prose in a list of queries was taken for a retired query
+- [refix-new-tables-taken-for-left-out](bug-refix-new-tables-taken-for-left-out.md): Everyday new tables are taken for left-out ones
+- [refix-old-preload-hides-converted-rows](bug-refix-old-preload-hides-converted-rows.md): An old preload hid later rows that a hook had converted
+- [refix-open-migration-resets-everyone](bug-refix-open-migration-resets-everyone.md): An open migration reset everyone
+- [refix-partitions-times-list-kill-node](bug-refix-partitions-times-list-kill-node.md): A list of keys over many partitions ended the node
+- [refix-refresh-hides-guess](bug-refix-refresh-hides-guess.md): A write just after a refresh showed no patch
+- [refix-remounted-hook-loses-guess](bug-refix-remounted-hook-loses-guess.md): A component that mounts during a write lacks its patch
+- [refix-rewrites-multiply-disk](bug-refix-rewrites-multiply-disk.md): Each rewrite left a copy of its table on the disk
+- [refix-settled-swap-repeats-row](bug-refix-settled-swap-repeats-row.md): Two overlapping optimistic reorders showed a row twice
+- [refix-sort-passes-refuse-query](bug-refix-sort-passes-refuse-query.md): A sort with a long list of keys was refused
+- [refix-views-and-definers-lose-probes](bug-refix-views-and-definers-lose-probes.md): Narrow queries of some views and definers read the whole table
+- [refix-watch-holds-standby-shutdown](bug-refix-watch-holds-standby-shutdown.md): The reader keeps a listed standby from a smart shutdown
+- [report-closed-tab-keeps-revoked-rows](bug-report-closed-tab-keeps-revoked-rows.md): A revoked row that a closed tab saved stayed on the device
+- [report-kept-queries-fail-open-one](bug-report-kept-queries-fail-open-one.md): Closed queries failed the open one
+- [report-lost-write-stays-on-show](bug-report-lost-write-stays-on-show.md): A write that a failover lost stayed on show
+- [report-settled-patch-stays](bug-report-settled-patch-stays.md): A settled patch kept a deleted row on show
+- [screen](bug-screen.md): Seventeen faults of the demo and the dashboard
+- [seeds-array-cast-fails-setup](bug-seeds-array-cast-fails-setup.md): An implicit cast from `integer[]` fails the setup
+- [seeds-bad-number-gets-other-code](bug-seeds-bad-number-gets-other-code.md): A number that is malformed and too large got another SQLSTATE
+- [seeds-condition-passes-guard](bug-seeds-condition-passes-guard.md): A caller's condition passed a function's guard
+- [seeds-descending-order-reverses-rows](bug-seeds-descending-order-reverses-rows.md): A descending order reversed a function's rows
+- [seeds-foreach-into-array-variable](bug-seeds-foreach-into-array-variable.md): FOREACH into an array gave a value
+- [seeds-loop-mixes-its-rounds](bug-seeds-loop-mixes-its-rounds.md): A loop mixed its rounds
+- [seeds-loop-raises-without-round](bug-seeds-loop-raises-without-round.md): A loop without rounds raised its body's error
+- [seeds-needless-collation-conflict](bug-seeds-needless-collation-conflict.md): Some comparisons of citext and of rows gave 42P22
+- [seeds-result-cast-is-not-folded](bug-seeds-result-cast-is-not-folded.md): A constant that is too long for a function's result gave NULL
+- [seeds-set-function-loses-order](bug-seeds-set-function-loses-order.md): A set function in a select list lost its order
+- [seeds-set-function-runs-before-join](bug-seeds-set-function-runs-before-join.md): A view's set function ran before its join
+- [seeds-set-function-runs-before-where](bug-seeds-set-function-runs-before-where.md): A walk through JSON failed at its first leaf
+- [seeds-stem-keeps-double-letter](bug-seeds-stem-keeps-double-letter.md): On PostgreSQL 18, a few words got another stem
+- [seeds-unreached-query-shows-secret](bug-seeds-unreached-query-shows-secret.md): A query behind a false guard ran, and quoted hidden data
+- [seeds-unreached-rows-raise](bug-seeds-unreached-rows-raise.md): A branch that was not taken raised its error
+- [seeds-varchar-taken-for-text](bug-seeds-varchar-taken-for-text.md): A varchar under a nondeterministic collation picked overloads as text
+- [seeds-view-for-others-shows-secret](bug-seeds-view-for-others-shows-secret.md): A view for administrators ran its subquery for anyone
+- [suite-add-and-drop-column](bug-suite-add-and-drop-column.md): A test of migrations raced the reader's look
+- [suite-cold-rows](bug-suite-cold-rows.md): The long test of cold rows was off, and failed when it was on
+- [suite-dropped-table](bug-suite-dropped-table.md): A test looked for four digits that can occur by chance
+- [suite-restore-hang](bug-suite-restore-hang.md): A test of restores hung once
+- [suite-snapshot-race](bug-suite-snapshot-race.md): The race detector caught connections that part writing to one snapshot

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/fanlight/fanlight/internal/serve/check"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 type checkCommand struct {
@@ -19,6 +21,7 @@ type checkCommand struct {
 	// It gains nothing that was measured, and has no journal entry.
 	JSON bool `name:"json" help:"Print one JSON object."`
 	settingFlags
+	sqlLimitFlag
 	Queries []string `arg:"" optional:"" sep:"none" help:"Files of queries, directories of .sql files, - for stdin, or the SQL itself."`
 }
 
@@ -49,9 +52,22 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	for i := range verdicts {
+		if err := c.MaxSQLBytes.check(verdicts[i].SQL); err != nil {
+			verdicts[i].Verdict = check.Verdict{Status: check.Refused, Code: sqlerr.From(err).Code, Message: err.Error()}
+		}
+	}
 	var policies []check.PolicyVerdict
 	if c.Policies {
-		if policies, err = check.Policies(cat, append(c.Roles, c.Role)); err != nil {
+		roles := append(slices.Clone(c.Roles), c.Role)
+		for _, query := range queries {
+			for _, role := range query.Roles {
+				if !slices.Contains(roles, role) {
+					roles = append(roles, role)
+				}
+			}
+		}
+		if policies, err = check.Policies(cat, roles); err != nil {
 			return err
 		}
 	}

@@ -141,7 +141,7 @@ func (c *devCommand) printAdvice(to io.Writer, cluster *local.Cluster, demoURL s
 	var b strings.Builder
 	fmt.Fprintf(&b, "Fanlight is running. Ctrl-C stops it.\n\n")
 	for _, node := range cluster.Nodes {
-		fmt.Fprintf(&b, "  %-9s %s, admin %s, pid %d\n", node.Name, node.URL, node.Admin, node.PID)
+		fmt.Fprintf(&b, "  node      %s, clients %s, admin %s, pid %d\n", node.Address(), node.URL, node.Admin, node.PID)
 	}
 	fmt.Fprintf(&b, "  dashboard %s\n  database  %s\n  secret    %s\n  logs      %s\n", cluster.Nodes[0].Admin, cluster.DB, cluster.JWTSecret, cluster.Dir)
 	psql := func(sql string) string { return fmt.Sprintf("psql %s -c %s", shellQuote(cluster.DB), shellQuote(sql)) }

@@ -1,11 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/fanlight/fanlight/internal/serve/auth"
 	"github.com/fanlight/fanlight/internal/serve/check"
@@ -20,6 +23,7 @@ type explainCommand struct {
 	Token string `placeholder:"JWT" help:"The user's token. With --db it is not verified, and the flags below add to its claims."`
 	claimFlags
 	settingFlags
+	sqlLimitFlag
 	Param literalValues `placeholder:"VALUE" help:"The value of $1, then of $2, and so on. With --db they can be left out."`
 	// JSON gives output that a program can read, so turn it on in scripts. It is off because people read the usual form.
 	// It gains nothing that was measured, and has no journal entry.
@@ -46,6 +50,10 @@ func (c *explainCommand) Validate() error {
 		return errors.New("give --admin to ask a node, or --db to work from the schema")
 	case c.Admin != "" && (c.Token == "" || c.Role != "" || c.Sub != "" || len(c.Claim) > 0 || c.Claims != "{}"):
 		return errors.New("--admin takes the user from --token alone, which the node verifies: fanlight token can sign one")
+	case c.Admin == "" && strings.HasPrefix(c.SQL, "@"):
+		return errors.New("only a node knows a query by its name: give --admin, or the SQL itself")
+	case !utf8.ValidString(c.SQL + " " + strings.Join(c.Param, " ")):
+		return errors.New("the query and its parameters must be UTF-8")
 	case c.Admin != "" && len(c.Setting)+len(c.FixedSetting) > 0:
 		return errors.New("--admin uses the database's own lists of settings: change them with fanlight setup --setting and --fixed-setting")
 	}
@@ -65,6 +73,7 @@ func (c *explainCommand) Run(ctx context.Context) error {
 		return err
 	}
 	explanation, err := check.Explain(cat, subscription)
+	err = cmp.Or(c.MaxSQLBytes.check(c.SQL), err)
 	if failure, ok := errors.AsType[*sqlerr.Error](err); ok {
 		return fmt.Errorf("%w (SQLSTATE %s)", err, failure.Code)
 	} else if err != nil {

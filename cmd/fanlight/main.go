@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+	"github.com/fanlight/fanlight/internal/follow/cluster"
 )
 
 // cli has one field for each command, and each command has a file of its own.
@@ -35,7 +36,7 @@ type cli struct {
 }
 
 // version is the release that this source builds.
-const version = "0.2.0"
+const version = "0.3.0"
 
 func newParser(ctx context.Context) *kong.Kong {
 	return kong.Must(&cli{},
@@ -43,6 +44,7 @@ func newParser(ctx context.Context) *kong.Kong {
 		kong.Description("Live, per-user SQL results from a database's change log."),
 		kong.DefaultEnvars("FANLIGHT"),
 		kong.Vars{"version": version},
+		memoryDefaults(cluster.MemoryLimit()),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 }

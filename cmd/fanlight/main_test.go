@@ -17,6 +17,7 @@ func TestCommandsShareAVariableOnlyIfTheyMeanTheSame(t *testing.T) {
 		"FANLIGHT_ENGINE_PASSWORD": {"setup", "primary"},
 		"FANLIGHT_JSON":            {"dev", "watch", "status", "check", "explain", "bench"},
 		"FANLIGHT_JWT_SECRET":      {"token", "node", "bench"},
+		"FANLIGHT_MAX_SQL_BYTES":   {"node", "check", "types", "explain"},
 		"FANLIGHT_NODES":           {"dev", "bench"},
 		"FANLIGHT_PARAM":           {"watch", "explain"},
 		"FANLIGHT_ROLE":            {"token", "check", "types", "explain"},

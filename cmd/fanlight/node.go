@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/fanlight/fanlight/internal/base/hugepages"
 	"github.com/fanlight/fanlight/internal/follow/cluster"
 	"github.com/fanlight/fanlight/internal/live/summary"
@@ -35,6 +36,10 @@ type nodeCommand struct {
 	Origins        []string      `group:"Clients" placeholder:"ORIGIN" help:"The web origins that may connect, such as https://app.example.com. The default is any."`
 	AllowedQueries string        `group:"Clients" type:"path" placeholder:"PATH" help:"A file of queries, or a directory of .sql files. Clients may subscribe to no others. It is read again when it changes."`
 	DrainTime      time.Duration `group:"Clients" default:"10s" help:"The longest that a stopping node takes to hand its clients over to the others."`
+	// Compress makes a large first result about a third of its size: see journal/offline.md. It is off because whoever
+	// can write into a user's result, and sees the sizes of that user's packets, can then guess the other text in it.
+	// Turn it on if nobody can do both. See journal/bug-known-33.md.
+	Compress bool `group:"Clients" help:"Compress large results. Whoever can write into one and watch its packets can then guess its other text."`
 
 	JWTSecret         string   `group:"Tokens" name:"jwt-secret" placeholder:"SECRET" help:"Verifies HMAC tokens, and has 32 bytes or more. Give this, --jwks-url or both."`
 	PreviousJWTSecret string   `group:"Tokens" name:"previous-jwt-secret" placeholder:"SECRET" help:"Is accepted too, while a secret is being replaced."`
@@ -59,17 +64,17 @@ type nodeCommand struct {
 	LogFormat string     `group:"Operators" enum:"text,json" default:"text" placeholder:"FORMAT" help:"text, or json for one object a line (${default})."`
 	LogLevel  slog.Level `group:"Operators" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (${default})."`
 
-	History              time.Duration `group:"Limits" default:"60s" help:"How long a client can be away and still resume."`
-	MaxLogMiB            int64         `group:"Limits" name:"max-log-mib" default:"2048" help:"The size of the node's own log on disk."`
-	MaxTablesMiB         *int64        `group:"Limits" name:"max-tables-mib" placeholder:"INT" help:"The rows and indexes that stay in memory. Others are read from the disk. The default is a third of the node's memory."`
-	MaxSQLBytes          int           `group:"Limits" name:"max-sql-bytes" default:"65536" help:"The size of a query's text."`
+	History      time.Duration `group:"Limits" default:"60s" help:"How long a client can be away and still resume."`
+	MaxLogMiB    int64         `group:"Limits" name:"max-log-mib" default:"2048" help:"The size of the node's own log on disk."`
+	MaxTablesMiB *int64        `group:"Limits" name:"max-tables-mib" placeholder:"INT" help:"The rows and indexes that stay in memory. Others are read from the disk. The default is about a third of the node's memory."`
+	sqlLimitFlag
 	MaxSubscriptions     int           `group:"Limits" default:"1000" help:"The subscriptions of one connection."`
 	MaxUserConnections   int           `group:"Limits" default:"100" help:"The connections of one user to this node. A user is a role and a sub claim."`
 	MaxUserSubscriptions int           `group:"Limits" default:"10000" help:"The subscriptions of one user on this node."`
 	MaxResultRows        int           `group:"Limits" default:"10000" help:"The rows of a result."`
 	MaxResultMiB         int           `group:"Limits" name:"max-result-mib" default:"16" help:"The size of a result."`
-	MaxUserMiB           int           `group:"Limits" name:"max-user-mib" default:"256" help:"The size of the rows that one user's queries read and keep."`
-	MaxWindowsMiB        int           `group:"Limits" name:"max-windows-mib" default:"2048" help:"What all users' queries may keep together, past which new ones must wait. It is raised to twice --max-user-mib."`
+	MaxUserMiB           int           `group:"Limits" name:"max-user-mib" default:"${max_user_mib}" help:"The size of the rows that one user's queries read and keep. The default is 256, or an eighth of the node's memory if that is less."`
+	MaxWindowsMiB        int           `group:"Limits" name:"max-windows-mib" default:"${max_windows_mib}" help:"What all users' queries may keep together, past which new ones must wait. It is raised to twice --max-user-mib. The default is 2048, or a quarter of the node's memory if that is less."`
 	MaxExaminedRows      int           `group:"Limits" default:"20000000" help:"The rows that a query may look at, to start or for one commit."`
 	MaxQueryTime         time.Duration `group:"Limits" default:"5s" help:"How long a query may compute, to start or for one commit. Waiting for its turn does not count."`
 	Inherit              bool          `group:"Limits" default:"true" negatable:"" help:"Let a user's narrower windows take their rows from wider ones."`
@@ -117,7 +122,6 @@ func (c *nodeCommand) Validate() error {
 	if c.MaxTablesMiB != nil {
 		limit("max-tables-mib", *c.MaxTablesMiB)
 	}
-	limit("max-sql-bytes", int64(c.MaxSQLBytes))
 	limit("max-subscriptions", int64(c.MaxSubscriptions))
 	limit("max-user-connections", int64(c.MaxUserConnections))
 	limit("max-user-subscriptions", int64(c.MaxUserSubscriptions))
@@ -172,7 +176,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 func (c *nodeCommand) config() node.Config {
 	config := node.Config{
 		Listen: c.Listen, PublicURL: c.PublicURL, Admin: c.Admin, AdminPassword: c.AdminPassword, Origins: c.Origins, History: c.History, Inherit: c.Inherit,
-		TLSCert: c.TLSCert, TLSKey: c.TLSKey, AdminTLS: c.AdminTLS, AllowedQueries: c.AllowedQueries, Version: version,
+		TLSCert: c.TLSCert, TLSKey: c.TLSKey, AdminTLS: c.AdminTLS, AllowedQueries: c.AllowedQueries, Compress: c.Compress, Version: version,
 		Cluster: cluster.Config{
 			DB: c.DB, Fenced: c.DBFenced, AlternateDBPassword: c.AlternateDBPassword, Roles: c.Roles, Dir: c.Dir, PeerListen: c.Peer, Advertise: c.Advertise, Join: c.Join, MaxLogBytes: c.MaxLogMiB << 20,
 			Secret: c.ClusterSecret, AlternateSecret: c.AlternateClusterSecret,
@@ -183,8 +187,8 @@ func (c *nodeCommand) config() node.Config {
 			Time: c.MaxQueryTime, NodeBytes: max(c.MaxWindowsMiB, 2*c.MaxUserMiB) << 20,
 		},
 		GatewayLimits: gateway.Limits{
-			SQLBytes: c.MaxSQLBytes, Subscriptions: c.MaxSubscriptions, UserConnections: c.MaxUserConnections, UserSubscriptions: c.MaxUserSubscriptions,
-			DrainTime: c.DrainTime,
+			SQLBytes: int(c.MaxSQLBytes), Subscriptions: c.MaxSubscriptions, UserConnections: c.MaxUserConnections, UserSubscriptions: c.MaxUserSubscriptions,
+			DrainTime: c.DrainTime, MemoryBytes: int(cluster.MemoryLimit()),
 		},
 	}
 	if c.Share {
@@ -199,4 +203,10 @@ func (c *nodeCommand) config() node.Config {
 		config.Cluster.MaxTablesBytes = *c.MaxTablesMiB << 20
 	}
 	return config
+}
+
+// memoryDefaults gives the defaults that must fit in a node's memory, beside its tables and their history.
+func memoryDefaults(limitBytes int64) kong.Vars {
+	mib := limitBytes >> 20
+	return kong.Vars{"max_user_mib": fmt.Sprint(min(max(mib/8, 1), 256)), "max_windows_mib": fmt.Sprint(min(max(mib/4, 1), 2048))}
 }

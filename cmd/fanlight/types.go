@@ -19,6 +19,7 @@ type typesCommand struct {
 	// Verify finds types that a migration has outdated. It is off because it writes nothing. Turn it on in CI. See journal/named-queries.md.
 	Verify bool `env:"FANLIGHT_TYPES_VERIFY" help:"Write nothing, and fail if the file is out of date."`
 	settingFlags
+	sqlLimitFlag
 	Queries []string `arg:"" sep:"none" help:"Files of queries, or directories of .sql files."`
 }
 
@@ -36,6 +37,11 @@ func (c *typesCommand) Run(ctx context.Context) error {
 	queries, err := check.Read(c.Queries, os.Stdin)
 	if err != nil {
 		return err
+	}
+	for _, query := range queries {
+		if err := c.MaxSQLBytes.check(query.SQL); err != nil && query.Name != "" {
+			return fmt.Errorf("%s:%d: %w", query.Source, query.Line, err)
+		}
 	}
 	cat, err := c.describe(ctx, c.DB)
 	if err != nil {

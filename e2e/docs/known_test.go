@@ -6,19 +6,14 @@ import (
 	"testing"
 )
 
-func TestEachKnownBugIsListedAndInTheJournal(t *testing.T) {
+func TestEachKnownBugIsListed(t *testing.T) {
 	source := readSource(t)
-	issues := source["docs/known-issues.md"]
-	for _, link := range regexp.MustCompile(`journal/bug-[\w-]+\.md`).FindAllString(issues, -1) {
-		if source[link] == "" {
-			t.Errorf("docs/known-issues.md links to %s, which is missing", link)
-		}
-	}
-	marked := regexp.MustCompile(`testkit\.KnownBug\(t, "([^"]+)"`)
+	_, issues, _ := strings.Cut(source["README.md"], "\n## Known issues\n")
+	marked := regexp.MustCompile(`(?:testkit\.KnownBug\(t, "|^e2e/open/testdata/(?:steady|racing)/)([\w-]+)`)
 	for path, text := range source {
-		for _, match := range marked.FindAllStringSubmatch(text, -1) {
-			if !strings.Contains(issues, "(../journal/bug-"+match[1]+".md)") {
-				t.Errorf("%s shows %s, which is not in docs/known-issues.md", path, match[1])
+		for _, match := range marked.FindAllStringSubmatch(path+"\n"+text, -1) {
+			if bug := match[1]; !strings.Contains(issues, "(journal/bug-"+bug+".md)") && !strings.Contains(issues, "`"+bug+"`") {
+				t.Errorf("%s shows %s, which is not among the README's known issues", path, bug)
 			}
 		}
 	}

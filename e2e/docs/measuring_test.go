@@ -2,7 +2,6 @@ package docs
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -10,17 +9,14 @@ import (
 
 	"github.com/fanlight/fanlight/internal/lab/doctest"
 	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // requirePrograms skips the test if a program that its samples call is missing. Under CI it fails instead.
 func requirePrograms(t *testing.T, programs ...string) {
 	t.Helper()
 	for _, name := range programs {
-		if _, err := exec.LookPath(name); err != nil && os.Getenv("CI") != "" {
-			t.Fatal(err)
-		} else if err != nil {
-			t.Skipf("the samples need %s on the PATH", name)
-		}
+		testkit.Need(t, name)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -32,8 +33,9 @@ var (
 	// journal/following-from-outside.md.
 	allManaged = flag.Bool("flip-managed", false, "set up Fanlight without a superuser for every guard")
 	onlyFault  = flag.String("flip-fault", "", "have only the failures whose names contain this")
-	// busyWith has rounds begin while the fence passes commits by a census. It is off because each guard then takes a
-	// core. Turn it on after a change to the census. See journal/census.md.
+	onlyGuards = flag.String("flip-guards", "", "try only the guards whose names match this pattern")
+	// busyWith has rounds begin while the fence passes commits by a census. Each guard then takes a core, so the full
+	// suite has it for some. Try all after a change to the census. See journal/census.md.
 	busyWith = flag.String("flip-busy", "", "commit thousands of writes a second beside each round, with this PL/pgSQL statement, such as NULL, in one of 80")
 )
 
@@ -45,7 +47,11 @@ func TestAccessIsTakenAndGivenBackBesideWrites(t *testing.T) {
 	faults := slices.DeleteFunc(slices.Clone(flipFaults), func(f flipFault) bool { return !strings.Contains(f.name, *onlyFault) })
 	var total atomic.Int64
 	t.Cleanup(func() { t.Logf("%d rounds", total.Load()) })
+	wanted := regexp.MustCompile(*onlyGuards)
 	for _, g := range guards {
+		if !wanted.MatchString(g.name) {
+			continue
+		}
 		t.Run(g.name, func(t *testing.T) {
 			t.Parallel()
 			f := startFlips(t, g)

@@ -2,6 +2,7 @@ package host
 
 import (
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 )
@@ -75,4 +76,56 @@ func TestADumpOfTheLastReleaseTakesBackNoOption(t *testing.T) {
 	if got, _ := s.subscribe("SELECT id FROM files").reach(patience); got != "1" {
 		t.Errorf("a subscriber got %s, want 1", got)
 	}
+}
+
+func TestAnUpgradeInTheWrongOrderStopsAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, tenantSchema)
+	current, earlier := s.binary, buildReleased(t, optionsInSchema)
+	s.binary = earlier
+	s.start(1, "--leave-out", "public.cards")
+	s.stopNodes()
+
+	node := s.cluster.Nodes[0]
+	early := exec.CommandContext(bounded(t), current, node.Command[1:]...)
+	for name, value := range node.Env {
+		early.Env = append(early.Env, name+"="+value)
+	}
+	if output, err := early.CombinedOutput(); err == nil || !strings.Contains(string(output), "run this release's fanlight setup") {
+		t.Fatalf("a new node before the new setup gave %v:\n%s", err, output)
+	}
+	s.startNodes() // The directory is still the earlier release's.
+
+	s.binary = current
+	s.fanlight("setup", "--db", s.owner)
+	if exec.CommandContext(bounded(t), earlier, "setup", "--db", s.owner).Run() == nil {
+		t.Error("the earlier release's setup ran after this one's")
+	}
+	s.sql("CREATE TABLE later (id int PRIMARY KEY)")
+	s.view("SELECT * FROM later")
+	if s.sql(inAny+"'cards'") != "0" {
+		t.Error("the table that is left out is published")
+	}
+}
+
+func TestAnyNodeBringsBackTheOptionsOfADatabaseThatIsMadeAnew(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, tenantSchema).start(2)
+	dump := s.server.WriteFile(t, "dump", s.server.Run(t, "pg_dump", "--format=custom", s.owner))
+	s.fanlight("setup", "--db", s.owner, "--leave-out", "public.cards")
+	for _, node := range s.cluster.Nodes {
+		eventually(t, "each node to remember the options", func() bool {
+			remembered, _ := os.ReadFile(node.Dir + "/options") // It is replaced by a rename.
+			return strings.Contains(string(remembered), "public.cards")
+		})
+	}
+	s.stopNodes()
+	elsewhere := strings.TrimSuffix(s.admin, "/postgres") + "/template1"
+	eventually(t, "the database to be dropped", func() bool {
+		_, err := s.try(elsewhere, "DROP DATABASE postgres WITH (FORCE)")
+		return err == nil
+	})
+	s.server.Run(t, "pg_restore", "--create", "--dbname", elsewhere, dump)
+	s.startNodes()
+	eventually(t, "the dump's publication to be put right", func() bool { return s.sql(inAny+"'cards'") == "0" })
 }

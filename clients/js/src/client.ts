@@ -1,5 +1,5 @@
 import { Connection, type ConnectionOptions } from "./connection.js";
-import { badToken, closedError, type FanlightError } from "./errors.js";
+import { badToken, closedError, type FanlightError, lostWriteError } from "./errors.js";
 import type { ClientEvent } from "./events.js";
 import type { OfflineStorage } from "./keeper.js";
 import { Listeners } from "./listeners.js";
@@ -131,6 +131,7 @@ export class Client {
    *
    * It also waits for a heartbeat that began after the call, which the node brings forward. A position
    * alone proves nothing after a failover, when the client may still be in a history that has ended.
+   * If a later history is still short of the position at that heartbeat, it rejects with `08007`.
    */
   waitFor(position: Position, { signal }: { signal?: AbortSignal } = {}): Promise<void> {
     return new Promise((resolve, reject) => {
@@ -160,12 +161,15 @@ export class Client {
    */
   async mutate({ optimistic, run }: Mutation): Promise<void> {
     const { results } = this;
-    const write: Patch["write"] = {};
+    // While a node has yet to answer a refresh, the guess is made from rows of the claims before.
+    const { origin } = results;
+    const write: Patch["write"] = { origin: this.url ? origin : { ...origin, claims: results.claims } };
     const patches: Patch[] = [];
     const add = (exact: boolean) => (query: Query, change: unknown) => {
-      const { sql, params } = compile(query, results.options);
+      const { sql, params, shape } = compile(query, results.options);
       patches.push({
         sql,
+        shape,
         params: exact ? JSON.stringify(params) : undefined,
         change: change as Patch["change"],
         write,
@@ -238,6 +242,7 @@ export class Client {
     clearTimer(this.timer);
     this.timer = undefined;
     this.connection.stop();
+    this.results.pacer.reset();
   }
 
   private restart(): void {
@@ -251,9 +256,13 @@ export class Client {
   private settle(): void {
     if (this.waiters.size === 0) return;
     const { results } = this;
+    const { freshness, sawHistoryEnd } = results;
+    for (const { position, called, settle } of this.waiters) {
+      if (sawHistoryEnd && position > results.place.position && freshness.covers(called)) settle(lostWriteError());
+    }
     const passed = [...this.waiters].filter(({ position }) => results.reached(position));
-    const reached = passed.filter(({ called }) => results.freshness.covers(called));
-    if (reached.length < passed.length && !results.freshness.stale) this.askAgain();
+    const reached = passed.filter(({ called }) => freshness.covers(called));
+    if (reached.length < passed.length && !freshness.stale) this.askAgain();
     if (reached.length > 0) this.listeners.emit({ kind: "reached", position: this.position });
     for (const waiter of reached) waiter.settle();
   }

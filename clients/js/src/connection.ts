@@ -1,5 +1,7 @@
+import { claimsOf } from "./claims.js";
 import { asError, badToken, type FanlightError } from "./errors.js";
 import { Link, type WebSocketClass } from "./link.js";
+import { Listeners } from "./listeners.js";
 import { Scout } from "./move.js";
 import { type Node, Nodes } from "./nodes.js";
 import { refresh } from "./requests.js";
@@ -30,6 +32,7 @@ export interface ConnectionOwner extends Pick<SessionOwner, "results" | "advance
 /** Makes one session after another, from `start` until `stop`. */
 export class Connection {
   readonly tokens: Tokens;
+  readonly tokenListeners = new Listeners<void>();
   private readonly nodes: Nodes;
   private readonly Socket: WebSocketClass;
   running = false;
@@ -51,8 +54,9 @@ export class Connection {
       this.send(refresh(token));
       // From when a token is set until it is accepted, the user may become another one.
       owner.results.onOutdated?.();
-      owner.results.keeper?.tokenChanged();
+      this.takeClaims(claimsOf(token));
     });
+    owner.results.claims = claimsOf(this.tokens.token);
     this.Socket = options.WebSocket ?? globalThis.WebSocket;
   }
 
@@ -87,6 +91,16 @@ export class Connection {
     if (!this.attempt || this.attempt.waitMs <= 0) return;
     this.nodes.forget();
     this.plan();
+  }
+
+  private takeClaims(claims: string): void {
+    const { results } = this.owner;
+    if (claims === results.claims) return;
+    results.keeper?.leaveClaims();
+    results.claims = claims;
+    results.keeper?.restore();
+    if (!this.url) results.unserved();
+    this.tokenListeners.emit();
   }
 
   private cancel(): void {
@@ -148,7 +162,7 @@ export class Connection {
       serving: () => owner.connected(node.url),
       accepted: (lifetimeMs) => {
         tokens.accepted(lifetimeMs);
-        owner.results.keeper?.accepted();
+        owner.results.accept(claimsOf(tokens.judged));
         owner.results.onOutdated?.();
       },
       ended: (ending) => this.ended(node, ending),
@@ -179,6 +193,7 @@ export class Connection {
     else if (ending.to) this.begin(ending.to);
     else nodes.preferred = node;
     if (this.running && !this.session) this.plan();
+    this.owner.results.unserved();
     this.owner.disconnected(node.url, ending.error);
   }
 }

@@ -57,17 +57,18 @@ function membersOf(value: unknown): unknown[] | undefined {
 /**
  * Whether `made` differs from the former function's value. That ran `before` and `after` it, so a part that reads
  * the clock or draws at random shows no difference. `seen` has the pairs that are being compared, for cycles.
+ * `opaque` is the answer for a part that cannot be seen through.
  */
-function changed(before: unknown, made: unknown, after: unknown, seen: Map<unknown, unknown>): boolean {
+function changed(before: unknown, made: unknown, after: unknown, seen: Map<unknown, unknown>, opaque = true): boolean {
   if (Object.is(before, made)) return false;
   if (Object(before) !== before) return Object.is(before, after);
   if (seen.has(before)) return seen.get(before) !== made;
   seen.set(before, made);
   const [old, members, again] = [before, made, after].map(membersOf);
-  if (!old || !members) return true;
+  if (!old || !members) return opaque;
   if (old[0] !== members[0]) return old[0] === again?.[0];
   if (old.length !== members.length) return old.length === again?.length;
-  return old.some((member, i) => changed(member, members[i], again?.[i], seen));
+  return old.some((member, i) => changed(member, members[i], again?.[i], seen, opaque));
 }
 
 export function differs(rows: readonly Values[], maker: Maker, former: Maker): boolean {
@@ -81,4 +82,52 @@ export function differs(rows: readonly Values[], maker: Maker, former: Maker): b
       return true; // A getter threw, or a value is too deep.
     }
   });
+}
+
+/** Whether conversions that are written inline now give other rows than they did, as when they read a store. */
+export function drifted(rows: readonly Values[], maker: Maker, { shaper, conversions, rows: made }: Maker): boolean {
+  if (conversions.every(([source], i) => source === maker.conversions[i]![0])) return false;
+  const changes = (values: Values) =>
+    made.has(values) && changed(attempt(shaper, values), made.get(values), attempt(shaper, values), new Map(), false);
+  try {
+    return rows.some(changes);
+  } catch {
+    return false; // `differs` answers for such values.
+  }
+}
+
+/** Renders that are closer than this may have caused each other. */
+const chainMs = 100;
+/** A conversion that reads the clock drifts at every render, so a chain follows only so many drifts. */
+const maxDrifts = 5;
+/** So many new rows in a row, at less than this time each, are faster than any screen and so a loop. */
+const loopLength = 200;
+const loopMs = 4;
+
+/** Chooses the render whose conversions a hook uses. */
+export class Conversions {
+  #chain = 0;
+  #firstAt = 0;
+  #lastAt = 0;
+
+  constructor(public maker: Maker | undefined) {}
+
+  /** Takes a render's conversions if they make other rows. */
+  consider(rows: readonly Values[], maker: Maker): void {
+    const [former, at] = [this.maker!, performance.now()];
+    if (former.shaper === looping) return;
+    if (at - this.#lastAt > chainMs) this.#chain = 0;
+    if (!differs(rows, maker, former) && !(this.#chain < maxDrifts && drifted(rows, maker, former))) {
+      this.#chain = 0;
+      return;
+    }
+    if (this.#chain++ === 0) this.#firstAt = at;
+    this.#lastAt = at;
+    const loops = this.#chain >= loopLength && at - this.#firstAt < this.#chain * loopMs;
+    this.maker = loops ? { ...maker, shaper: looping } : maker;
+  }
+}
+
+function looping(): never {
+  throw new TypeError("an inline conversion gives new rows at each render, in a loop: put it into useCallback");
 }

@@ -23,6 +23,10 @@ export class Violation extends Error {
 
 export const badToken = "28000";
 export const overLimit = "54000";
+export const nodeFull = "53000";
+
+export const lostWriteError = (): FanlightError =>
+  new FanlightError("08007", "the database has a new history that lacks this position, so the write may be lost");
 
 export const closedError = (): FanlightError => new FanlightError("08003", "the subscription or its client is closed");
 

@@ -84,6 +84,8 @@ export class Freshness {
     if (this.stale === left <= 0) return;
     this.stale = left <= 0;
     this.announce();
+    // A listener may have been slow over that. If it closed the client, the timer is gone.
+    if (this.timer && this.isStale !== this.stale) this.judge();
   }
 
   private plan(leftMs: number): void {

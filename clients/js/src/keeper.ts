@@ -24,8 +24,12 @@ export interface Keeper {
   adopt(subscription: LiveQuery): boolean;
   /** May take over from a subscription that is being closed, whose id is then 0. */
   keep(subscription: LiveQuery): void;
-  tokenChanged(): void;
-  accepted(): void;
+  /** The token's claims are about to change. */
+  leaveClaims(): void;
+  /** Looks for rows of the token's claims, unless the client has a position already. */
+  restore(): void;
+  /** Lets closed queries go if an open one has met a limit. Returns whether that one should ask again. */
+  makeRoom(subscription: LiveQuery, error: FanlightError): boolean;
   /** What a resume says of its rows, so that a reset need not send them again. */
   summary(held: HeldRows): Uint8Array | undefined;
   /** Fills in the rows that a reset refers to. It throws a Violation unless the whole is the node's. */

@@ -76,7 +76,10 @@ function requireLeavesRows(plugin: Plugin, queryId: unknown): () => void {
     check(false);
   }
   check(true);
-  return () => check(returned === result);
+  // Saved or preloaded rows are at hand before any promise can have settled.
+  let early = true;
+  void Promise.resolve().then(() => (early = false));
+  return () => check(early || returned === result);
 }
 
 /** A query, what its plugins do to its rows, and a check that throws if another plugin has changed them. */

@@ -2,8 +2,9 @@
 
 import type { Cell } from "./bytes.js";
 import { asError } from "./errors.js";
+import { madeFrom, mayShow, type Origin, origins } from "./origin.js";
 import type { Position } from "./position.js";
-import type { Query, RowOf } from "./query.js";
+import type { Compiled, Query, RowOf } from "./query.js";
 import { loading, type Result } from "./subscription.js";
 
 /**
@@ -29,10 +30,11 @@ export interface Mutation {
 /** @internal */
 export interface Patch {
   readonly sql: string;
+  readonly shape: string | undefined;
   /** As JSON. Without them it is for any. */
   readonly params: string | undefined;
   readonly change: RowPatch<unknown>;
-  readonly write: { outcome?: "arrived" | "failed" };
+  readonly write: { origin: Origin; outcome?: "arrived" | "failed" };
 }
 
 /** @internal The patches that still show. One outlasts the earlier ones of its text, which would otherwise hide its write. */
@@ -44,29 +46,62 @@ export function unsettled(patches: readonly Patch[]): Patch[] {
   });
 }
 
+type Rows = readonly unknown[];
+
+/**
+ * Applies the patch of a write that the real rows hold already. It may only undo what earlier guesses did to that
+ * write, since the real rows may have changed again. Unchanged rows are the same objects.
+ */
+function mendGuesses(real: Rows, guessed: Rows, change: (rows: Rows) => Rows): Rows {
+  const patched = change(guessed);
+  const [isReal, was, stays] = [new Set(real), new Set(guessed), new Set(patched)];
+  const gone = guessed.filter((row) => !stays.has(row));
+  const come = patched.filter((row) => !was.has(row));
+  if (gone.every((row) => isReal.has(row))) {
+    const wasHidden = patched.length > guessed.length && change(real).length <= real.length;
+    return wasHidden || gone.length + come.length === 0 ? patched : guessed;
+  }
+  if (!gone.some((row) => isReal.has(row)) || (come.length > 0 && come.length !== gone.length)) return patched;
+  // The patch may sort, so only a run on one row tells what becomes of that row.
+  return guessed.flatMap((row) => (isReal.has(row) || stays.has(row) ? [row] : change([row]).slice(0, 1)));
+}
+
 /** @internal What one subscription or hook shows of its query's patches. */
 export class Overlay {
   /** The rows that each patch first met, oldest first. */
   readonly #before = new Map<Patch, readonly unknown[]>();
-  #last: [result: Result<unknown>, patches: Patch[], shown: Result<unknown>] | undefined;
+  #last: [result: Result<unknown>, patches: Patch[], shown: Result<unknown>, arrived: number] | undefined;
 
-  constructor(private readonly query: { sql: string; params: readonly Cell[] }) {}
+  constructor(private readonly query: Compiled) {}
 
   /** It gives the same object until the result or its own patches change. A patch that throws is its error meanwhile. */
   show<R extends Result<unknown>>(result: R, all: readonly Patch[]): R {
-    const { sql, params } = this.query;
-    const own = all.filter((patch) => patch.sql === sql && (!patch.params || patch.params === JSON.stringify(params)));
+    const { sql, params, shape } = this.query;
+    const origin = origins.get(result.rows);
+    // A patch starts only on its writer's rows from before the write. Later ones may hold the write already.
+    const fits = (patch: Patch) =>
+      patch.sql === sql &&
+      patch.shape === shape &&
+      (!patch.params || patch.params === JSON.stringify(params)) &&
+      (this.#before.has(patch) || (!!origin && mayShow(patch.write.origin, origin.claims, origin)));
+    const own = unsettled(all.filter(fits));
+    const arrived = own.filter(({ write }) => write.outcome).length;
     if (own.length === 0 || result.state === "loading" || result.error) {
       this.#before.clear();
       this.#last = undefined;
       return result;
     }
     const last = this.#last;
-    if (last?.[0] !== result || last[1].length !== own.length || own.some((patch, i) => patch !== last[1][i])) {
+    if (
+      last?.[0] !== result ||
+      last[3] !== arrived ||
+      last[1].length !== own.length ||
+      own.some((patch, i) => patch !== last[1][i])
+    ) {
       try {
-        this.#last = [result, own, { ...result, rows: this.#apply(result.rows, own) }];
+        this.#last = [result, own, { ...result, rows: madeFrom(result.rows, this.#apply(result.rows, own)) }, arrived];
       } catch (error) {
-        this.#last = [result, own, { ...result, ...loading, state: "error", error: asError(error) }];
+        this.#last = [result, own, { ...result, ...loading, state: "error", error: asError(error) }, arrived];
       }
     }
     return this.#last![2] as R;
@@ -87,7 +122,8 @@ export class Overlay {
     }
     return patches.reduce((rows, patch) => {
       if (!this.#before.has(patch)) this.#before.set(patch, rows);
-      return patch.change(rows, this.#before.get(patch)!, params);
+      const change = (from: readonly unknown[]) => patch.change(from, this.#before.get(patch)!, params);
+      return patch.write.outcome ? mendGuesses(real, rows, change) : change(rows);
     }, real);
   }
 }

@@ -1,4 +1,5 @@
 import type { Maker, Values } from "./drizzle.js";
+import { origins } from "./origin.js";
 import type { Query } from "./query.js";
 import { loading, type Result } from "./subscription.js";
 import type { Views } from "./views.js";
@@ -166,6 +167,8 @@ export class Pages {
     for (let i = 0; i < results.length && !hasMore; i++) {
       const page = results[i]!;
       const closed = i + 1 < results.length;
+      const origin = origins.get(page.rows);
+      if (origin && origin.position >= (origins.get(rows)?.position ?? 0n)) origins.set(rows, origin);
       if (page.state === "stale") state = "stale";
       hasMore = page.state === "loading" || page.rows.length === this.#limit(closed);
       rows.push(...(closed ? page.rows : page.rows.slice(0, this.size)));

@@ -3,11 +3,13 @@
 import { useCallback, useEffect, useMemo, useSyncExternalStore } from "react";
 import type { Client } from "./client.js";
 import { Listeners } from "./listeners.js";
+import { mayShow, type Origin, origins } from "./origin.js";
+import { ownerOf } from "./owner.js";
+import { parsePosition } from "./position.js";
 import { compile, type Query, type RowOf } from "./query.js";
 import { type KeepOptions, useClient, useLiveQuery } from "./react.js";
 import type { Preloaded } from "./server.js";
 import type { Result } from "./subscription.js";
-import { userOf } from "./user.js";
 
 export type { Preloaded };
 
@@ -45,21 +47,27 @@ class Handover {
 
 const handovers = new WeakMap<Preloaded, Handover>();
 
-/** A router may keep a page's preload past a sign-out. A client that awaits its first token cannot tell yet. */
-function useIsAnotherUsers({ user }: Preloaded, client: Client): boolean {
-  const watch = useCallback((changed: () => void) => client.onEvent(changed), [client]);
-  const token = useSyncExternalStore(
+/** Whose page each client has hydrated. Those rows are in the page already, before any token is. */
+const hydrated = new WeakMap<Client, string>();
+
+/** Names the claims as whose a client meets a preload. A router may keep one past a sign-out. */
+function useViewer({ owner }: Preloaded, client: Client): string {
+  const watch = useCallback((changed: () => void) => client.connection.tokenListeners.add(changed), [client]);
+  const claims = useSyncExternalStore<string | undefined>(
     watch,
-    () => client.connection.tokens.token,
-    () => "",
+    () => client.results.claims,
+    () => void (owner === "public" || hydrated.set(client, owner)),
   );
-  return useMemo(() => !!user && !!token && userOf(token) !== user, [user, token]);
+  const own = useMemo(() => claims && ownerOf(claims), [claims]);
+  if (claims === undefined || owner === "public") return owner;
+  return (claims ? own : hydrated.get(client)) ?? "";
 }
 
 function preloadedResult(query: Query, { results }: Preloaded, client: Client): Result<unknown> | undefined {
   const { options } = client.results;
-  const { sql, params, rowMaker } = compile(query, options);
-  const found = results.find((one) => one.sql === sql && JSON.stringify(one.params) === JSON.stringify(params));
+  const { sql, portableParams, rowMaker } = compile(query, options);
+  const params = JSON.stringify(portableParams!());
+  const found = results.find((one) => one.sql === sql && JSON.stringify(one.params) === params);
   if (!found) return undefined;
   const { columns, rows } = found;
   return { state: "stale", rows: rows.map(rowMaker(columns, options)), columns, error: undefined };
@@ -78,10 +86,19 @@ export function usePreloadedQuery<Q extends Query>(
   const live = useLiveQuery(query, options);
   const handover = handovers.get(preloaded) ?? new Handover();
   handovers.set(preloaded, handover);
-  const answered = live.state !== "loading";
+  const held = origins.get(live.rows);
+  const origin: Origin = {
+    claims: preloaded.owner,
+    history: BigInt(preloaded.history ?? held?.history ?? 0),
+    position: parsePosition(preloaded.position),
+  };
+  const viewer = useViewer(preloaded, client);
+  const foreign = !mayShow(origin, viewer);
+  // Saved rows of another history have no claim to be the later ones until a node has confirmed it.
+  const rival = held?.history === origin.history || held?.history === client.results.servedHistory ? held : undefined;
+  const answered = live.state === "stale" ? !mayShow(origin, viewer, rival) : live.state !== "loading";
   // biome-ignore lint/correctness/useExhaustiveDependencies: only the answer that a preload first meets counts
   const late = useMemo(() => answered, [handover]);
-  const foreign = useIsAnotherUsers(preloaded, client);
   const over = useSyncExternalStore(
     handover.watch,
     () => late || foreign || handover.done || (handover.client ?? client) !== client,

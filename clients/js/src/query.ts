@@ -43,7 +43,11 @@ export type RowMaker = (cells: readonly Cell[]) => unknown;
 export interface Compiled extends Statement {
   /** Equal for two hooks' queries only if their results are, before `remake`. */
   readonly key: string;
+  /** Tells apart queries of one text whose rows have other keys or conversions. */
+  readonly shape?: string;
   rowMaker(columns: readonly Column[], options: RowOptions): RowMaker;
+  /** The parameters with every Date in UTC, so that they are the same in any zone. */
+  portableParams?(): Cell[];
   readonly maker?: Maker | undefined;
 }
 
@@ -66,7 +70,10 @@ export function compile(query: Query, { kysely }: RowOptions = {}, forHook?: boo
     const rowMaker: Compiled["rowMaker"] = (columns, options) => {
       const makeRow = keyed(columns, kyselyParsers, options);
       check();
-      return (cells) => (maker ? [() => makeRow(cells)] : mapRow(makeRow(cells)));
+      return (cells) => {
+        check();
+        return maker ? [() => makeRow(cells)] : mapRow(makeRow(cells));
+      };
     };
     return { ...compiled(statement, variant, rowMaker, printDriverDate), maker };
   }
@@ -83,7 +90,9 @@ function compiled(
   printDate?: (date: Date) => string,
 ): Compiled {
   const cells = Array.from(params, (parameter) => toCell(parameter, printDate));
-  return { sql, params: cells, key: JSON.stringify([sql, cells, variant]), rowMaker };
+  const portableParams = () => Array.from(params, (parameter) => toCell(parameter));
+  const shape = JSON.stringify(variant);
+  return { sql, params: cells, key: JSON.stringify([sql, cells]) + shape, shape, rowMaker, portableParams };
 }
 
 function shaped(columns: readonly Column[], shaper: Shaper): RowMaker {

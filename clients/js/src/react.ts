@@ -14,10 +14,11 @@ import {
   version,
 } from "react";
 import type { Client, SubscribeOptions } from "./client.js";
-import { differs } from "./differs.js";
+import { Conversions } from "./differs.js";
 import { remake, type Values } from "./drizzle.js";
 import { asError } from "./errors.js";
 import { Overlay } from "./optimistic.js";
+import { madeFrom } from "./origin.js";
 import { type Page, Pages, type PagesResult } from "./pages.js";
 import type { Compiled, Query, RowOf } from "./query.js";
 import { loading, type Result } from "./subscription.js";
@@ -109,12 +110,14 @@ function usePrevious<R extends Result<unknown>>(views: Views, key: string, resul
 /** Gives a shared result this hook's own conversions. It stays the same object until a render's do something else. */
 function useOwnRows<R extends Result<unknown>>(result: R, { maker, key }: Partial<Compiled> = {}): R {
   // biome-ignore lint/correctness/useExhaustiveDependencies: a maker fits only the rows of its key
-  const last = useMemo(() => ({ maker }), [key]);
-  if (maker && differs(result.rows as Values[], maker, last.maker!)) last.maker = maker;
+  const last = useMemo(() => new Conversions(maker), [key]);
+  if (maker) last.consider(result.rows as Values[], maker);
   const own = last.maker;
   return useMemo(() => {
     try {
-      return own && result.rows[0] ? { ...result, rows: result.rows.map((row) => remake(row as Values, own)) } : result;
+      if (!own || !result.rows[0]) return result;
+      const rows = result.rows.map((row) => remake(row as Values, own));
+      return { ...result, rows: madeFrom(result.rows, rows) };
     } catch (error) {
       return { ...result, ...loading, state: "error", error: asError(error) };
     }

@@ -1,8 +1,11 @@
+import type { Claims } from "./claims.js";
 import { FanlightError, Violation } from "./errors.js";
 import type { ClientEvent } from "./events.js";
 import { Freshness } from "./freshness.js";
 import type { Keeper } from "./keeper.js";
 import type { Patch } from "./optimistic.js";
+import { mayShow, type Origin } from "./origin.js";
+import { Pacer } from "./pacer.js";
 import { formatPosition } from "./position.js";
 import type { RowOptions } from "./query.js";
 import { type Item, nowhere, type Place, type Progress, type Step } from "./records.js";
@@ -15,6 +18,17 @@ const explainAfterMs = 3000;
 /** All of a client's subscriptions, and the one position at which they stand. It owns no socket. */
 export class Results implements Registry {
   place: Place = nowhere;
+  /** Those of the latest token. */
+  claims: Claims = "";
+  /** Those for which the node computes, or under which rows were restored. */
+  private accepted: Claims = "";
+  /** Those of all held rows, or none if they may differ. Rows are a token's after its accept and then a progress record. */
+  private owner: Claims = "";
+  /** The last in which a node has served the client. That of restored rows may have ended long ago. */
+  servedHistory = 0n;
+  /** Set once the client has gone from one history to another. */
+  sawHistoryEnd = false;
+  readonly pacer = new Pacer((request) => this.send(request));
   pending: Result<never> = loading;
   readonly freshness = new Freshness(
     () => {
@@ -47,16 +61,45 @@ export class Results implements Registry {
     return [...this.byID.values()];
   }
 
+  get origin(): Origin {
+    return { claims: this.accepted, history: this.place.history, position: this.place.position };
+  }
+
+  /** Whether the held rows are known to be the latest token's. */
+  get owned(): boolean {
+    return mayShow({ ...this.origin, claims: this.owner }, this.claims);
+  }
+
+  accept(claims: Claims): void {
+    this.accepted = claims;
+    if (claims !== this.owner) this.owner = "";
+  }
+
+  /** Starts from where the latest token's rows were saved. Those are from before any write that is under way. */
+  restore(place: Place): void {
+    this.place = place;
+    this.owner = this.accepted = this.claims;
+    for (const { write } of this.patches) write.origin = { ...this.origin, claims: write.origin.claims || this.claims };
+  }
+
+  /** Hears that no node serves the client, so that none will replace the rows of an earlier token. */
+  unserved(): void {
+    if (this.owned) return;
+    this.owner = "";
+    for (const subscription of this.all) subscription.disown();
+    this.notifyAll();
+  }
+
   request(subscription: LiveQuery): void {
     this.byID.delete(subscription.id);
     subscription.id = ++this.lastID;
     this.byID.set(subscription.id, subscription);
-    this.send(requests.subscribe(subscription.id, subscription.query, subscription.after));
+    this.pacer.open(subscription.id, requests.subscribe(subscription.id, subscription.query, subscription.after));
   }
 
   remove({ id }: LiveQuery): void {
     if (!this.byID.delete(id)) return;
-    this.send(requests.unsubscribe(id));
+    this.pacer.close(id, requests.unsubscribe(id));
     this.removed();
   }
 
@@ -97,6 +140,7 @@ export class Results implements Registry {
   /** Tells a new connection all that the client holds and wants. */
   greet(token: string, merge: boolean, wantReset: boolean): void {
     const { all } = this;
+    this.pacer.reset();
     this.send(requests.hello(token, merge, this.place, all.filter(({ held }) => held).length));
     for (const { id, query, held } of all) {
       if (!held) continue;
@@ -115,15 +159,26 @@ export class Results implements Registry {
     this.check(record, items);
     this.place = { history: record.history, position: record.position, commitMicros: record.commitMicros };
     const changes = items.flatMap((item) => this.byID.get(item.id)?.apply(item, before.position) ?? []);
+    this.servedHistory = record.history;
+    if (before.history && record.history !== before.history) this.leaveHistory();
+    if (record.kind === "progress" && this.owner !== this.accepted) {
+      this.owner = this.accepted;
+      for (const { held } of this.all) if (held) held.origin.claims = this.owner;
+    }
     this.keeper?.advanced(record);
     const otherClaims = changes.some(({ reason }) => reason === "claims");
-    if (otherClaims) this.patches = [];
+    // Under other claims a patch stays only while no result is replaced. Nobody may have looked at it in between.
+    const patchCount = this.patches.length;
+    if (patchCount > 0 && items.some(({ kind }) => kind === "reset")) {
+      this.patches = this.patches.filter(({ write }) => mayShow(write.origin, this.accepted));
+    }
     if (record.history !== before.history || otherClaims) this.onOutdated?.();
     if (record.kind === "step" && changes.length > 0) {
       this.announce(changes, record);
     } else if (record.position !== before.position || record.history !== before.history) {
       this.emit({ kind: "progress", position: formatPosition(record.position) });
     }
+    if (this.patches.length < patchCount) this.notifyAll();
   }
 
   /** Ends a subscription that the node turned down without a step. */
@@ -136,6 +191,16 @@ export class Results implements Registry {
   renew(id: number, cursor: Uint8Array): void {
     const held = this.byID.get(id)?.held;
     if (held) held.cursor = cursor;
+  }
+
+  /** The new history may never reach an `after`. A subscribe holds every commit before it all the same. */
+  private leaveHistory(): void {
+    this.sawHistoryEnd = true;
+    for (const subscription of this.all.filter(({ after }) => after > this.place.position)) {
+      subscription.after = 0n;
+      this.remove(subscription);
+      subscription.restart();
+    }
   }
 
   private announce(changes: Change[], step: Pick<Step, "commitMicros" | "first" | "replayed">): void {

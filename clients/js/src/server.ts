@@ -1,12 +1,13 @@
 // Queries that are answered once, over HTTP.
 
 import type { Cell } from "./bytes.js";
+import { claimsOf } from "./claims.js";
 import { asError, FanlightError } from "./errors.js";
+import { arePublic, ownerOf } from "./owner.js";
 import type { Position } from "./position.js";
 import { compile, type Query, type RowOf, type RowOptions } from "./query.js";
 import type { Column } from "./records.js";
 import type { Statement } from "./requests.js";
-import { userOf } from "./user.js";
 
 export interface RequestOptions extends RowOptions {
   /** A node or several, as for `createClient` or with `http`. They are tried in order. */
@@ -23,17 +24,24 @@ export interface RequestOptions extends RowOptions {
 /** Results at one position. It is plain JSON, so any framework can hand it to the browser. */
 export interface Preloaded {
   readonly position: Position;
-  /** The `sub` claim of its token, or empty. A client of another user does not show it. */
-  readonly user: string;
+  /** That of the position. Nodes before 0.3.0 do not tell. */
+  readonly history?: string | undefined;
+  /** A hash of its token's claims, or `public` for any visitor's. A client with other claims does not show it. */
+  readonly owner: string;
   readonly results: readonly (Statement & { readonly columns: readonly Column[]; readonly rows: readonly Cell[][] })[];
 }
 
 /** Answers queries at one position, for `usePreloadedQuery`. It rejects with the first error of any. */
 export async function preload(queries: readonly Query[], options: RequestOptions): Promise<Preloaded> {
-  const statements = queries.map((one) => compile(one, options)).map(({ sql, params }) => ({ sql, params }));
-  const { position, results } = await ask(JSON.stringify({ queries: statements, after: options.after }), options);
-  const user = userOf(options.token);
-  return { position, user, results: results.map((result, i) => ({ ...result, ...statements[i] })) };
+  const compiled = queries.map((one) => compile(one, options));
+  const statements = compiled.map(({ sql, params }) => ({ sql, params }));
+  const answer = await ask(JSON.stringify({ queries: statements, after: options.after }), options);
+  const claims = claimsOf(options.token);
+  return {
+    ...answer,
+    owner: arePublic(claims) ? "public" : ownerOf(claims),
+    results: compiled.map((one, i) => ({ ...answer.results[i]!, sql: one.sql, params: one.portableParams!() })),
+  };
 }
 
 /** Gives a query's rows once, as a subscription would. */
@@ -47,7 +55,7 @@ export async function query<Q extends Query>(
   return { rows: rows.map(compiled.rowMaker(columns, options)) as RowOf<Q>[], columns, position };
 }
 
-type Answer = Omit<Preloaded, "user">;
+type Answer = Omit<Preloaded, "owner">;
 
 async function ask(body: string, { url, token, signal, timeoutMs = 10_000 }: RequestOptions): Promise<Answer> {
   const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };

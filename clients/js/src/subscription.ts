@@ -2,6 +2,7 @@ import { asError, closedError } from "./errors.js";
 import type { Keeper } from "./keeper.js";
 import { Listeners } from "./listeners.js";
 import type { Overlay, Patch } from "./optimistic.js";
+import type { Origin } from "./origin.js";
 import { formatPosition, type Position } from "./position.js";
 import type { Compiled, RowOptions } from "./query.js";
 import type { Column, Item, Place } from "./records.js";
@@ -53,6 +54,8 @@ export const loading: Result<never> = { state: "loading", rows: none, columns: n
 /** @internal What a subscription needs of its client. */
 export interface Registry {
   readonly place: Place;
+  /** That of rows which arrive now. */
+  readonly origin: Origin;
   readonly freshness: { readonly isStale: boolean };
   /** The result of every subscription that has no rows yet. */
   readonly pending: Result<never>;
@@ -80,9 +83,11 @@ export class LiveQuery implements Subscription<unknown> {
   private frozenAt: bigint | undefined;
   /** That of the last result. A refusal keeps it. */
   private history: bigint | undefined;
+  /** Set from when rows were dropped as another token's until the next ones come. */
+  private disowned = false;
   private cached: Result<unknown> | undefined;
   private notified: Result<unknown> = loading;
-  private readonly listeners = new Listeners<Result<unknown>>();
+  private readonly listeners = new Listeners<void>();
 
   constructor(
     private readonly registry: Registry,
@@ -114,7 +119,8 @@ export class LiveQuery implements Subscription<unknown> {
 
   onChange(listener: (result: Result<unknown>) => void): () => void {
     if (this.listeners.size === 0) this.notified = this.result;
-    return this.listeners.add(listener);
+    // The result is read for each listener, since the one before may have been slow.
+    return this.listeners.add(() => listener(this.result));
   }
 
   ready(): Promise<Result<unknown>> {
@@ -155,7 +161,8 @@ export class LiveQuery implements Subscription<unknown> {
     if (item.kind === "stale") {
       this.frozenAt = before;
     } else if (item.kind === "end") {
-      const { retryAfterMs } = item.error;
+      const roomier = this.registry.keeper?.makeRoom(this, item.error);
+      const retryAfterMs = item.error.retryAfterMs || (roomier ? 1 : 0);
       if (!retryAfterMs) return this.end(item.error);
       this.drop(undefined);
       this.retry = setTimer(() => this.restart(), retryAfterMs);
@@ -163,16 +170,19 @@ export class LiveQuery implements Subscription<unknown> {
     } else {
       try {
         if (item.kind === "reset") {
-          this.held = new HeldRows(item, this.query.rowMaker(item.columns, this.registry.options), this.held);
+          const { origin, options } = this.registry;
+          this.held = new HeldRows(item, this.query.rowMaker(item.columns, options), this.held, origin);
           this.frozenAt = undefined;
-          const { history } = this.registry.place;
-          // After a refusal, the node takes it for new.
-          const reason = item.reason === "initial" && (this.history ?? history) !== history ? "history" : item.reason;
-          this.history = history;
+          // After a refusal or `disown`, the node takes it for new.
+          let { reason } = item;
+          if (reason === "initial" && (this.history ?? origin.history) !== origin.history) reason = "history";
+          if (reason === "initial" && this.disowned) reason = "claims";
+          this.history = origin.history;
+          this.disowned = false;
           this.after = 0n;
           return { subscription: this, kind: "reset", reason };
         }
-        this.held?.apply(item.edits);
+        this.held?.apply(item.edits, this.registry.origin);
       } catch (error) {
         // The application's parser failed. That must not hold up its other subscriptions.
         return this.end(asError(error));
@@ -188,6 +198,14 @@ export class LiveQuery implements Subscription<unknown> {
     this.error = error;
   }
 
+  /** Gives up rows that may be another token's, and asks anew. */
+  disown(): void {
+    if (!this.held) return;
+    this.disowned = true;
+    this.registry.remove(this);
+    this.restart();
+  }
+
   restart(): void {
     this.drop(undefined);
     this.registry.request(this);
@@ -199,7 +217,7 @@ export class LiveQuery implements Subscription<unknown> {
     const { result } = this;
     if (result === this.notified) return;
     this.notified = result;
-    this.listeners.emit(result);
+    this.listeners.emit();
   }
 
   private end(error: Error): Change {

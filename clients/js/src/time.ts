@@ -5,6 +5,9 @@ export interface Timer {
 
 export const isHidden = (): boolean => !!globalThis.document?.hidden;
 
+/** A browser also holds back the timers of another site's frame that is out of sight, and does not tell it so. */
+const mayBeHeldBack = (): boolean => isHidden() || (globalThis.top ?? globalThis) !== globalThis;
+
 /** A browser wakes a hidden page's timers only this often. */
 const hiddenTickMs = 1000;
 /** A wait on memory cannot be cleared, so long timers do without. */
@@ -30,7 +33,7 @@ function punctualTimer(): ((ms: number) => Promise<unknown>) | undefined {
 export const timerDelayMs = (): number => (isHidden() && !punctualTimer() ? hiddenTickMs : 0);
 
 /**
- * In a hidden page a short timer is punctual if it can be. A chain of ordinary ones, each set by the last, is woken
+ * A short timer is punctual if it can be. In a hidden page a chain of ordinary ones, each set by the last, is woken
  * only once a minute. So there the callback runs in a message's task, which ends the chain.
  */
 export function setTimer(run: () => void, ms: number): Timer {
@@ -50,7 +53,7 @@ export function setTimer(run: () => void, ms: number): Timer {
   };
   const timer: Timer = { id: setTimeout(fire, ms) };
   // A wait of no time would end within the task at hand.
-  const waited = isHidden() && ms <= maxWaitMs && punctualTimer()?.(Math.max(ms, 1));
+  const waited = mayBeHeldBack() && ms <= maxWaitMs && punctualTimer()?.(Math.max(ms, 1));
   if (waited) void waited.then(runOnce);
   return timer;
 }

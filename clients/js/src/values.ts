@@ -72,6 +72,9 @@ export function toCell(value: unknown, printDate: (date: Date) => string = print
   if (value instanceof Date && !Number.isNaN(value.getTime())) return printDate(value);
   if (Array.isArray(value)) return `{${Array.from(value, (element) => toElement(element, printDate)).join(",")}}`;
   if (typeof value === "object") {
+    const { toPostgres } = value as { toPostgres?: unknown }; // That is the hook of `pg`.
+    const print = (inner: unknown) => toCell(inner, printDate);
+    if (typeof toPostgres === "function") return print(toPostgres.call(value, print));
     const prototype: unknown = Object.getPrototypeOf(value);
     if (prototype === Object.prototype || prototype === null) return JSON.stringify(value);
     // This covers Temporal and the decimal libraries.

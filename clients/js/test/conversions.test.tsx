@@ -13,10 +13,11 @@ import {
 } from "drizzle-orm/pg-core";
 import { drizzle } from "drizzle-orm/pg-proxy";
 import { CamelCasePlugin, Kysely, PostgresDialect } from "kysely";
-import { useCallback, useLayoutEffect, useState } from "react";
+import { useCallback, useEffect, useLayoutEffect, useState } from "react";
+import { compile } from "../src/query.js";
 import { useLivePages, useLiveQuery } from "../src/react.js";
 import { PreciseDate } from "../src/timestamp.js";
-import { fakeWorld, reset, resetOfTypes } from "./fake.js";
+import { fakeWorld, move, reset, resetOfTypes } from "./fake.js";
 import { mount } from "./page.js";
 
 const results = new Set<unknown>();
@@ -441,4 +442,66 @@ test("each hook renames with its own CamelCasePlugin, also keys that are not in 
   assert.equal(app.page.textContent, "id,atitle;id,btitle;");
   show("c");
   assert.deepEqual([app.page.textContent, seen.size, node.ids.length], ["id,atitle;id,ctitle;", 1, 1]);
+});
+
+const Renamed = () =>
+  JSON.stringify(useLiveQuery(kysely.withPlugin(new CamelCasePlugin()).selectFrom("jobs").selectAll()).rows);
+
+test("a hook of Kysely that mounts between a step and its publication shows none of that step", async (t) => {
+  const world = fakeWorld(t);
+  const app = mount(t, world.client({ kysely }));
+  app.render([<Renamed key="1" />]);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["10", "a"]));
+  await world.pass(20);
+  node.step(move(node.ids[0]!, 0, 0, "b"));
+  app.render([<Renamed key="1" />, <Renamed key="2" />]);
+  assert.equal(app.page.textContent, '[{"id":"10","title":"a"}]'.repeat(2));
+});
+
+test("a plugin that only changes the SQL takes rows that are at hand at once", () => {
+  const { rowMaker } = compile(kysely.withSchema("public").selectFrom("jobs").selectAll(), { kysely });
+  assert.deepEqual(rowMaker([{ name: "id", type: "integer" }], {})(["1"]), { id: 1 });
+});
+
+test("an inline mapWith that reads a store follows it", async (t) => {
+  const world = fakeWorld(t);
+  const app = mount(t, world.client());
+  const settings = { currency: "USD" };
+  const show = () => app.render(<Converted title={(price) => `${price} ${settings.currency}`} />);
+  show();
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "10"]));
+  await world.pass(20);
+  settings.currency = "EUR";
+  show();
+  assert.equal(app.page.textContent, "10 EUR");
+});
+
+function Looping() {
+  const fields = { id: expression`id`.mapWith((id) => new Money(Number(id))), title: expression`title` };
+  const { rows, error } = useLiveQuery(new QueryBuilder().select(fields).from(expression`jobs`));
+  const [, setCopy] = useState<typeof rows>([]);
+  useEffect(() => setCopy(rows), [rows]);
+  return error?.message;
+}
+
+test("an effect that loops on rows which cannot be compared ends with the remedy", async (t) => {
+  t.mock.method(console, "error", () => {}); // React warns of the loop too.
+  const world = fakeWorld(t);
+  const app = mount(t, world.client());
+  app.render(<Looping />);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["10", "a"]));
+  await world.pass(20);
+  for (let task = 0; task < 2000 && !app.page.textContent; task++) await new Promise(setImmediate);
+  assert.match(app.page.textContent, /useCallback/);
+});
+
+test("known bug clients-orm-parameter-differs-from-pg: a Buffer is sent as bytea, also where pg's is read as text", () => {
+  const query = kysely
+    .selectFrom("jobs")
+    .selectAll()
+    .where("id", "=", Buffer.from("a") as never);
+  assert.deepEqual(compile(query, { kysely }).params, ["\\x61"], "it no longer shows: take it out of the known issues");
 });

@@ -6,6 +6,9 @@ import { type ClientOptions, createClient } from "../src/index.js";
 
 const requestNames = ["", "hello", "resume", "subscribe", "unsubscribe", "refresh", "ping", "await"];
 
+export const jwt = (claims: string) => `h.${Buffer.from(claims).toString("base64url")}.s`;
+export const tokenOf = (sub: string, more = {}) => jwt(JSON.stringify({ role: "authenticated", sub, ...more }));
+
 /** Writes one item of a step. */
 type Item = (out: Writer) => void;
 
@@ -49,9 +52,9 @@ export const move =
   };
 
 export const end =
-  (id: number, code: string, retryAfterMs = 0): Item =>
+  (id: number, code: string, retryAfterMs = 0, message = "failed"): Item =>
   (out) =>
-    out.byte(3).uint(id).string(code).string("failed").uint(retryAfterMs);
+    out.byte(3).uint(id).string(code).string(message).uint(retryAfterMs);
 
 const progress = (out: Writer) => out.byte(2).uint(0).int(0).uint(Math.ceil(performance.now()));
 

@@ -49,6 +49,33 @@ test("a step that comes before a late timer is announced as stale", async (t) =>
   assert.deepEqual(kinds.slice(0, 2), ["stale", "step"]);
 });
 
+test("a listener behind a slow one is not given an old result as live", async (t) => {
+  const world = fakeWorld(t);
+  const subscription = world.client().subscribe(query);
+  const states: string[] = [];
+  subscription.onChange(() => world.sleep(3000));
+  subscription.onChange(({ state }) => states.push(state));
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "a"]));
+  assert.deepEqual([...new Set(states)], ["stale"]);
+});
+
+test("a listener that is slow over the event live hears the mark next", async (t) => {
+  const world = fakeWorld(t);
+  const client = world.client();
+  client.subscribe(query);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "a"]));
+  await world.pass(2000);
+  const kinds: string[] = [];
+  client.onEvent(({ kind }) => {
+    kinds.push(kind);
+    if (kind === "live") world.sleep(3000);
+  });
+  node.step(insert(node.ids[0]!, 0, ["2", "b"]));
+  assert.deepEqual(kinds, ["step", "live", "stale"]);
+});
+
 test("a silent node is asked for progress once, and its results are marked a quarter second early", async (t) => {
   const world = fakeWorld(t);
   const subscription = world.client().subscribe(query);

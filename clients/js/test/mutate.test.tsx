@@ -4,7 +4,7 @@ import { sql as expression } from "drizzle-orm";
 import { integer, pgTable, QueryBuilder } from "drizzle-orm/pg-core";
 import { type Client, type Mutation, sql } from "../src/index.js";
 import { type Page, useLivePages, useLiveQuery } from "../src/react.js";
-import { end, fakeWorld, insert, move, reset } from "./fake.js";
+import { end, fakeWorld, insert, move, reset, tokenOf } from "./fake.js";
 import { type Job, mount, twoLists } from "./page.js";
 
 const list = (status: string) => sql<Job>`SELECT id, title FROM jobs WHERE status = ${status}`;
@@ -89,8 +89,10 @@ test("a patch that throws is an error while it lasts, and no patch outlives its 
 });
 
 test("other claims drop the patches", async (t) => {
-  const { node, seen, addOne } = await tally(t);
+  const { client, node, seen, addOne } = await tally(t);
   addOne();
+  client.setToken(tokenOf("bob"));
+  node.acceptToken();
   node.step((out) => out.byte(2).uint(node.ids[0]!).string("claims").string("cursor").uint(0).uint(0));
   assert.deepEqual(seen, ["II", "live"]);
 });
@@ -136,4 +138,100 @@ test("a write that follows another at once counts from its outcome", async (t) =
   node.step(move(open, 0, 0, "a+"));
   await world.pass(40);
   assert.equal(app.page.textContent, "live[a++]live[]");
+});
+
+test("rows that first load during a write are not patched, since they may hold it", async (t) => {
+  const { client, node, addOne } = await tally(t);
+  addOne();
+  const late = client.subscribe(list("open"));
+  node.step(reset(node.ids[1]!, ["1", "II"]));
+  assert.equal(late.result.rows[0]!.title, "II");
+});
+
+for (const slow of ["open", "done"]) {
+  test(`a settled write's row can be deleted while an earlier write to the ${slow} list lasts`, async (t) => {
+    const { world, client, app, node, open } = await twoLists(t);
+    const add = (status: string, job: Job) =>
+      begin(client, ({ patch }) =>
+        patch(list(status), (rows) => (rows.some(({ id }) => id === job.id) ? rows : [...rows, job])),
+      );
+    add(slow, { id: 8n, title: "V" });
+    const quick = add("open", { id: 9n, title: "R" });
+    quick.answer("0/2");
+    await world.pass(10);
+    node.step(insert(open, 2, ["9", "R"]));
+    await quick.done;
+    node.step(reset(open, ["1", "a"]));
+    await world.pass(40);
+    assert.equal(app.page.textContent, slow === "open" ? "live[aV]live[]" : "live[a]live[V]");
+  });
+}
+
+test("a refresh that resets a query of the token's times keeps the patches", async (t) => {
+  const { client, node, seen, addOne } = await tally(t);
+  client.subscribe(sql`SELECT auth.jwt() ->> 'exp'`);
+  addOne();
+  client.setToken("a later token");
+  node.acceptToken();
+  node.step((out) => out.byte(2).uint(node.ids[1]!).string("claims").string("cursor").uint(0).uint(0));
+  node.step(move(node.ids[0]!, 0, 0, "X"));
+  assert.deepEqual(seen, ["II"]);
+});
+
+test("a patch does not pass to another tenant's rows while nobody looks", async (t) => {
+  const world = fakeWorld(t);
+  const client = world.client({ token: tokenOf("ann", { org: 1 }) });
+  const subscription = client.subscribe(list("open"));
+  let node = await world.connect();
+  node.step(reset(node.ids[0]!));
+  begin(client, ({ patch }) => patch(list("open"), () => [{ id: 1n, title: "guess" }]));
+  client.disconnect();
+  client.setToken(tokenOf("ann", { org: 2 }));
+  client.reconnect();
+  node = await world.connect();
+  node.step(reset(node.ids[0]!));
+  assert.deepEqual([subscription.result.state, subscription.result.rows], ["live", []]);
+});
+
+test("a patch spares a select of the same text whose rows have other keys", async (t) => {
+  const { client, node } = await tally(t);
+  const named = new QueryBuilder().select({ id: jobs.id }).from(jobs);
+  const both = [client.subscribe(named), client.subscribe(new QueryBuilder().select({ value: jobs.id }).from(jobs))];
+  node.step(...node.ids.slice(1).map((id) => reset(id)));
+  begin(client, ({ patchAll }) => patchAll(named, () => [{ id: 1 }]));
+  assert.deepEqual(
+    both.map(({ result }) => result.rows),
+    [[{ id: 1 }], []],
+  );
+});
+
+test("a settled patch that sorts repeats no row while an earlier write lasts", async (t) => {
+  const { world, client, app, node, open } = await twoLists(t);
+  const rename = (...titles: string[]) =>
+    begin(client, ({ patch }) =>
+      patch(list("open"), (rows) =>
+        rows
+          .map((job) => (titles[Number(job.id) - 1] ? { ...job, title: titles[Number(job.id) - 1]! } : job))
+          .sort((a, b) => a.title.localeCompare(b.title)),
+      ),
+    );
+  rename("z");
+  const swap = rename("c", "d");
+  swap.answer("0/2");
+  await world.pass(10);
+  node.step(reset(open, ["1", "c"], ["2", "d"]));
+  await swap.done;
+  await world.pass(40);
+  assert.equal([...app.page.textContent.slice(5, 7)].sort().join(""), "cd");
+});
+
+test("a write amid a refresh shows at once, and until the node replaces the rows", async (t) => {
+  const { client, node, seen, addOne } = await tally(t);
+  client.setToken(tokenOf("ann", { aal: 2 }));
+  addOne();
+  assert.deepEqual(seen, ["II"]);
+  node.acceptToken();
+  node.step(move(node.ids[0]!, 0, 0, "X"));
+  node.step(reset(node.ids[0]!, ["1", "other"]));
+  assert.deepEqual(seen, ["II", "other"]);
 });

@@ -2,16 +2,14 @@ import assert from "node:assert/strict";
 import { createHash, randomBytes } from "node:crypto";
 import { type TestContext, test } from "node:test";
 import type { Cell, Writer } from "../src/bytes.js";
+import { claimsOf } from "../src/claims.js";
 import { heading } from "../src/hash.js";
 import { type ClientEvent, type ClientOptions, type Subscription, sql } from "../src/index.js";
 import { type OfflineOptions, offlineStorage, type Store } from "../src/offline/index.js";
-import { ownerOf } from "../src/offline/owner.js";
-import { sha256 } from "../src/offline/sha256.js";
+import { sha256 } from "../src/sha256.js";
 import { Views } from "../src/views.js";
-import { end, fakeWorld, insert, patch, reset, stale } from "./fake.js";
+import { end, fakeWorld, insert, jwt, patch, reset, stale, tokenOf } from "./fake.js";
 
-const jwt = (claims: string) => `h.${Buffer.from(claims).toString("base64url")}.s`;
-const tokenOf = (sub: string, more = {}) => jwt(JSON.stringify({ role: "authenticated", sub, ...more }));
 const ann = tokenOf("ann");
 const jobs = sql<{ title: string }>`SELECT id, title FROM jobs`;
 const notes = sql<{ title: string }>`SELECT id, title FROM notes`;
@@ -109,11 +107,11 @@ test("another user, role or tenant sees none, and neither does a client with no 
 
 test("claims are told apart by every digit, and not by their order", () => {
   const owners = ["9007199254740992", "9007199254740993", '"9007199254740993"', '"#9007199254740993"'].map((tenant) =>
-    ownerOf(jwt(`{"tenant":${tenant}}`)),
+    claimsOf(jwt(`{"tenant":${tenant}}`)),
   );
   assert.equal(new Set([...owners, undefined]).size, 5);
-  assert.equal(ownerOf(jwt('{"a":{"x":1,"y":"ü"},"b":2}')), ownerOf(jwt('{"b":2, "a":{"y":"ü","x":1}}')));
-  assert.notEqual(ownerOf(jwt('{"jti":"a"}')), ownerOf(jwt('{"jti":"b"}')));
+  assert.equal(claimsOf(jwt('{"a":{"x":1,"y":"ü"},"b":2}')), claimsOf(jwt('{"b":2, "a":{"y":"ü","x":1}}')));
+  assert.notEqual(claimsOf(jwt('{"jti":"a"}')), claimsOf(jwt('{"jti":"b"}')));
 });
 
 test("another user's token takes restored rows off the screen at once", async (t) => {
@@ -252,7 +250,7 @@ test("only so many closed queries and so many users are kept", async (t) => {
     other.client.close();
     await pass(10);
   }
-  assert.deepEqual([has("boiler"), disk.size], [false, 8]);
+  assert.deepEqual([has("boiler"), disk.size], [false, 9]);
 });
 
 test("a store that is damaged, full or silent costs only the saved rows", async (t) => {
@@ -275,6 +273,131 @@ test("a store that is damaged, full or silent costs only the saved rows", async 
   await launch(ann, { ...tab(), getItem: () => new Promise(() => {}) });
   await pass(3100);
   assert.equal(sockets.length, before + 1);
+});
+
+test("a wiped store does not undo a sign-out", async (t) => {
+  const { launch, connect, pass, has, disk } = await device(t);
+  const { events } = await launch();
+  const node = await connect();
+  await (await launch()).client.signOut();
+  disk.clear();
+  node.step(insert(node.ids[0]!, 0, ["2", "roof"]));
+  await pass(100);
+  assert.deepEqual([has("roof"), events.at(-1)?.kind], [false, "unsaved"]);
+});
+
+test("a tab that had no query at a sign-out saves nothing", async (t) => {
+  const world = await device(t);
+  const idle = world.client({ token: ann, storage: offlineStorage({ store: world.tab() }) });
+  await (await world.launch()).client.signOut();
+  idle.subscribe(jobs);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "boiler"]));
+  await world.pass(100);
+  assert.ok(!world.has("boiler"));
+});
+
+for (const ending of ["giving up", "a query's error"]) {
+  test(`${ending} erases what the user saved under other claims, also in an earlier run`, async (t) => {
+    const { launch, connect, pass, has } = await device(t);
+    await launch(tokenOf("ann", { aal: 2 }));
+    const node = await connect();
+    if (ending === "giving up") node.refuse("28000");
+    else node.step(end(node.ids[0]!, "42501"));
+    await pass(10);
+    assert.ok(!has("boiler"));
+  });
+}
+
+test("a tab whose rows have not changed replaces what a closed tab saved", async (t) => {
+  const { launch, connect, pass, has } = await device(t);
+  await launch();
+  const staying = await connect();
+  staying.step();
+  const { client } = await launch();
+  client.subscribe(sql`SELECT id, title FROM secrets`);
+  const node = await connect();
+  node.step(reset(node.ids.at(-1)!, ["1", "revoked"]));
+  client.close();
+  await pass(10);
+  assert.ok(has("revoked"));
+  for (let second = 0; second < 7; second++) {
+    staying.step();
+    await pass(1000);
+  }
+  assert.deepEqual([has("revoked"), has("boiler")], [false, true]);
+});
+
+test("a tab that has heard no node lately leaves another's save alone when it closes", async (t) => {
+  const { launch, connect, pass, has } = await device(t);
+  const idle = await launch();
+  const first = await connect();
+  first.step();
+  await pass(1100);
+  first.step();
+  idle.client.disconnect();
+  await pass(1500);
+  const { client } = await launch();
+  client.subscribe(sql`SELECT id, title FROM news`);
+  const node = await connect();
+  node.step(reset(node.ids.at(-1)!, ["1", "newest"]));
+  client.close();
+  await pass(10);
+  assert.ok(has("newest"));
+  idle.client.close();
+  await pass(10);
+  assert.ok(has("newest"), "the older rows are back");
+});
+
+test("the last save waits for no read, since a page that is being left gets no answer", async (t) => {
+  const { launch, connect, pass, has, tab, disk } = await device(t);
+  const store: Store = { ...tab(), peek: (key) => disk.get(key) };
+  const { client } = await launch(ann, store);
+  const node = await connect();
+  store.getItem = () => new Promise(() => {});
+  node.step(reset(node.ids[0]!));
+  client.close();
+  await pass(10);
+  assert.deepEqual([has("boiler"), has("gate")], [false, true]);
+});
+
+test("rows that were saved with no era are erased", async (t) => {
+  const { launch, has, disk } = await device(t);
+  disk.delete("fanlight//era");
+  assert.deepEqual([shown((await launch()).list), has("boiler")], ["loading", false]);
+});
+
+test("closed queries give way to open ones that meet a limit", async (t) => {
+  const { launch, connect, pass } = await device(t);
+  const { client } = await launch();
+  const node = await connect();
+  node.step();
+  const large = [1, 2].map((n) => client.subscribe(sql<{ title: string }>`SELECT ${n}`));
+  const refuse = () => node.step(...node.ids.slice(-2).map((id) => end(id, "54000")));
+  refuse();
+  await pass(10);
+  assert.deepEqual([large.map(shown), node.requests.includes("unsubscribe")], [["loading", "loading"], true]);
+  refuse();
+  assert.deepEqual(large.map(shown), ["error", "error"]);
+});
+
+test("a closed query that a migration held up is saved again after it", async (t) => {
+  const { launch, connect, pass, has } = await device(t);
+  await launch();
+  const node = await connect();
+  node.step(stale(node.ids[1]!));
+  node.step(reset(node.ids[1]!, ["1", "fence"]));
+  await pass(1100);
+  assert.ok(has("fence"));
+});
+
+test("a query that is too large by itself costs no closed one", async (t) => {
+  const { launch, connect } = await device(t);
+  const { client } = await launch();
+  const node = await connect();
+  const all = client.subscribe(sql<{ title: string }>`TABLE jobs`);
+  node.step(end(node.ids.at(-1)!, "54000", 0, "the result has more than the limit of 10000 rows: add a LIMIT"));
+  assert.deepEqual([shown(all), shown(client.subscribe(notes))], ["error", "live gate"]);
 });
 
 function recipe(whole: Cell[][], ...numbers: number[]): Uint8Array {

@@ -1,11 +1,15 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
+import { sql as expression } from "drizzle-orm";
+import { pgTable, QueryBuilder, text } from "drizzle-orm/pg-core";
 import { hydrateRoot } from "react-dom/client";
 import { renderToString } from "react-dom/server";
-import { type Client, sql } from "../src/index.js";
+import { type Client, type Query, sql } from "../src/index.js";
+import { offlineStorage } from "../src/offline/index.js";
 import { type Preloaded, usePreloadedQuery } from "../src/preloaded.js";
 import { FanlightProvider } from "../src/react.js";
-import { end, fakeWorld, reset } from "./fake.js";
+import { preload } from "../src/server.js";
+import { end, fakeWorld, jwt, reset, tokenOf } from "./fake.js";
 import { type Job, mount, window } from "./page.js";
 
 const list = (status: string) => sql<Job>`SELECT id, title FROM jobs WHERE status = ${status}`;
@@ -17,9 +21,9 @@ function List({ status, from }: { status: string; from: Preloaded }) {
   return <p>{`${state}[${rows.map((job) => job.title)}]`}</p>;
 }
 
-function preloaded(user = "") {
+function preloaded() {
   const results = statuses.map((status) => ({ sql: list(status).sql, params: [status], columns, rows: [[status]] }));
-  return { position: "0/1", user, results };
+  return { position: "0/1", owner: "public", results };
 }
 
 function lists() {
@@ -83,18 +87,124 @@ test("a preload that comes after the live rows never replaces them", async (t) =
   assert.deepEqual([...new Set(shown)], ["live"]);
 });
 
-test("a client never shows what was preloaded for another user", (t) => {
+/** What `preload` makes of a node's answer. */
+function fetched(
+  t: TestContext,
+  token: string,
+  query: Query = list("open"),
+  place = { position: "0/1", history: "7" },
+) {
+  t.mock.method(globalThis, "fetch", async () => ({
+    ok: true,
+    json: async () => ({ ...place, results: [{ columns, rows: [["open"]] }] }),
+  }));
+  return preload([query], { url: "ws://a", token });
+}
+
+test("a client never shows what was preloaded for other claims, nor before it knows its own", async (t) => {
   const world = fakeWorld(t);
-  for (const [user, claims, want] of [
-    ["zoë", { sub: "zoë" }, "stale[open]"],
-    ["zoë", { sub: "bob" }, "loading[]"],
-    ["zoë", { role: "anon" }, "loading[]"],
-    ["", { sub: "bob" }, "stale[open]"],
+  const anon = jwt('{"role":"anon"}');
+  for (const [theirs, token, want] of [
+    [tokenOf("zoë"), tokenOf("zoë", { exp: 1 }), "stale[open]"],
+    [tokenOf("zoë"), tokenOf("bob"), "loading[]"],
+    [tokenOf("zoë"), anon, "loading[]"],
+    [tokenOf("zoë"), () => new Promise<string>(() => {}), "loading[]"],
+    [tokenOf("zoë", { org: 1 }), tokenOf("zoë", { org: 2 }), "loading[]"],
+    [jwt('{"role":"anon","org":1}'), anon, "loading[]"],
+    [jwt('{"role":"staff"}'), anon, "loading[]"],
+    [anon, tokenOf("bob"), "stale[open]"],
   ] as const) {
-    const client = world.client();
-    client.setToken(`e30.${Buffer.from(JSON.stringify(claims)).toString("base64url")}.e30`);
-    const { page, render } = mount(t, client);
-    render(<List status="open" from={preloaded(user)} />);
+    const { page, render } = mount(t, world.client({ token }));
+    render(<List status="open" from={await fetched(t, theirs)} />);
     assert.equal(page.textContent, want);
   }
 });
+
+test("a hydrated page keeps its rows until a token says that they are another's", async (t) => {
+  const world = fakeWorld(t);
+  const from = await fetched(t, tokenOf("ann"));
+  const [server, client] = [0, 1].map(() => world.client({ token: () => new Promise(() => {}) }));
+  const app = (client: Client) => (
+    <FanlightProvider client={client}>
+      <List status="open" from={from} />
+    </FanlightProvider>
+  );
+  const page = window.document.createElement("div");
+  page.innerHTML = renderToString(app(server!));
+  const root = hydrateRoot(page as never, app(client!));
+  t.after(() => root.unmount());
+  while (!client!.connection.running) await world.pass(10);
+  await world.pass(100);
+  assert.equal(page.textContent, "stale[open]");
+  client!.setToken(tokenOf("bob"));
+  await world.pass(10);
+  assert.equal(page.textContent, "loading[]");
+});
+
+test("saved rows replace preloaded ones only if they are later", async (t) => {
+  const world = fakeWorld(t);
+  const disk = new Map<string, string>();
+  const storage = offlineStorage({
+    store: {
+      getItem: (key) => disk.get(key),
+      setItem: (key, value) => disk.set(key, value),
+      removeItem: (key) => disk.delete(key),
+      getAllKeys: () => [...disk.keys()],
+    },
+  });
+  const token = tokenOf("ann");
+  const earlier = world.client({ token, storage });
+  earlier.subscribe(list("open"));
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "saved"]));
+  node.step();
+  earlier.close();
+  for (const [history, position, want] of [
+    ["7", "0/3", "stale[open]"],
+    ["7", "0/1", "stale[saved]"],
+    ["8", "0/1", "stale[open]"],
+  ] as const) {
+    const { page, render } = mount(t, world.client({ token, storage }));
+    render(<List status="open" from={await fetched(t, token, list("open"), { history, position })} />);
+    await world.pass(100);
+    assert.equal(page.textContent, want);
+  }
+});
+
+const State = ({ query, from }: { query: Query; from: Preloaded }) => usePreloadedQuery(query, from).state;
+
+test("a preload with a Date is found in another time zone", async (t) => {
+  const world = fakeWorld(t);
+  const zone = process.env.TZ;
+  t.after(() => (zone ? Object.assign(process.env, { TZ: zone }) : delete process.env.TZ));
+  const jobs = pgTable("jobs", { title: text() });
+  const due = new QueryBuilder()
+    .select()
+    .from(jobs)
+    .where(expression`due < ${new Date(1e12)}`);
+  process.env.TZ = "UTC";
+  const from = await fetched(t, tokenOf("ann"), due);
+  process.env.TZ = "Europe/Berlin";
+  const { page, render } = mount(t, world.client({ token: tokenOf("ann") }));
+  render(<State query={due} from={from} />);
+  assert.equal(page.textContent, "stale");
+});
+
+test("an old preload does not hide later rows that Drizzle has converted", async (t) => {
+  const world = fakeWorld(t);
+  const token = tokenOf("ann");
+  const loud = new QueryBuilder().select({ id: expression`id`.mapWith(String) }).from(expression`jobs`);
+  const from = await fetched(t, token, loud);
+  const client = world.client({ token });
+  const { page, render } = mount(t, client);
+  render(<Count key="first" query={loud} from={{ ...from }} />);
+  const node = await world.connect();
+  node.step();
+  node.step(reset(node.ids[0]!, ["1", "a"], ["2", "b"]));
+  client.disconnect();
+  await world.pass(2000);
+  render(<Count key="second" query={loud} from={from} />);
+  assert.equal(page.textContent, "2");
+});
+
+const Count = ({ query, from }: { query: Query; from: Preloaded }) => usePreloadedQuery(query, from).rows.length;

@@ -377,14 +377,21 @@ test("keepPrevious keeps rows through several changes of the query, also after a
   }
 });
 
-test("known bug long-scroll: hooks that come and go send more requests than a node reads in that time", async (t) => {
-  const { world, app, node } = await twoLists(t);
+test("hooks that come and go send no more requests than a node reads in that time, and the last are served", async (t) => {
+  const { world, client, app, node } = await twoLists(t);
   for (let frame = 0; frame < 200; frame++) {
     const statuses = Array.from({ length: 20 }, (_, row) => `${frame} ${row}`);
     app.render(statuses.map((status) => <List key={status} status={status} />));
     node.step();
     await world.pass(10);
   }
-  // That is more than a node's burst and two seconds at its rate.
-  assert.ok(node.requests.length > 5500, "it no longer shows: take it out of docs/known-issues.md");
+  await world.pass(300);
+  // That is a node's burst and two seconds at its rate.
+  assert.ok(node.requests.length < 5000, `${node.requests.length} requests`);
+  const asked = client.results.all.slice(-20).map(({ id }) => id);
+  for (let i = 0; i < 2 && !node.ids.includes(asked[19]!); i++) {
+    node.step();
+    await world.pass(1000);
+  }
+  assert.deepEqual(node.ids.slice(-20), asked);
 });

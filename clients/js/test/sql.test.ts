@@ -64,3 +64,8 @@ test("text forms at the edges", () => {
   ];
   for (const [type, text, value] of cases) assert.deepEqual(parserFor(type, defaultParsers)(text), value, text);
 });
+
+test("a parameter may print itself by the hook of pg", () => {
+  const pump = { toPostgres: () => "pump" };
+  assert.deepEqual(compile(sql`${pump} ${[pump]}`).params, ["pump", '{"pump"}']);
+});

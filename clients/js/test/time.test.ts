@@ -20,3 +20,14 @@ test("in a hidden page, a timer's callback runs outside the timer's task, unless
   });
   assert.deepEqual(ran, ["kept"]);
 });
+
+test("in a frame, a short timer does not need the browser's own", async (t) => {
+  Object.assign(globalThis, { top: {} });
+  t.after(() => Reflect.deleteProperty(globalThis, "top"));
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.method(Atomics as unknown as { waitAsync(): unknown }, "waitAsync", () => ({ value: Promise.resolve() }));
+  const run = t.mock.fn();
+  setTimer(run, 10);
+  await Promise.resolve();
+  assert.equal(run.mock.callCount(), 1);
+});

@@ -13,9 +13,10 @@ test("a slow loop pauses its connection and misses nothing, and an idle one gets
   const initial = (await first).value!;
   const { cursor } = initial;
   let sent = 0;
-  while (!node.closed && sent < 1000) node.step(move(node.ids[0]!, 0, 0, `${++sent}`));
-  assert.equal(sent, 500);
-  for (let i = 1; i <= sent; i++) assert.equal((await changes.next()).value!.changed[0]!.after.title, `${i}`);
+  const padding = " ".repeat(1 << 20);
+  while (!node.closed && sent < 1000) node.step(move(node.ids[0]!, 0, 0, `${++sent}${padding}`));
+  assert.equal(sent, 64);
+  for (let i = 1; i <= sent; i++) assert.equal(Number((await changes.next()).value!.changed[0]!.after.title), i);
   assert.equal(initial.cursor, cursor);
   node = await world.connect();
   assert.deepEqual([world.sockets.length, node.cursor], [2, "cursor"]);
@@ -44,4 +45,33 @@ test("an edit that gives a row another key is a removal and an addition", async 
   node = await world.connect();
   node.step(reset(node.ids[0]!));
   await assert.rejects(misspelt, /titel is not a column/);
+});
+
+test("a long replay that comes before the loop has a turn is taken whole, on one connection", async (t) => {
+  const world = fakeWorld(t);
+  const client = createClient({ url: "ws://a", token: "token", WebSocket: world.WebSocket });
+  t.after(() => client.close());
+  const changes = client.changes({ sql: "q" });
+  const first = changes.next();
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "0"]));
+  for (let i = 1; i <= 20_000; i++) node.step(move(node.ids[0]!, 0, 0, `${i}`));
+  assert.deepEqual([node.closed, (await first).value!.rows], [false, [{ id: 1n, title: "0" }]]);
+  for (let i = 1; i <= 20_000; i++) assert.equal((await changes.next()).value!.rows[0]!.title, `${i}`);
+});
+
+test("a loop hears that its token expired, though a new one has come meanwhile", async (t) => {
+  const world = fakeWorld(t);
+  const client = createClient({ url: "ws://a", token: "token", WebSocket: world.WebSocket });
+  t.after(() => client.close());
+  const changes = client.changes({ sql: "q" });
+  const first = changes.next();
+  let node = await world.connect();
+  node.step(reset(node.ids[0]!));
+  await first;
+  node.refuse("28000");
+  client.setToken("a later token");
+  node = await world.connect();
+  node.step(reset(node.ids[0]!));
+  await assert.rejects(changes.next(), { code: "28000" });
 });

@@ -5,6 +5,7 @@ package hugepages
 import (
 	"os"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"unsafe"
 
@@ -12,7 +13,7 @@ import (
 )
 
 func request(bytes int) {
-	if !wanted() {
+	if !wanted() || addressesAreLimited() {
 		return
 	}
 	// Go would end the process if the system refused so much address space.
@@ -35,6 +36,15 @@ func advise(bytes int) uintptr {
 	memory := unsafe.Slice(unsafe.StringData(room.String()), bytes)
 	_ = unix.Madvise(memory[smallHeapBytes:], unix.MADV_HUGEPAGE) // Without the advice, pages are as usual.
 	return uintptr(unsafe.Pointer(unsafe.SliceData(memory)))
+}
+
+// addressesAreLimited reports whether untouched memory counts towards a limit. Go never gives addresses back, so
+// threads and C's heap could then find none left.
+func addressesAreLimited() bool {
+	return slices.ContainsFunc([]int{unix.RLIMIT_AS, unix.RLIMIT_DATA}, func(resource int) bool {
+		var limit unix.Rlimit
+		return unix.Getrlimit(resource, &limit) != nil || limit.Cur != unix.RLIM_INFINITY
+	})
 }
 
 // trialMarginBytes allows for Go's rounding and records.

@@ -5,7 +5,7 @@ import "cmp"
 // Timeline is a cluster's record of the server that it follows, if its URL lists several. Nodes keep it on disk and
 // tell it to each other. Package choice makes every change to it. Its slices are shared, and never changed in place.
 type Timeline struct {
-	// Epoch rises when the cluster takes another server, and when EndedAt changes. Revision rises with Rivals.
+	// Epoch rises when the cluster takes another server, and when EndedAt changes. Revision rises with Rivals and Excused.
 	Epoch    uint64 `json:"epoch"`
 	Revision uint64 `json:"revision,omitempty"`
 	// Host is spelt as in the URL.
@@ -13,6 +13,10 @@ type Timeline struct {
 	Branch
 	// EndedAt is how far the log went when the server ended the stream in order. It is zero once the server is back.
 	EndedAt Position `json:"ended_at,omitempty"`
+	// SeenAt is the furthest that a node saw the log go while the server took writes. It only rises, and makes no record the later.
+	SeenAt Position `json:"seen_at,omitempty"`
+	// Excused are the hosts that refused the login when the operator named the primary, and have not taken it since.
+	Excused []string `json:"excused,omitempty"`
 	// Rivals are the other hosts that were seen to take writes, and have not become standbys since.
 	Rivals []string `json:"rivals,omitempty"`
 	Former []Former `json:"former,omitempty"`

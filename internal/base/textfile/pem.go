@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 )
 
 // readPEM also drops the marks of later files that were joined to the first. A block after one would be skipped.
@@ -36,27 +35,27 @@ func Certificates(data []byte) (pool *x509.CertPool, found bool) {
 	return pool, err == nil && pool.AppendCertsFromPEM(text)
 }
 
-// LoadKeyPair reads a certificate's chain and its key.
-func LoadKeyPair(certFile, keyFile string) (tls.Certificate, error) {
-	return LoadLockedKeyPair(certFile, keyFile, "")
+// LoadLockedKeyPair reads a certificate's chain and its key, as KeyPair does.
+func LoadLockedKeyPair(certFile, keyFile, password string) (tls.Certificate, error) {
+	files, err := Read(certFile, keyFile)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return KeyPair(files[0], files[1], password)
 }
 
-// LoadLockedKeyPair is LoadKeyPair for a key that may have a password, in OpenSSL's traditional format.
-func LoadLockedKeyPair(certFile, keyFile, password string) (tls.Certificate, error) {
+// KeyPair parses a certificate's chain and its key, which may have a password, in OpenSSL's traditional format.
+func KeyPair(certFile, keyFile File, password string) (_ tls.Certificate, err error) {
 	var texts [2][]byte
-	for i, name := range []string{certFile, keyFile} {
-		data, err := os.ReadFile(name)
-		if err == nil {
-			texts[i], err = readPEM(data)
-		}
-		if err != nil {
+	for i, file := range []File{certFile, keyFile} {
+		if texts[i], err = readPEM([]byte(file.Content)); err != nil {
 			return tls.Certificate{}, err
 		}
 	}
 	if block, _ := pem.Decode(texts[1]); block != nil && x509.IsEncryptedPEMBlock(block) { //nolint:staticcheck // libpq takes such keys.
 		key, err := x509.DecryptPEMBlock(block, []byte(password)) //nolint:staticcheck // Likewise.
 		if err != nil {
-			return tls.Certificate{}, fmt.Errorf("%s is encrypted: %w", keyFile, err)
+			return tls.Certificate{}, fmt.Errorf("%s is encrypted: %w", keyFile.Path, err)
 		}
 		texts[1] = pem.EncodeToMemory(&pem.Block{Type: block.Type, Bytes: key})
 	}

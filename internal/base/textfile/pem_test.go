@@ -35,7 +35,7 @@ func TestPEMReadsHoweverItWasSaved(t *testing.T) {
 		if err := errors.Join(os.WriteFile(certFile, chain, 0o600), os.WriteFile(keyFile, []byte(save(key)), 0o600)); err != nil {
 			t.Fatal(err)
 		}
-		if pair, err := LoadKeyPair(certFile, keyFile); err != nil || len(pair.Certificate) != 2 {
+		if pair, err := LoadLockedKeyPair(certFile, keyFile, ""); err != nil || len(pair.Certificate) != 2 {
 			t.Errorf("%s: got a chain of %d, %v", name, len(pair.Certificate), err)
 		}
 		if _, err := Trusting(chain); err != nil {

@@ -63,6 +63,7 @@ type Cluster struct {
 		sync.Mutex
 		lsn.Timeline
 	}
+	options setupOptions
 
 	// ctx ends when the node stops, with the reason as its cause.
 	ctx     context.Context
@@ -127,7 +128,10 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 	if err != nil {
 		return nil, err
 	}
-	held, err := c.recoverAtStart()
+	var held *replica.Replica
+	if err = c.loadOptions(ctx); err == nil {
+		held, err = c.recoverAtStart()
+	}
 	if err != nil {
 		c.database.Close()
 		return nil, err
@@ -135,7 +139,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 	c.ctx, c.stop = context.WithCancelCause(ctx)
 	c.workers.Go(c.watchReplay)
 	c.stored.Timeline = timeline
-	c.workers.Go(c.keepTimeline)
+	c.workers.Go(c.keepNotes)
 	c.join(held)
 	go func() {
 		c.run()
@@ -146,7 +150,8 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 }
 
 func (c *Cluster) replicaOptions() replica.Options {
-	tables := store.Options{Retain: c.config.Retain, MaxPastBytes: MemoryLimit() / pastShare, MaxBytes: c.config.MaxTablesBytes, ShareCatalogs: true}
+	c.config.limitHeap()
+	tables := store.Options{Retain: c.config.Retain, MaxPastBytes: sharedMemory() / pastShare, MaxBytes: c.config.MaxTablesBytes, ShareCatalogs: true}
 	images := image.Pebble{CacheBytes: c.config.cacheBytes()}
 	return replica.Options{MaxLogBytes: c.config.MaxLogBytes, Store: tables, Images: images}
 }

@@ -66,7 +66,7 @@ func (c *Config) listen() (net.Listener, error) {
 	if c.memoryUsed == nil {
 		c.memoryUsed = memoryUsed
 	}
-	c.MaxTablesBytes = cmp.Or(c.MaxTablesBytes, MemoryLimit()/tablesShare)
+	c.MaxTablesBytes = cmp.Or(c.MaxTablesBytes, sharedMemory()/tablesShare)
 	if c.MaxLogBytes = cmp.Or(c.MaxLogBytes, DefaultMaxLogBytes); c.MaxLogBytes < minLogBytes {
 		return nil, fmt.Errorf("a log of %d bytes is too small: allow at least %d", c.MaxLogBytes, minLogBytes)
 	}

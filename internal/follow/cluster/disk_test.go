@@ -122,7 +122,9 @@ func TestANodeThatKeepsDyingInItsLogGivesItUp(t *testing.T) {
 
 func TestTheRowsOfADroppedTableLeaveTheDisk(t *testing.T) {
 	t.Parallel()
-	const secret = "4111-1111-1111-1111"
+	// The mark is short, so that compression leaves it whole. No number, name or base64 in the files can have it.
+	const mark = "q~Z^"
+	const secret = mark + "-1111-1111-1111"
 	f := newFixture(t, 1)
 	n := f.nodes[0]
 	n.config.Retain, n.config.MaxLogBytes = time.Second, 0
@@ -141,7 +143,7 @@ func TestTheRowsOfADroppedTableLeaveTheDisk(t *testing.T) {
 			if size > 0 {
 				_, err = file.ReadAt(content, 0)
 			}
-			if check(t, errors.Join(err, sizeErr)); strings.Contains(string(content), "4111") {
+			if check(t, errors.Join(err, sizeErr)); strings.Contains(string(content), mark) {
 				files++
 			}
 		}

@@ -81,14 +81,18 @@ func awaitRoom(ctx context.Context, held *holding) (err error) {
 
 // open asks the feed's peer for something, and reports large things as they arrive.
 func (c *Cluster) open(ctx context.Context, f *feed, kind peer.Kind, meter *meter) (*peer.Receiver, error) {
-	return c.network.Open(ctx, f.Peer, peer.Request{Kind: kind, History: f.History, After: f.After}, func(bytes int) {
+	return c.network.Open(ctx, f.Peer, peer.Request{Kind: kind, Format: replica.Format, History: f.History, After: f.After}, func(bytes int) {
 		c.receiving(f, meter, bytes)
 	})
 }
 
 func (c *Cluster) receiving(f *feed, meter *meter, bytes int) {
 	meter.add(bytes)
-	c.tell(func(m *member.Member, _ time.Duration) { m.Receiving(f.ID) })
+	c.tell(func(m *member.Member, _ time.Duration) {
+		if m.Receiving(f.ID); f.Kind == member.Fetch {
+			m.Fetched(f.ID, bytes)
+		}
+	})
 }
 
 func (c *Cluster) follow(ctx context.Context, f *feed, held *holding) error {

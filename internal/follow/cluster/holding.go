@@ -44,11 +44,12 @@ type holding struct {
 	applied  atomic.Uint64
 	caughtUp atomic.Bool
 	tables   atomic.Pointer[store.Store] // nil until they are loaded
+	brake    brake
 }
 
 // hold starts to use a replica. It loads the tables unless they are given. The caller holds mu.
 func (c *Cluster) hold(held *replica.Replica, tables *store.Store) {
-	h := &holding{Replica: held}
+	h := &holding{Replica: held, brake: brake{rounds: make(chan chan struct{})}}
 	h.ctx, h.cancel = context.WithCancel(c.ctx)
 	released := make(chan struct{})
 	c.released = released
@@ -118,17 +119,20 @@ func (c *Cluster) useTables(h *holding, tables *store.Store, workers *sync.WaitG
 	c.consumer.Install(h.History(), tables)
 	c.noteApplied(tables.Head(), false)
 	workers.Go(func() { c.react(h, c.maintain(h, tables)) })
+	workers.Go(func() { c.react(h, keepUp(h.ctx, h, tables.Head)) })
 	return c.apply(h, tables)
 }
 
 func (c *Cluster) apply(h *holding, tables *store.Store) error {
 	cursor := h.Cursor(tables.Head())
 	defer cursor.Close()
+	defer context.AfterFunc(h.ctx, tables.Abandon)()
 	advance := func(commits []entry.Commit) {
 		c.metrics.delays.NoteCommits(stages.Applied, time.Now(), commits)
 		c.consumer.Advance(commits)
 		c.metrics.delays.NoteCommits(stages.Advanced, time.Now(), commits)
-		c.metrics.commits.Add(float64(len(commits)))
+		c.metrics.countCommits(commits)
+		h.brake.slow(h.ctx, tables.Strain)
 	}
 	applier := replica.Applier{Spill: advance}
 	replayed := c.newMeter("catching up with the log")
@@ -169,18 +173,22 @@ func (c *Cluster) maintain(h *holding, tables *store.Store) error {
 	accounts := c.config.openAccounts()
 	defer accounts.close()
 	pause := maintainEvery
-	for wait.Sleep(h.ctx, pause) == nil {
+	for {
+		endRound, ok := h.brake.nextRound(h.ctx, pause)
+		if !ok {
+			return nil
+		}
 		accounts.count(tables)
 		hurries := tables.FilesIndex() && runtime.GOMAXPROCS(0) >= hurryCores
 		began := time.Now()
 		rested := began
 		wrote, err := h.Maintain(tables, func(int) (err error) {
-			if !hurries && time.Since(rested) > checkpointBurst && !h.Backlogged() {
+			if !hurries && time.Since(rested) > checkpointBurst && !h.Backlogged() && !h.brake.waiting.Load() {
 				err, rested = wait.Sleep(h.ctx, checkpointRest), time.Now()
 			}
 			return errors.Join(err, h.ctx.Err())
 		})
-		if err != nil {
+		if endRound(); err != nil {
 			return err
 		}
 		if wrote {
@@ -192,5 +200,4 @@ func (c *Cluster) maintain(h *holding, tables *store.Store) error {
 			pause = checkpointRest
 		}
 	}
-	return nil
 }

@@ -24,6 +24,7 @@ type host struct{ *Cluster }
 func (h host) Send(to string, status member.Status) {
 	status.Record = h.database.Timeline()
 	status.Timeline = status.Record.Flat()
+	h.tellOptions(&status)
 	h.network.Send(to, status)
 }
 

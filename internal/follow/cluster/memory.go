@@ -4,6 +4,7 @@ import (
 	"math"
 	"os"
 	"path"
+	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"strconv"
@@ -23,14 +24,20 @@ const pastShare = 4
 // By default the tables may take one part in tablesShare, and the cache of their image one in cacheShare.
 const tablesShare, cacheShare = 3, 32
 
-func (c *Config) cacheBytes() int64 { return min(MemoryLimit()/cacheShare, c.MaxTablesBytes) }
+// sharedMemory is what those shares are of. The rest is for buffers and the like, which take the same on any node.
+func sharedMemory() int64 {
+	const fixedBytes = 384 << 20
+	return max(MemoryLimit()-fixedBytes, MemoryLimit()/2)
+}
 
-// leaveRoomForCache keeps Go's heap from taking all memory, once the image's cache is in use. That is outside
-// the heap, and so is about as much again that its allocator holds.
-func (c *Config) leaveRoomForCache() {
-	const touchedAheadShare = 16
-	heap := MemoryLimit() - MemoryLimit()/touchedAheadShare - 2*c.cacheBytes()
-	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), heap))
+func (c *Config) cacheBytes() int64 { return min(sharedMemory()/cacheShare, c.MaxTablesBytes) }
+
+// limitHeap keeps garbage from taking Go's heap past the node's memory. It leaves room for the image's cache, which is
+// outside the heap, and for about as much again that the cache's allocator holds.
+func (c *Config) limitHeap() {
+	const marginShare, minMarginBytes, maxMarginShare = 16, 192 << 20, 4
+	margin := min(max(MemoryLimit()/marginShare, minMarginBytes), MemoryLimit()/maxMarginShare)
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), MemoryLimit()-margin-2*c.cacheBytes()))
 }
 
 // tableAccounts is one replica's part of the node's memory.
@@ -45,9 +52,8 @@ func (c *Config) openAccounts() *tableAccounts {
 
 func (a *tableAccounts) count(tables *store.Store) {
 	a.tables.Resize(tables.Stats().MemoryBytes)
-	if tables.ReadsDisk() && a.cache.Counted() == 0 {
+	if tables.ReadsDisk() {
 		a.cache.Resize(a.config.cacheBytes())
-		a.config.leaveRoomForCache()
 	}
 }
 
@@ -67,14 +73,14 @@ func memoryUsed() int64 {
 // groups', its own limits and GOMEMLIMIT.
 func MemoryLimit() int64 { return memoryLimit() }
 
-// memoryLimit is found once, before leaveRoomForCache can lower Go's.
+// memoryLimit is found once, before limitHeap can lower Go's.
 var memoryLimit = sync.OnceValue(findMemoryLimit)
 
 func findMemoryLimit() int64 {
 	limit := uint64(debug.SetMemoryLimit(-1))
 	for _, resource := range []int{syscall.RLIMIT_AS, syscall.RLIMIT_DATA} {
 		if own := (syscall.Rlimit{}); syscall.Getrlimit(resource, &own) == nil {
-			limit = min(limit, own.Cur)
+			limit = min(limit, besideThreads(own.Cur, runtime.GOMAXPROCS(0)))
 		}
 	}
 	if proc, err := procfs.NewDefaultFS(); err == nil {
@@ -89,6 +95,17 @@ func findMemoryLimit() int64 {
 		}
 	}
 	return int64(limit)
+}
+
+// besideThreads is about what a limit on addresses or data leaves. It counts each thread's whole stack,
+// used or not, and the holes in Go's heap.
+func besideThreads(limit uint64, cores int) uint64 {
+	const otherThreads, usualStackBytes, holesShare = 10, 8 << 20, 6
+	var stack syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_STACK, &stack) != nil || stack.Cur > math.MaxInt32 {
+		stack.Cur = usualStackBytes
+	}
+	return limit - min(uint64(cores+otherThreads)*stack.Cur+limit/holesShare, limit/2)
 }
 
 // groupLimit is the least number in the files of a control group and of those above it.

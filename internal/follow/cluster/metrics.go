@@ -11,12 +11,13 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 	"github.com/fanlight/fanlight/internal/follow/cluster/replica"
 	"github.com/fanlight/fanlight/internal/follow/stages"
+	"github.com/fanlight/fanlight/internal/format/entry"
 )
 
 type metrics struct {
-	delays                          *stages.Delays
-	commits, checkpoints, sentBytes prometheus.Counter
-	feeds                           map[member.FeedKind]prometheus.Counter
+	delays                                  *stages.Delays
+	commits, writes, checkpoints, sentBytes prometheus.Counter
+	feeds                                   map[member.FeedKind]prometheus.Counter
 }
 
 func newMetrics(c *Cluster) *metrics {
@@ -68,6 +69,7 @@ func newMetrics(c *Cluster) *metrics {
 	return &metrics{
 		delays:      stages.New(c.config.Registerer),
 		commits:     counter("fanlight_commits_applied_total", "Commits applied to the tables, heartbeats included."),
+		writes:      counter("fanlight_writes_applied_total", "Those of the applied commits that changed a published table."),
 		checkpoints: counter("fanlight_checkpoints_written_total", "Periodic checkpoints written."),
 		sentBytes:   counter("fanlight_relay_sent_bytes_total", "Bytes of log and checkpoints sent to peers."),
 		feeds: map[member.FeedKind]prometheus.Counter{
@@ -95,6 +97,17 @@ func one(condition bool) float64 {
 		return 1
 	}
 	return 0
+}
+
+func (m *metrics) countCommits(commits []entry.Commit) {
+	var writes float64
+	for i := range commits {
+		if len(commits[i].Changes) > 0 || len(commits[i].Reshaped) > 0 {
+			writes++
+		}
+	}
+	m.commits.Add(float64(len(commits)))
+	m.writes.Add(writes)
 }
 
 func (m *metrics) countFeed(kind member.FeedKind) {

@@ -18,6 +18,7 @@ import (
 type handler struct{ *Cluster }
 
 func (h handler) Receive(status member.Status) {
+	h.hearOptions(status)
 	if !h.hearTimeline(status) {
 		return
 	}
@@ -35,6 +36,10 @@ func (h handler) Serve(ctx context.Context, request peer.Request, sender *peer.S
 	held := h.holding.Load()
 	if held == nil || held.History() != request.History {
 		return errors.New("this node does not hold that history")
+	}
+	if request.Kind == peer.Checkpoint && request.Format < replica.Format {
+		// Release 0.2.0 would put it in the place of its own before it looks.
+		return errors.New("this node's checkpoint is of a later release: upgrade the node that needs it")
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

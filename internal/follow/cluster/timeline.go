@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"reflect"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -31,43 +32,56 @@ func (c *Cluster) hearTimeline(status member.Status) bool {
 	return status.Record.Host != "" || !c.database.Contradicts(status.Timeline.Timeline())
 }
 
-// storedTimeline gives none if the file is damaged. Peers have it too.
-func (c *Cluster) storedTimeline() (stored lsn.Timeline, err error) {
-	err = changelog.ReadFile(c.dir, timelineFile, func(file io.Reader) error {
+// readNote reads a small file that is kept apart from the tables. One that is damaged counts as none, since peers have it too.
+func readNote[T any](c *Cluster, name string) (note T, found bool, err error) {
+	err = changelog.ReadFile(c.dir, name, func(file io.Reader) error {
 		text, err := io.ReadAll(file)
-		if err == nil && json.Unmarshal(text, &stored) != nil {
+		if err == nil && json.Unmarshal(text, &note) != nil {
 			return changelog.ErrCorrupt
 		}
 		return err
 	})
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, changelog.ErrCorrupt) {
-		return lsn.Timeline{}, nil
+		var none T
+		return none, false, nil
 	} else if err != nil {
-		return stored, fmt.Errorf("opening %s: %w", c.config.Dir, err)
+		return note, false, fmt.Errorf("opening %s: %w", c.config.Dir, err)
 	}
-	return stored, nil
+	return note, true, nil
 }
 
-// keepTimeline writes each change to disk, until the node stops.
-func (c *Cluster) keepTimeline() {
+func (c *Cluster) writeNote(name string, note any) error {
+	if err := changelog.WriteFile(c.dir, name, func(file io.Writer) error { return json.NewEncoder(file).Encode(note) }); err != nil {
+		return fmt.Errorf("writing to %s: %w", c.config.Dir, err)
+	}
+	return nil
+}
+
+// keepNotes writes each change of the timeline or of the setup's options to disk, until the node stops.
+func (c *Cluster) keepNotes() {
 	for running := true; running; {
 		running = wait.Sleep(c.ctx, timelineEvery) == nil
-		if err := c.storeTimeline(); err != nil {
+		if err := errors.Join(c.storeTimeline(), c.storeOptions()); err != nil {
 			c.fail(err)
 			return
 		}
 	}
 }
 
+func (c *Cluster) storedTimeline() (lsn.Timeline, error) {
+	stored, _, err := readNote[lsn.Timeline](c, timelineFile)
+	return stored, err
+}
+
 func (c *Cluster) storeTimeline() error {
 	c.stored.Lock()
 	defer c.stored.Unlock()
 	known := c.database.Timeline()
-	if !known.Replaces(c.stored.Timeline) {
+	if reflect.DeepEqual(known, c.stored.Timeline) {
 		return nil
 	}
-	if err := changelog.WriteFile(c.dir, timelineFile, func(file io.Writer) error { return json.NewEncoder(file).Encode(known) }); err != nil {
-		return fmt.Errorf("writing to %s: %w", c.config.Dir, err)
+	if err := c.writeNote(timelineFile, known); err != nil {
+		return err
 	}
 	c.stored.Timeline = known
 	return nil

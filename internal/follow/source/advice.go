@@ -1,10 +1,12 @@
 package source
 
 import (
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
 	"sync"
+	"time"
 )
 
 // board has what an operator should know, as sentences with a cause and a remedy. Each topic has one writer.
@@ -38,7 +40,38 @@ func (b *board) read() (sentences []string) {
 }
 
 // Waits says what holds up results on the database's side, while this node copies the tables or reads the log.
-func (s *Source) Waits() []string { return s.waits.read() }
+func (s *Source) Waits() []string {
+	waits := s.waits.read()
+	if r := s.refusal.Load(); r != nil && r.last.Sub(r.first) >= explainAfter && time.Since(r.last) < refusalLasts {
+		waits = append(waits, "The database keeps refusing this node as the reader: "+r.text)
+	}
+	return waits
+}
+
+// refusalLasts is longer than a node waits for its next turn as the reader.
+const refusalLasts = 15 * time.Second
+
+// refusal is the database's answer to each copy or stream since the last that worked.
+type refusal struct {
+	text        string
+	first, last time.Time
+}
+
+// noteOutcome takes the error of a copy or a stream, or nil when it has given something, and returns that.
+func (s *Source) noteOutcome(err error) error {
+	switch before := s.refusal.Load(); {
+	case err == nil && before != nil:
+		s.refusal.Store(nil)
+	case err != nil && (statementFailed(err) || errors.Is(err, ErrUnprepared)):
+		now := time.Now()
+		r := &refusal{text: err.Error(), first: now, last: now}
+		if before != nil {
+			r.first = before.first
+		}
+		s.refusal.Store(r)
+	}
+	return err
+}
 
 // Notes says what a failover would cost and how to avoid that, while this node reads the log.
 func (s *Source) Notes() []string { return s.notes.read() }

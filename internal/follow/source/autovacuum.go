@@ -89,7 +89,7 @@ func (s *Source) waitBehindAutovacuum(ctx context.Context, table uint32) (yielde
 				return err
 			case <-time.After(yieldEvery):
 			}
-			_ = s.asLogin(ctx, func(conn *pgx.Conn) error { // The next turn tries again.
+			_ = s.conns.AsLogin(ctx, func(conn *pgx.Conn) error { // The next turn tries again.
 				ended, err := conn.Exec(ctx, endIfAwaited, pid)
 				yielded = ended.RowsAffected() > 0
 				return err

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/store"
@@ -143,11 +143,33 @@ func TestALongFirstCopyKeepsItsSnapshot(t *testing.T) {
 		pglogrepl.CreateReplicationSlotOptions{Temporary: true, SnapshotAction: "EXPORT_SNAPSHOT"}))(t)
 	defer keepExported(t.Context(), conn)()
 
-	builder := pgtest.Connect(t, m.ownerURL)
-	must(builder.Exec(t.Context(), "SET lock_timeout = '7s'"))(t) // The server ends a silent connection sooner.
-	_, err := builder.Exec(t.Context(), "CREATE INDEX CONCURRENTLY ON notes (id)")
-	must(builder.Exec(t.Context(), beginAt(slot.SnapshotName)))(t)
-	testkit.KnownBug(t, "index-waits-for-copy", err)
+	m.exec("SELECT pg_sleep(7)") // The server ends a silent connection sooner.
+	m.exec(beginAt(slot.SnapshotName))
+}
+
+// The read never ends by itself, since its text keeps trickling in.
+func TestACopyGivesWayToAnIndexThatIsBuiltConcurrently(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes+"; CREATE TABLE long AS SELECT repeat('slowly ', 1000000)")
+	m.source.Close()
+	network := newLossyNetwork(t, hostOf(t, m.engineURL))
+	network.trickles.Store(true)
+	m.source = open(t, Config{URL: withHosts(t, m.engineURL, network.host), Roles: []string{"postgres"}})
+	buildBeside := func(read func()) {
+		network.at.Store(new("slowly slowly"))
+		var reading sync.WaitGroup
+		defer reading.Wait()
+		reading.Go(read)
+		eventually(t, "the read to begin", func() bool { return network.at.Load() == nil })
+		_, err := pgtest.Connect(t, m.ownerURL+"?lock_timeout=30s").Exec(t.Context(), "CREATE INDEX CONCURRENTLY ON notes (id)")
+		if err != nil {
+			network.trickles.Store(false)
+			t.Error(err)
+		}
+	}
+	buildBeside(m.copy)
+	buildBeside(func() { check(t, m.connect()) })
+	m.verify()
 }
 
 // onLongTables runs a test on a table whose text fits the socket, so that its session goes idle, and on one whose text does not.
@@ -190,4 +212,24 @@ func TestSlowDecodersDoNotEndARead(t *testing.T) {
 func Busy(err error) bool {
 	const tooManyClients, cannotConnectNow = "53300", "57P03"
 	return sqlState(err) == tooManyClients || sqlState(err) == cannotConnectNow
+}
+
+func TestConcurrentIndexesDoNotKeepATableFromBeingRead(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes+"; CREATE TABLE long AS SELECT repeat('x', 100000) FROM generate_series(1, 8)")
+	table := must(setup.Describe(t.Context(), m.ownerURL))(t).TableNamed("public", "long")
+	ctx, stop := context.WithCancel(t.Context())
+	var builds sync.WaitGroup
+	defer builds.Wait()
+	defer stop()
+	builder := pgtest.Connect(t, m.ownerURL)
+	builds.Go(func() {
+		for ctx.Err() == nil {
+			_, _ = builder.Exec(ctx, "REINDEX TABLE CONCURRENTLY notes") // The last is cut short.
+		}
+	})
+	eventually(t, "a read to end", func() bool {
+		_, err := m.source.read(ctx, tableRead{table: table, chunking: chunking{1, 1}, take: func([]value.Row) { time.Sleep(4 * yieldPoll) }})
+		return err == nil
+	})
 }

@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
@@ -23,8 +24,11 @@ type confirmGuard struct {
 const askStandbys = `SELECT CASE WHEN current_setting('synchronous_standby_names') ~* '\*|fanlight' THEN int8in(xid8out(pg_current_xact_id())) END,
 	int8in(xid8out(pg_snapshot_xmin(pg_current_snapshot())))`
 
-// run passes on the positions that the stream's user confirms, until ctx ends.
-func (g *confirmGuard) run(ctx context.Context, db querier, confirmed *atomic.Uint64) {
+// run passes on the positions that the stream's user confirms, until ctx ends. It posts a failure that lasts.
+func (g *confirmGuard) run(ctx context.Context, db querier, confirmed *atomic.Uint64, problems *board) {
+	const topic = "confirming"
+	defer problems.post(topic)
+	workedAt := time.Now()
 	// held is safe once the transactions before heldUntil have ended.
 	var held uint64
 	var heldUntil int64
@@ -32,9 +36,18 @@ func (g *confirmGuard) run(ctx context.Context, db querier, confirmed *atomic.Ui
 		position := confirmed.Load()
 		var next *int64
 		var oldest int64
-		if position == g.safe.Load() || db.QueryRow(ctx, askStandbys).Scan(&next, &oldest) != nil {
-			continue // Heartbeats report a database that does not answer.
+		if position == g.safe.Load() {
+			workedAt = time.Now()
+			continue
 		}
+		if err := db.QueryRow(ctx, askStandbys).Scan(&next, &oldest); err != nil {
+			if statementFailed(err) && time.Since(workedAt) >= explainAfter { // Heartbeats report a database that does not answer.
+				problems.post(topic, "The slot stands still and keeps log, since a statement of the reader's fails: "+err.Error())
+			}
+			continue
+		}
+		workedAt = time.Now()
+		problems.post(topic)
 		switch {
 		case next == nil:
 			held, heldUntil = position, 0

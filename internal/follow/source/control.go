@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -95,7 +96,7 @@ func (s *Source) update(ctx context.Context, call logCall, sql string, args ...a
 	if is, err := s.conns.OnPostgreSQL(ctx); err != nil {
 		return Control{}, explain("using the control row", err)
 	} else if is {
-		sql = "WITH c AS (" + sql + ") SELECT c.* FROM c, " + call(func(value string) string {
+		sql = "WITH c AS (" + strings.Replace(sql, "WHERE ", "WHERE fanlight.safe_to_write() AND ", 1) + ") SELECT c.* FROM c, " + call(func(value string) string {
 			args = append(args, value)
 			return "$" + strconv.Itoa(len(args))
 		})
@@ -108,19 +109,25 @@ func (s *Source) control(ctx context.Context, sql string, args ...any) (c Contro
 		query := func() error {
 			return conn.QueryRow(ctx, sql, args...).Scan(&c.Version, &c.Beat.Term, &c.Beat.Number, &c.Document)
 		}
-		err := query()
-		if sqlState(err) == stateNoPrivilege {
-			if err = s.denial.regainAccess(ctx, conn, err); err == nil {
-				err = query()
+		withRow := func() error {
+			if err := query(); !errors.Is(err, pgx.ErrNoRows) {
+				return err
 			}
+			if err := restoreControl(ctx, conn); err != nil {
+				return err
+			}
+			return query()
 		}
-		if !errors.Is(err, pgx.ErrNoRows) {
-			return err
+		err := withRow()
+		switch sqlState(err) {
+		case stateNoPrivilege:
+			if err = s.denial.regainAccess(ctx, conn, err); err == nil {
+				err = withRow()
+			}
+		case stateNoSchema, stateNoTable:
+			conn.Close(ctx) // Another role may make the next schema, which only a login checks.
 		}
-		if err := restoreControl(ctx, conn); err != nil {
-			return err
-		}
-		return query()
+		return err
 	})
 	if errors.Is(err, pgx.ErrNoRows) {
 		return Control{}, ErrConflict

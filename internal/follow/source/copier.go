@@ -38,8 +38,11 @@ type copier struct {
 	// published has each table's publication from before the slot was asked for. The slot has waited
 	// for the writers that were open then. It is nil on the stand-in.
 	published map[catalog.TableID]string
-	loader    *store.Loader
-	rows      atomic.Int64
+	// exporter is the connection that has the snapshot on PostgreSQL, and release, if set, makes it let go.
+	exporter uint32
+	release  func() error
+	loader   *store.Loader
+	rows     atomic.Int64
 
 	mu      sync.Mutex
 	missed  []catalog.TableID
@@ -47,24 +50,41 @@ type copier struct {
 }
 
 func (c *copier) run(ctx context.Context, position lsn.Position, options store.Options) (*store.Store, error) {
+	if err := c.awaitVisible(ctx); err != nil { // PostgreSQL prints definitions as queries see them.
+		return nil, err
+	}
 	cat, err := c.describe(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := c.awaitVisible(ctx); err != nil {
-		return nil, err
-	}
 	c.loader, c.drifted = store.NewLoader(cat, position, options), map[catalog.TableID][]int{}
-	workers, ctx := errgroup.WithContext(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	reading, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	if c.exporter != 0 {
+		watcher.Go(func() {
+			if err := c.source.awaitRival(ctx, reading, c.exporter, true); errors.Is(err, errRaced) {
+				stop(err)
+			}
+		})
+	}
+	workers, working := errgroup.WithContext(reading)
 	workers.SetLimit(copyWorkers)
-	go c.logProgress(ctx)
+	go c.logProgress(working)
 	for _, table := range cat.Tables {
 		if table.Schema != decode.Schema && table.Unsupported == "" && !table.Partitioned && table.Copying == 0 {
-			workers.Go(func() error { return c.copyTable(ctx, table) })
+			workers.Go(func() error { return c.copyTable(working, table) })
 		}
 	}
 	if err := workers.Wait(); err != nil {
 		return nil, err
+	}
+	stop(nil)
+	if c.release != nil {
+		if err := c.release(); err != nil {
+			return nil, err
+		}
 	}
 	if len(c.missed)+len(c.drifted) > 0 {
 		c.loader.Amend(cat.Marking(c.missed).Drifting(c.drifted))
@@ -152,7 +172,7 @@ func (c *copier) copyTable(ctx context.Context, table *catalog.Table) error {
 	case err == nil && len(found.drifted) > 0:
 		c.drifted[table.ID] = found.drifted
 		return nil
-	case errors.Is(err, errRaced):
+	case errors.Is(err, errRaced), err != nil && errors.Is(context.Cause(ctx), errRaced):
 		slog.Info("a table will be copied later", "table", tableName(table), "reason", err)
 	case (statementFailed(err) || errors.Is(err, errCut)) && ctx.Err() == nil:
 		slog.Warn("could not copy a table, and will retry", "table", tableName(table), "error", err)

@@ -26,7 +26,7 @@ func (s *Source) Copy(ctx context.Context, generation uint64, options store.Opti
 	if err == nil {
 		slog.Info("copied the tables", "position", tables.Head(), "took", time.Since(started).Round(time.Millisecond))
 	}
-	return tables, explain("copying the tables", err)
+	return tables, s.noteOutcome(explain("copying the tables", err))
 }
 
 func (s *Source) copyAll(ctx context.Context, generation uint64, options store.Options) (*store.Store, error) {
@@ -83,18 +83,22 @@ func (s *Source) copyAll(ctx context.Context, generation uint64, options store.O
 		return nil, err
 	}
 	c := &copier{source: s, snapshot: slot.SnapshotName, published: published}
-	release := func() {}
+	stopKeeping := func() {}
 	if published != nil {
-		release = keepExported(ctx, conn)
+		c.exporter, stopKeeping = conn.PID(), keepExported(ctx, conn)
+	}
+	defer stopKeeping()
+	c.release = func() error {
+		stopKeeping()
+		// Any command ends the snapshot. Only a temporary slot needs the connection afterwards.
+		if _, err := pglogrepl.IdentifySystem(ctx, conn); temporary {
+			return err
+		}
+		return nil
 	}
 	tables, err := c.run(ctx, position, options)
-	release()
 	if err != nil || !temporary {
 		return tables, err
-	}
-	// Any command ends the snapshot, which would otherwise hold back vacuum.
-	if _, err := pglogrepl.IdentifySystem(ctx, conn); err != nil {
-		return nil, err
 	}
 	conn = s.swapSlotHolder(conn)
 	return tables, nil

@@ -17,6 +17,8 @@ var (
 	ErrHistory = errors.New("the tables must be copied again")
 	// ErrUnprepared means that the login or the database needs an operator.
 	ErrUnprepared = errors.New("the database is not ready for Fanlight")
+	// ErrOldSetup comes with ErrUnprepared, if this release's setup has yet to run.
+	ErrOldSetup = setup.ErrOldSetup
 	// ErrReopen ends a stream for what the database sent on it. This source's next ones get further, or end
 	// in ErrHistory, while any other source would start over.
 	ErrReopen = errors.New("the stream must be opened again")
@@ -69,7 +71,7 @@ func explain(doing string, err error) error {
 	if errors.Is(err, decode.ErrDiverged) {
 		return fmt.Errorf("%w: %w", ErrHistory, err)
 	}
-	if err = dburl.ExplainLogin(err); errors.Is(err, dburl.ErrPooler) || errors.Is(err, setup.ErrOldRelease) {
+	if err = dburl.ExplainLogin(err); errors.Is(err, dburl.ErrPooler) || errors.Is(err, setup.ErrOldRelease) || errors.Is(err, ErrOldSetup) {
 		return fmt.Errorf("%w: %w", ErrUnprepared, err)
 	}
 	// Under sslmode=prefer the driver tries a standby that it has passed over again without TLS, which pg_hba.conf may refuse.

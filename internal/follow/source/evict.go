@@ -24,7 +24,7 @@ func (s *Source) Evict(ctx context.Context) error {
 	sql := "SELECT pid, pg_terminate_backend(pid) FROM pg_stat_activity " +
 		"WHERE datname = $1 AND application_name LIKE '" + NodePrefix + "%' AND application_name <> $2"
 	end := func(sql string, args ...any) (pids []int32, err error) {
-		err = s.asLogin(ctx, func(conn *pgx.Conn) error {
+		err = s.conns.AsLogin(ctx, func(conn *pgx.Conn) error {
 			if !setup.IsStandIn(conn.PgConn()) {
 				sql += " AND (usename = session_user OR current_setting('is_superuser') = 'on')"
 			}
@@ -44,17 +44,6 @@ func (s *Source) Evict(ctx context.Context) error {
 		}
 	}
 	return explain("ending other nodes' connections", err)
-}
-
-// asLogin runs one statement with the rights of the login itself. A role that the login sets by default may
-// own the tables, but has no right to its sessions or to slots.
-func (s *Source) asLogin(ctx context.Context, use func(*pgx.Conn) error) error {
-	return s.conns.With(ctx, func(conn *pgx.Conn) error {
-		if setup.IsStandIn(conn.PgConn()) {
-			return use(conn)
-		}
-		return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: "BEGIN; SET LOCAL ROLE NONE"}, func(pgx.Tx) error { return use(conn) })
-	})
 }
 
 // widen gives the node as many connections as a reader needs. The caller has evicted the other nodes.

@@ -37,7 +37,7 @@ func (st *Stream) checkFailure(err error, after lsn.Position) error {
 		return err
 	case !s.late.Load():
 		return s.turnLate(err)
-	case sqlState(err) == stateCanceled:
+	case passing(err): // The slot's cap bounds the wait for that to end.
 		return err
 	}
 	s.mu.Lock()

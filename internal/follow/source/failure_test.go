@@ -2,7 +2,10 @@ package source
 
 import (
 	"errors"
+	"strings"
 	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
@@ -51,4 +54,30 @@ func TestARowThatCannotBePrintedCostsOnlyItsTable(t *testing.T) {
 	m.exec("DELETE FROM uploads")
 	m.verify()
 	wantEqual(t, "the failure after the copy", m.table("uploads").CopyFailure, "")
+}
+
+func TestASenderThatLacksDiskOrMemoryStartsNoHistory(t *testing.T) {
+	st := &Stream{source: &Source{}}
+	for _, state := range []string{"53100", "53200"} {
+		for range 2 * hopelessAfter {
+			if err := st.checkFailure(&pgconn.PgError{SeverityUnlocalized: "ERROR", Code: state}, 1); errors.Is(err, ErrHistory) {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+func TestARefusalThatKeepsEndingStreamsIsNamed(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), notes)
+	m.verify()
+	m.stream.Close()
+	m.exec("ALTER FUNCTION pg_catalog.pg_current_wal_lsn RENAME TO edited")
+	eventually(t, "the refusal to be named", func() bool {
+		return m.connect() != nil && strings.Contains(strings.Join(m.source.Waits(), " "), "pg_current_wal_lsn")
+	})
+	m.exec("ALTER FUNCTION pg_catalog.edited RENAME TO pg_current_wal_lsn")
+	check(t, m.connect())
+	m.verify()
+	wantEqual(t, "the waits afterwards", len(m.source.Waits()), 0)
 }

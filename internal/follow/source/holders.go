@@ -39,13 +39,17 @@ type tableLock struct {
 	process
 	table uint32
 	mode  string
+	// dumping is set if the transaction has read the list of extensions, as a dump does first under any name.
+	dumping bool
 	// since is when it was first seen. A transaction's age would need a privilege.
 	since time.Time
 }
 
 // stays reports whether the lock is a dump's or a long transaction's. Nothing may queue for an exclusive lock behind
 // one: the workers of a parallel dump take their own with NOWAIT, and the dump fails if one finds a waiter.
-func (l tableLock) stays() bool { return l.application == "pg_dump" || time.Since(l.since) >= heldFor }
+func (l tableLock) stays() bool {
+	return l.dumping || l.application == "pg_dump" || time.Since(l.since) >= heldFor
+}
 
 // barsPublishing reports whether the lock conflicts with SHARE UPDATE EXCLUSIVE.
 func (l tableLock) barsPublishing() bool {
@@ -60,14 +64,15 @@ func (h *holders) look(ctx context.Context, s *Source, tables []uint32) (locks [
 	if len(tables) == 0 {
 		return nil, nil
 	}
-	rows, _ := s.pool.Query(ctx, `SELECT relation, mode, concat_ws(' ', relation, virtualtransaction, mode), `+processColumns+`
+	rows, _ := s.pool.Query(ctx, `SELECT relation, mode, concat_ws(' ', relation, virtualtransaction, mode), `+processColumns+`,
+			virtualtransaction IN (SELECT virtualtransaction FROM pg_locks WHERE relation = 'pg_extension'::regclass)
 		FROM pg_locks LEFT JOIN pg_stat_activity a USING (pid)
 		WHERE relation = ANY ($1) AND granted AND mode <> 'SIReadLock' AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
 		ORDER BY pid`, tables)
 	var lock tableLock
 	var key string
 	seen, now := holders{}, time.Now()
-	_, err = pgx.ForEachRow(rows, []any{&lock.table, &lock.mode, &key, &lock.pid, &lock.application, &lock.autovacuum}, func() error {
+	_, err = pgx.ForEachRow(rows, []any{&lock.table, &lock.mode, &key, &lock.pid, &lock.application, &lock.autovacuum, &lock.dumping}, func() error {
 		lock.since = cmp.Or((*h)[key], now)
 		seen[key], locks = lock.since, append(locks, lock)
 		return nil

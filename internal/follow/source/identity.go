@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/follow/source/hosts"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
 // Identity names the database that the URL leads to, for as long as its server runs. It is not zero,
@@ -15,9 +16,17 @@ func (s *Source) Identity(ctx context.Context) (uint64, error) {
 	return s.identifyOn(ctx, "identifying the database", s.conns.With)
 }
 
-// Visit is Identity on a connection that it closes at once, so that the next node can have its turn.
+// Visit is Identity on a connection that it closes at once, so that the next node can have its turn. It fails
+// with ErrOldSetup if this node could never read the log.
 func (s *Source) Visit(ctx context.Context) (uint64, error) {
-	return s.identifyOn(ctx, "logging in", s.conns.Visit)
+	return s.identifyOn(ctx, "logging in", func(ctx context.Context, identify func(*pgx.Conn) error) error {
+		return s.conns.Visit(ctx, func(conn *pgx.Conn) error {
+			if err := identify(conn); err != nil {
+				return err
+			}
+			return setup.CheckEdition(ctx, conn)
+		})
+	})
 }
 
 func (s *Source) identifyOn(ctx context.Context, doing string, with func(context.Context, func(*pgx.Conn) error) error) (identity uint64, err error) {

@@ -71,14 +71,20 @@ func TestNothingQueuesBehindADump(t *testing.T) {
 	t.Parallel()
 	m := prepare(t, pgtest.Start(t).URL(), notes)
 	m.copy()
-	for _, name := range []string{"pg_dump", "backup"} {
+	for _, name := range []string{"pg_dump", "backup", "renamed_dump"} {
 		m.exec("CREATE TABLE " + name + " (a int)")
 		leader, worker := pgtest.Connect(t, m.ownerURL), pgtest.Connect(t, m.ownerURL)
 		lock := "BEGIN; LOCK " + name + " IN ACCESS SHARE MODE"
 		must(leader.Exec(t.Context(), "SET application_name = "+name+";"+lock))(t)
+		if name == "renamed_dump" {
+			must(leader.Exec(t.Context(), "SELECT FROM pg_extension"))(t)
+			var id uint32
+			check(t, worker.QueryRow(t.Context(), "SELECT $1::text::regclass::oid", name).Scan(&id))
+			wantEqual(t, "the tables that are left alone at the first look", staying(must(new(holders).look(t.Context(), m.source, []uint32{id}))(t)), []uint32{id})
+		}
 		p := &publisher{Source: open(t, Config{URL: m.ownerURL})}
 		must(p.pass(t.Context()))(t)
-		if name != "pg_dump" {
+		if name == "backup" {
 			time.Sleep(heldFor)
 		}
 

@@ -2,12 +2,14 @@ package source
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
@@ -49,4 +51,36 @@ func TestNodesThatLogInAtOnceStayWithinEightConnections(t *testing.T) {
 		return held >= tooMany
 	})
 	testkit.KnownBug(t, "promises-4", fmt.Errorf("the nodes hold %d connections", held))
+}
+
+func TestABusyTableWithoutAKeyIsPublished(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), "CREATE TABLE busy (n int)")
+	must(pgtest.Connect(t, m.ownerURL).Exec(t.Context(), "BEGIN; SELECT FROM busy"))(t)
+	m.copy()
+	var waits error
+	if m.table("busy").Publication == "" {
+		waits = errors.New("it waits for a moment in which no query uses it")
+	}
+	testkit.KnownBug(t, "known-48", waits)
+}
+
+func TestALaterSlotOfTheApplicationIsKeptUnderAnyName(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	m.exec("SELECT pg_create_logical_replication_slot('fanlight_audit_1', 'pgoutput')")
+	m.copy()
+	var dropped error
+	if m.ask("SELECT count(*) FROM pg_replication_slots WHERE slot_name = 'fanlight_audit_1'") == "0" {
+		dropped = errors.New("it was taken for a renamed database's")
+	}
+	testkit.KnownBug(t, "operator-undo-drops-foreign-slot", dropped)
+}
+
+func TestTheSetupWorksBesideAnImplicitCastFromTextArrays(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t).URL()
+	pgtest.Exec(t, db, "CREATE FUNCTION has_any(text[]) RETURNS bool LANGUAGE sql RETURN true; CREATE CAST (text[] AS bool) WITH FUNCTION has_any AS IMPLICIT")
+	_, err := setup.Install(t.Context(), db, setup.Options{})
+	testkit.KnownBug(t, "seeds-array-cast-fails-setup", err)
 }

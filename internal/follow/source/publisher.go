@@ -38,16 +38,6 @@ const (
 	firstPublishWait = 500 * time.Millisecond
 )
 
-// restoreUnderWay tests for a restore, which would fail to create a publication or to add a table that is there.
-//
-// One through psql has no name of its own. It starts by dropping things, and it has come near its end when it gives
-// Fanlight's functions their privileges. What another role's session is doing may be hidden.
-const restoreUnderWay = `EXISTS (
-	SELECT FROM pg_stat_activity, fanlight.needs_repair(only_creating => true) missing
-	WHERE datname = current_database() AND (application_name = 'pg_restore' OR application_name = 'psql'
-		AND coalesce(state <> 'idle' OR state_change > now() - interval '5 s', missing)
-		AND (SELECT proacl IS NULL OR missing AND query ~ '^(DROP (?!PUBLICATION)|ALTER TABLE (IF EXISTS )?ONLY )' FROM pg_proc WHERE oid = 'fanlight.repair'::regproc)))`
-
 // publisher keeps the publications as the view fanlight.coverage wants them. No answer depends on it:
 // a table that is not published whole is marked in the catalog, whatever the publisher does. So two
 // may run at once, and it keeps nothing that a successor would need.
@@ -65,6 +55,8 @@ type publisher struct {
 	// closing is set while others have rights on Fanlight's schema, and opened waits for the restore that gave those.
 	closing bool
 	opened  grantWatch
+	// sawRestore is set if the last pass did.
+	sawRestore bool
 	// seen has when each version of a table that is to be altered was first seen. It is nil before a first copy,
 	// which is no reaction to a migration.
 	seen map[string]time.Time
@@ -86,7 +78,7 @@ func (p *publisher) run(ctx context.Context, changes func() <-chan struct{}) {
 		} else {
 			next, pause = pause, min(2*pause, maxPublishPause)
 		}
-		if p.closing {
+		if p.closing || p.sawRestore {
 			next = min(next, grantsSettle)
 		}
 		p.rest(ctx, next, changed)
@@ -123,7 +115,7 @@ func (p *publisher) prepare(ctx context.Context) error {
 		switch late := time.Now().After(deadline); {
 		case done:
 			return nil
-		case late && p.missingSince.IsZero() && len(p.stuck) > 0:
+		case late && p.missingSince.IsZero() && len(p.stuck) > 0 && !errors.Is(err, errOptionsLost):
 			slog.Info("some tables cannot be published yet, and will be copied later", "tables", len(p.stuck), "error", err)
 			return nil
 		case late && err != nil:
@@ -137,18 +129,34 @@ func (p *publisher) prepare(ctx context.Context) error {
 
 // pass does what can be done now, and reports whether it found nothing to do.
 func (p *publisher) pass(ctx context.Context) (done bool, err error) {
+	var restoring bool
+	if _, err = p.pool.Exec(ctx, "SELECT fanlight.check_strangers()"); err == nil {
+		restoring, err = p.restoring(ctx)
+	}
+	if err != nil {
+		p.stuck = nil
+		return false, err
+	}
 	if p.config.Roles != nil {
 		_, err = p.pool.Exec(ctx, "SELECT fanlight.serve_roles($1)", p.config.Roles)
 	}
+	// A restore also gives tables their keys last. Without the options, the chores may have tables that are left out.
+	recallErr := p.recallOptions(ctx, restoring)
+	mayAdd := recallErr == nil && !restoring
+	if err = errors.Join(err, recallErr); mayAdd {
+		err = errors.Join(err, p.keepOptions(ctx))
+	}
 	var drop, identify, add, rekey []uint32
-	var restoring, trapped bool
+	var trapped, begun bool
 	if listErr := p.pool.QueryRow(ctx, `SELECT array_agg(id) FILTER (WHERE chore = 'drop'), array_agg(id) FILTER (WHERE chore = 'identify'),
 		array_agg(id) FILTER (WHERE chore <> 'drop'),
 		ARRAY(SELECT id FROM fanlight.overidentified), EXISTS (SELECT FROM fanlight.trapped), `+restoreUnderWay+`
-		FROM fanlight.chores()`).Scan(&drop, &identify, &add, &rekey, &trapped, &restoring); listErr != nil {
+		FROM fanlight.chores()`).Scan(&drop, &identify, &add, &rekey, &trapped, &begun); listErr != nil {
 		p.stuck = nil
 		return false, errors.Join(err, listErr)
 	}
+	restoring = restoring || begun
+	p.sawRestore = restoring
 	locks, heldErr := p.holders.look(ctx, p.Source, slices.Concat(rekey, add))
 	held := staying(locks)
 	unheld := func(tables []uint32) []uint32 {
@@ -157,15 +165,10 @@ func (p *publisher) pass(ctx context.Context) (done bool, err error) {
 	// What ends the refusal of a table's updates comes first.
 	err = errors.Join(err, heldErr, p.each(ctx, "identify_by_key", unheld(rekey), 1), p.each(ctx, "drop_tables", drop, publishBatch),
 		p.free(ctx, trapped), p.repair(ctx, restoring))
-	// A restore also gives tables their keys last.
-	if !restoring {
-		_, keepErr := p.pool.Exec(ctx, "SELECT fanlight.keep_options() FROM fanlight.check_release()")
-		if sqlState(keepErr) == statePrerequisiteUnmet { // The list of chores may have tables that are left out.
-			identify, add = nil, nil
-		}
+	if mayAdd && !restoring {
 		p.vacuums.consider(ctx, p.Source, add, identify, locks)
 		identify, settleErr := p.settled(ctx, identify)
-		err = errors.Join(err, keepErr, settleErr, p.each(ctx, "identify", unheld(identify), 1), p.each(ctx, "add_tables", add, publishBatch))
+		err = errors.Join(err, settleErr, p.each(ctx, "identify", unheld(identify), 1), p.each(ctx, "add_tables", add, publishBatch))
 	}
 	p.stuck = slices.Concat(drop, add, rekey)
 	return err == nil && len(p.stuck) == 0 && p.missingSince.IsZero(), err
@@ -232,7 +235,7 @@ func (p *publisher) each(ctx context.Context, function string, tables []uint32, 
 }
 
 // schemaIsOpen tests for what a restore has given to the holders of default privileges.
-const schemaIsOpen = `SELECT EXISTS (
+const schemaIsOpen = `SELECT EXISTS (SELECT FROM fanlight.planters()) OR EXISTS (
 	SELECT FROM (SELECT relacl FROM pg_class WHERE oid IN ('fanlight.control'::regclass, 'fanlight.lease'::regclass)
 		UNION ALL SELECT proacl FROM pg_proc WHERE oid = 'fanlight.repair'::regproc) objects, aclexplode(relacl)
 	WHERE privilege_type <> 'SELECT' AND grantee <> fanlight.publisher() AND pg_get_userbyid(grantee) <> ALL (fanlight.option('engine'))
@@ -267,7 +270,7 @@ func (p *publisher) repair(ctx context.Context, restoring bool) error {
 	}
 	if !missing {
 		p.missingSince = time.Time{}
-	} else if p.missingSince.IsZero() {
+	} else if p.missingSince.IsZero() || restoring {
 		p.missingSince = time.Now()
 	}
 	return nil

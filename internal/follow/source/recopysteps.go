@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fanlight/fanlight/internal/base/spool"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
@@ -63,9 +64,15 @@ func (r *recopier) readSmall(ctx context.Context, table *catalog.Table) (fence.S
 	return lastStep(table, found, ops...), err
 }
 
-// copyLarge sends rows while it reads. The read does not wait for that, so it holds those that are ahead compressed.
+// copyLarge sends rows while it reads. The read does not wait for that, so those that are ahead wait on disk.
 func (r *recopier) copyLarge(ctx context.Context, table *catalog.Table) error {
-	started, parts := time.Now(), queue.New[[]byte]()
+	started, parts := time.Now(), queue.New[*entry.Part]()
+	shelf := partShelf{room: r.source.maxHeldBytes}
+	if dir := r.source.config.Dir; dir != nil {
+		shelf.spool = spool.New(dir)
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
 	var found findings
 	var count atomic.Int64
 	both, copying := errgroup.WithContext(ctx)
@@ -76,7 +83,12 @@ func (r *recopier) copyLarge(ctx context.Context, table *catalog.Table) error {
 			count.Add(int64(len(rows)))
 			for steps := (len(rows) + stepRows - 1) / stepRows; steps > 0; steps-- {
 				run := rows[:len(rows)/steps]
-				_ = parts.Put(copying, 0, entry.NewPart(inserts(table.ID, run)).Bytes) // Without a size it cannot wait, or fail.
+				part, err := shelf.pack(inserts(table.ID, run))
+				if err != nil {
+					fail(err)
+					return
+				}
+				_ = parts.Put(copying, 0, part) // Without a size it cannot wait, or fail.
 				rows = rows[len(run):]
 			}
 		}})
@@ -86,8 +98,8 @@ func (r *recopier) copyLarge(ctx context.Context, table *catalog.Table) error {
 		return err
 	})
 	both.Go(func() error { return r.sendRows(copying, table, parts) })
-	if err := both.Wait(); err != nil {
-		return err
+	if err := both.Wait(); err != nil || ctx.Err() != nil {
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	if err := r.replay(ctx, table, found); err != nil {
 		return err
@@ -96,8 +108,23 @@ func (r *recopier) copyLarge(ctx context.Context, table *catalog.Table) error {
 	return nil
 }
 
+// partShelf keeps a copy's first parts in memory, and the others in a spool if it has one. Any goroutine may use it.
+type partShelf struct {
+	spool *spool.Spool
+	room  int
+	bytes atomic.Int64
+}
+
+func (s *partShelf) pack(ops []entry.Op) (*entry.Part, error) {
+	part := &entry.Part{Bytes: entry.NewPart(ops).Bytes}
+	if s.spool == nil || s.bytes.Add(int64(part.Size())) <= int64(s.room) {
+		return part, nil
+	}
+	return part.Shelve(s.spool)
+}
+
 // sendRows replaces what earlier attempts left by the rows of some parts, whose order does not matter.
-func (r *recopier) sendRows(ctx context.Context, table *catalog.Table, parts *queue.Queue[[]byte]) error {
+func (r *recopier) sendRows(ctx context.Context, table *catalog.Table, parts *queue.Queue[*entry.Part]) error {
 	ready, err := parts.Take(ctx)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
@@ -110,7 +137,7 @@ func (r *recopier) sendRows(ctx context.Context, table *catalog.Table, parts *qu
 	senders.SetLimit(stepsUnderWay)
 	for ; len(ready) > 0 && sending.Err() == nil; ready, _ = parts.Take(sending) {
 		for i := 0; i < len(ready) && sending.Err() == nil; i++ {
-			part := &entry.Part{Bytes: ready[i]}
+			part := ready[i]
 			ready[i] = nil
 			senders.Go(func() error {
 				ops, err := part.Ops()

@@ -51,3 +51,23 @@ func TestThePublisherLetsARestoreGiveItsPrivileges(t *testing.T) {
 		wantEqual(t, "anon's right after "+step.sql, m.ask("SELECT has_table_privilege('anon', 'fanlight.control', 'UPDATE')::int"), step.open)
 	}
 }
+
+func TestThePublisherWaitsOnlyForSessionsThatMayBeRestoring(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), "CREATE TABLE notes (id int PRIMARY KEY)")
+	const work = "BEGIN; LOCK notes IN SHARE MODE"
+	restore := pgtest.Connect(t, m.ownerURL)
+	must(restore.Exec(t.Context(), "DROP PUBLICATION fanlight, fanlight_by_index; COMMIT;"+work))(t)
+	p := &publisher{Source: m.source}
+	publications := func() string {
+		_, _ = p.pass(t.Context()) // Only what it leaves matters.
+		p.missingSince = p.missingSince.Add(-restoreGrace)
+		return m.ask("SELECT count(*) FROM pg_publication")
+	}
+	for range 3 {
+		wantEqual(t, "the publications during the restore", publications(), "0")
+	}
+	must(pgtest.Connect(t, m.ownerURL).Exec(t.Context(), work))(t)
+	check(t, restore.Close(t.Context()))
+	eventually(t, "the publications to be made", func() bool { return publications() == "2" })
+}

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -8,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/base/dburl"
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -91,5 +94,43 @@ func TestAStreamEndsWhenItsNameLeadsToAnotherServer(t *testing.T) {
 	eventually(t, "the stream to end", func() bool { _, err = m.stream.Next(t.Context()); return err != nil })
 	if !errors.Is(err, connect.ErrOtherServer) {
 		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestASettledReaderNoticesThatItsNameHasMoved(t *testing.T) {
+	t.Parallel()
+	for _, want := range []error{connect.ErrOtherServer, connect.ErrAstray} {
+		t.Run(want.Error(), func(t *testing.T) {
+			t.Parallel()
+			server := pgtest.Start(t)
+			m := prepare(t, server.URL(), notes)
+			successor := server.NewStandby(t)
+			if errors.Is(want, connect.ErrOtherServer) {
+				successor.Promote(t)
+			}
+			name, move := movingName(t, hostOf(t, m.engineURL))
+			m.followAt(name)
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			for range connect.ReaderPlaces { // No session goes idle, so the pool makes no login.
+				go func() {
+					for wait.Sleep(ctx, releasePoll) == nil {
+						_, _ = m.source.pool.Exec(ctx, "SELECT pg_sleep(0.05)")
+					}
+				}()
+			}
+			eventually(t, "the pool to fill", func() bool {
+				stat := m.source.pool.Stat()
+				return stat.TotalConns()-stat.ConstructingConns() == connect.ReaderPlaces
+			})
+			move(hostOf(t, successor.URL()))
+			var err error
+			for err == nil {
+				_, err = m.stream.Next(ctx)
+			}
+			if !errors.Is(err, want) && !errors.Is(err, dburl.ErrStandby) {
+				t.Errorf("the stream ended with %v", err)
+			}
+		})
 	}
 }

@@ -109,3 +109,15 @@ func TestANodeThatIsPausedBeforeItsLoginKeepsItsSeat(t *testing.T) {
 	check(t, m.source.Evict(ctx))
 	defer must(m.source.conns.Replicate(ctx))(t).Close(ctx)
 }
+
+func TestTwoSeatsThatHaveStalledDoNotKeepAllFromReading(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	for _, node := range []string{"a", "b"} {
+		must(pgtest.Connect(t, m.engineURL).Exec(t.Context(), "SET application_name = '"+connect.SeatPrefix+node+" log'"))(t)
+	}
+	eventually(t, "a third node to get a seat", func() bool {
+		conn, err := m.source.conns.Replicate(t.Context())
+		return err == nil && conn.Close(t.Context()) == nil
+	})
+}

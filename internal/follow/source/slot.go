@@ -15,6 +15,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
 // A connection that was closed or evicted takes a moment to let go of its slot.
@@ -116,11 +117,16 @@ var (
 	privateSlot = regexp.MustCompile(`^fanlight_private_[a-z0-9]{8}_[0-9]+$`)
 )
 
+// isOthersSlot tests for a slot_name that the first setup found, and that is the application's. It works without Fanlight's schema too.
+const isOthersSlot = `EXISTS (SELECT FROM pg_proc WHERE proname = 'option_others_slots' AND pronamespace = to_regnamespace('fanlight')
+	AND strpos(prosrc, concat('"', slot_name, '"')) > 0)`
+
 // listSlots gives the generations that have a slot, and the idle slots that a rename has left behind: this
 // database's under its former name, and those under this name of the database that had it before.
 func (s *Source) listSlots(ctx context.Context) (generations []uint64, orphans []string, err error) {
 	var name, database string
 	var active bool
+	var renamed []string
 	rows, _ := s.pool.Query(ctx, "SELECT slot_name::text, database::text, active FROM pg_replication_slots WHERE plugin = 'pgoutput'")
 	_, err = pgx.ForEachRow(rows, []any{&name, &database, &active}, func() error {
 		suffix, prefixed := strings.CutPrefix(name, s.slotPrefix)
@@ -129,12 +135,22 @@ func (s *Source) listSlots(ctx context.Context) (generations []uint64, orphans [
 		case named && here:
 			generations = append(generations, generation)
 		case active || s.config.Private:
-		case named, here && clusterSlot.MatchString(name) && !privateSlot.MatchString(name):
+		case named:
 			orphans = append(orphans, name)
+		case here && clusterSlot.MatchString(name) && !privateSlot.MatchString(name):
+			renamed = append(renamed, name)
 		}
 		return nil
 	})
-	return generations, orphans, err
+	if err == nil && len(renamed) > 0 {
+		err = s.conns.With(ctx, func(conn *pgx.Conn) error {
+			if setup.IsStandIn(conn.PgConn()) {
+				return nil
+			}
+			return conn.QueryRow(ctx, "SELECT array_agg(slot_name) FROM unnest($1::text[]) slot_name WHERE NOT "+isOthersSlot, renamed).Scan(&renamed)
+		})
+	}
+	return generations, append(orphans, renamed...), err
 }
 
 // dropThrough drops the slots of the generations up to last.
@@ -164,7 +180,7 @@ func (s *Source) drop(ctx context.Context, generations []uint64, names []string)
 	}
 	for _, name := range names {
 		err := whenReleased(ctx, func() error {
-			return s.asLogin(ctx, func(conn *pgx.Conn) error {
+			return s.conns.AsLogin(ctx, func(conn *pgx.Conn) error {
 				_, err := conn.Exec(ctx, "SELECT pg_drop_replication_slot($1)", name)
 				return err
 			})

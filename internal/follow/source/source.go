@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -23,6 +24,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/follow/source/silence"
 )
 
 const (
@@ -74,9 +76,13 @@ type Source struct {
 	slotPrefix string
 	conns      *connect.Connections
 	// pool is that of conns.
-	pool   *pgxpool.Pool
-	seals  decode.ClusterSeals
-	denial grantWatch
+	pool      *pgxpool.Pool
+	seals     decode.ClusterSeals
+	denial    grantWatch
+	options   optionsMemory
+	restorers restoreLatch
+	// racedReads has a tableRead's raced for each catalog.TableID.
+	racedReads sync.Map
 	// readTurns is set if each read of a table needs a watchdog.
 	readTurns *semaphore.Weighted
 	clearing  rate.Sometimes
@@ -86,6 +92,7 @@ type Source struct {
 	uncapped atomic.Bool
 	// waits has what holds up results, and notes what does not yet.
 	waits, notes board
+	refusal      atomic.Pointer[refusal]
 	// markedForFailover is what the last stream asked of its slot. standbyStalled has the next one go without that mark.
 	markedForFailover, standbyStalled atomic.Bool
 
@@ -94,6 +101,9 @@ type Source struct {
 	maxEarlyBytes int
 	maxHeldBytes  int
 	costlyBytes   int
+	// senderLimit is the first for a sender that seems busy, and sends nothing.
+	senderLimit    time.Duration
+	senderPatience silence.Patience
 
 	mu sync.Mutex
 	// slotHolder is the connection that a temporary slot lives in, between Copy and Stream.
@@ -109,7 +119,7 @@ type querier interface {
 // Open checks the URL. It does not connect.
 func Open(config Config) (*Source, error) {
 	id := strings.ToLower(rand.Text()[:8])
-	s := &Source{config: config}
+	s := &Source{config: config, senderLimit: 2 * silence.WorkLimit}
 	s.seals = decode.NewClusterSeals(config.Secret, config.AlternateSecret)
 	s.maxEarlyBytes, s.maxHeldBytes, s.costlyBytes = maxEarlyBytes, maxHeldBytes, costlyBytes
 	conns, err := connect.Open(connect.Config{

@@ -25,7 +25,7 @@ func (s *Source) StandBy(ctx context.Context) {
 		return
 	}
 	s.clearing.Do(func() {
-		_ = s.asLogin(ctx, func(conn *pgx.Conn) error { // The next call tries again.
+		_ = s.conns.AsLogin(ctx, func(conn *pgx.Conn) error { // The next call tries again.
 			_, err := conn.Exec(ctx, clearSpare, s.conns.Name)
 			return err
 		})

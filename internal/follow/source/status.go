@@ -87,7 +87,7 @@ func (st *Stream) keepTables(ctx context.Context) {
 	s := st.source
 	st.recopier, st.guard = newRecopier(s, st.fence), &confirmGuard{passed: make(chan struct{}, 1)}
 	st.running.Go(func() { st.recopier.run(ctx) })
-	st.running.Go(func() { st.guard.run(ctx, s.pool, &st.confirmed) })
+	st.running.Go(func() { st.guard.run(ctx, s.pool, &st.confirmed, &s.waits) })
 	if !s.config.Private {
 		changes := func() <-chan struct{} { _, changed := st.fence.Catalog(); return changed }
 		st.running.Go(func() { (&publisher{Source: s}).run(ctx, changes) })
@@ -96,14 +96,16 @@ func (st *Stream) keepTables(ctx context.Context) {
 		st.repeat(ctx, "move the slot's restart point", markEvery, s.markRestartPoint)
 		st.repeat(ctx, "read the slot's cap", sweepEvery, s.checkCap)
 		st.repeat(ctx, "look at the URL's other servers", hosts.CheckEvery, st.tendOtherServers)
-		st.repeat(ctx, "look at a server that is back", hosts.ReturnEvery, st.tendReturnedServers)
+		st.running.Go(func() { st.watchOtherServers(ctx) })
+		st.running.Go(func() { st.stop(s.conns.WatchAddress(ctx)) })
 	}
 }
 
 // watch notices a connection that died without a sign. Silence alone proves nothing, since a sender
 // may be busy with a large transaction for any length of time. But a primary that hears no reports
 // ends its sender, and then the slot shows as unused. And a sender that is not busy replies when asked.
-// That must fail twice running, because this process or the primary may have been paused.
+// That must fail twice running, because this process or the primary may have been paused. A sender that seems busy
+// and sends not even a keepalive may be stopped, and gets a limit that grows.
 func (st *Stream) watch(ctx context.Context) error {
 	for unanswered := false; wait.Sleep(ctx, quietLimit) == nil; {
 		if st.heard.Swap(false) {
@@ -114,9 +116,12 @@ func (st *Stream) watch(ctx context.Context) error {
 		slot, err := st.source.Slot(askCtx, st.generation)
 		silent := err == nil && st.socket.silence() > silenceLimit && st.senderWaits(askCtx, "WalSender%")
 		cancel()
-		switch {
+		switch limit := st.source.senderPatience.Stretch(st.source.senderLimit); {
 		case err == nil && !slot.Active:
 			return errAbandoned
+		case st.socket.silence() > limit:
+			st.source.senderPatience.Outlast(limit)
+			return errSilent
 		case unanswered && silent && st.socket.silence() > silenceLimit+quietLimit:
 			return errSilent
 		}
@@ -129,7 +134,7 @@ func (st *Stream) watch(ctx context.Context) error {
 func (st *Stream) senderWaits(ctx context.Context, event string) (waits bool) {
 	const sql = "SELECT EXISTS (SELECT FROM pg_stat_activity JOIN pg_replication_slots ON pid = active_pid " +
 		"WHERE slot_name = $1 AND wait_event LIKE $2)"
-	return st.fence == nil || st.source.asLogin(ctx, func(conn *pgx.Conn) error {
+	return st.fence == nil || st.source.conns.AsLogin(ctx, func(conn *pgx.Conn) error {
 		return conn.QueryRow(ctx, sql, st.source.slotName(st.generation), event).Scan(&waits)
 	}) == nil && waits
 }

@@ -107,8 +107,9 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 	if err != nil {
 		stop(err)
 		unpin()
-		return nil, explain("opening the log", err)
+		return nil, s.noteOutcome(explain("opening the log", err))
 	}
+	s.conns.Hosts.Saw(server, slot.Head)
 	socket := connect.Socket(conn.Conn).(*pacedConn)
 	st := &Stream{
 		source: s, server: server, generation: generation, start: slot.Confirmed, conn: conn, socket: socket, holdback: socket.holdBack(),
@@ -190,7 +191,7 @@ func (s *Source) startReplication(ctx context.Context, generation uint64, skip, 
 	if startErr != nil {
 		return nil, slot, startErr
 	}
-	hijacked, err := conn.Hijack()
+	hijacked, err := connect.Hijack(conn)
 	return hijacked, slot, err
 }
 
@@ -231,7 +232,7 @@ func (st *Stream) Next(ctx context.Context) ([]*entry.Entry, error) {
 	if st.recopier != nil && err == nil {
 		err = st.recopier.observe(entries)
 	}
-	return entries, explain("reading the log", err)
+	return entries, st.source.noteOutcome(explain("reading the log", err))
 }
 
 // Time has the stream note its stages from now on.

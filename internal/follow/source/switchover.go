@@ -9,6 +9,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/choice"
 	"github.com/fanlight/fanlight/internal/follow/source/connect"
 )
 
@@ -23,16 +24,19 @@ var errShutDown = errors.New("the database has shut down")
 
 // dropSlots drops nothing on a server that has been promoted meanwhile. No node reads a standby's log. PostgreSQL
 // keeps its own copies of slots to itself. The name to fill in is the stream's slot, which a tool for failovers may keep
-// on standbys. That one goes only if it bars PostgreSQL's copy, or if nothing moves it. Versions before 17 lack those columns.
+// on standbys. That one goes only if it has not passed the position to fill in, if it bars PostgreSQL's copy, or if nothing moves it.
+// Versions before 17 lack those columns.
 var dropSlots = `SET search_path = pg_catalog; SET ROLE NONE;
 	SELECT slot_name, pg_drop_replication_slot(slot_name) FROM pg_replication_slots s, to_jsonb(s) slot
-	WHERE pg_is_in_recovery() AND database = current_database() AND NOT active AND slot_name ~ '` + clusterSlot.String() + `'
-		AND slot ->> 'synced' IS DISTINCT FROM 'true' AND (slot_name <> '%s' OR current_setting('sync_replication_slots', true) = 'on'
-			OR timestamptz_in(textout(slot ->> 'inactive_since'), 0, -1) < now() - interval '5 min')`
+	WHERE pg_is_in_recovery() AND database = current_database() AND NOT active AND slot_name ~ '` + clusterSlot.String() + `' AND NOT ` + isOthersSlot + `
+		AND slot ->> 'synced' IS DISTINCT FROM 'true' AND (slot_name <> '%[1]s' OR confirmed_flush_lsn <= '%[2]s'
+			OR current_setting('sync_replication_slots', true) = 'on'
+			OR timestamptz_in(textout(slot ->> 'inactive_since'), 0, -1) < now() - interval '5 min');
+	SELECT slot_name FROM pg_replication_slots s WHERE slot_name = '%[1]s' AND to_jsonb(s) ->> 'synced' IS DISTINCT FROM 'true'`
 
 // awaitShutdown keeps the socket of a stream that has ended open, if its server is shutting down. The server ends
-// all other sessions before its senders, and that usually ends the stream first. Only the sender's last word lets
-// nodes follow a switchover by themselves.
+// all other sessions before its senders, and that usually ends the stream first. The sender's last word lets nodes
+// follow a switchover even where the promoted server does not show them the end of the old log.
 func (st *Stream) awaitShutdown(connected context.Context) {
 	if st.source.conns.Hosts.Several() && connected.Err() == nil && st.source.conns.Hosts.Stopping(st.server.Host) {
 		_ = wait.Sleep(connected, shutdownWait) // The socket's end cuts it short.
@@ -62,14 +66,13 @@ func (st *Stream) tendOtherServers(ctx context.Context, generation uint64) error
 	if !s.conns.Hosts.Several() {
 		return nil
 	}
-	standbys, err := s.conns.Hosts.Check(ctx, st.server, st.conn.Conn.RemoteAddr())
+	standbys, err := st.checkOtherServers(ctx)
 	if err != nil {
-		st.stop(err)
 		return err
 	}
 	var notes []string
-	for _, host := range standbys {
-		note, hostErr := s.tendStandby(ctx, host, s.slotName(generation))
+	for _, standby := range standbys {
+		note, hostErr := s.tendStandby(ctx, standby, st.server.Number, s.slotName(generation))
 		if err = errors.Join(err, hostErr); note != "" {
 			notes = append(notes, note)
 		}
@@ -78,28 +81,51 @@ func (st *Stream) tendOtherServers(ctx context.Context, generation uint64) error
 	return err
 }
 
-func (st *Stream) tendReturnedServers(ctx context.Context, generation uint64) error {
-	if !st.source.conns.Hosts.Returned(ctx) {
-		return nil
+func (st *Stream) checkOtherServers(ctx context.Context) (standbys []choice.Server, err error) {
+	if standbys, err = st.source.conns.Hosts.Check(ctx, st.server, st.conn.Conn.RemoteAddr()); err != nil {
+		st.stop(err)
 	}
-	return st.tendOtherServers(ctx, generation)
+	return standbys, err
 }
 
-// tendStandby gives its failoverNote.
-func (s *Source) tendStandby(ctx context.Context, host, slot string) (note string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, connect.Timeout)
+// watchOtherServers ends the stream at once when another of the URL's servers begins to take writes.
+func (st *Stream) watchOtherServers(ctx context.Context) {
+	if list := st.source.conns.Hosts; list.Several() {
+		list.Watch(ctx, st.server, st.conn.Conn.RemoteAddr(), func() { _, _ = st.checkOtherServers(ctx) }) // The stream gives the error.
+	}
+}
+
+// tendStandby gives its failoverNote. The timeline is the primary's.
+func (s *Source) tendStandby(ctx context.Context, standby choice.Server, timeline uint64, slot string) (note string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*connect.Timeout)
 	defer cancel()
-	conn, err := s.conns.Hosts.LogIn(ctx, host)
+	conn, err := s.conns.Hosts.LogIn(ctx, standby.Host)
 	if err != nil {
 		return "", err
 	}
 	defer conn.Close(ctx)
-	results, err := conn.Exec(ctx, fmt.Sprintf(dropSlots, slot)).ReadAll()
+	drop := func(before lsn.Position) (spared bool, err error) {
+		results, err := conn.Exec(ctx, fmt.Sprintf(dropSlots, slot, before)).ReadAll()
+		if err != nil {
+			return false, err
+		}
+		for _, row := range results[len(results)-2].Rows {
+			slog.Info("dropped a slot that was left on a former primary", "host", standby.Host, "slot", string(row[0]))
+		}
+		return len(results[len(results)-1].Rows) > 0, nil
+	}
+	spared, err := drop(0)
+	if spared && timeline > 1 { // One that never reached this timeline is the former primary's own.
+		var start lsn.Position
+		if start, err = s.conns.Hosts.TimelineStart(ctx, standby, timeline); err == nil {
+			_, err = drop(start)
+		}
+		if err != nil {
+			return standby.Host + " keeps log for the slot " + slot + ". Drop it there, unless your tool for failovers keeps it moving.", err
+		}
+	}
 	if err != nil {
 		return "", err
 	}
-	for _, row := range results[len(results)-1].Rows {
-		slog.Info("dropped a slot that was left on a former primary", "host", host, "slot", string(row[0]))
-	}
-	return s.failoverNote(ctx, conn, host, slot)
+	return s.failoverNote(ctx, conn, standby.Host, slot)
 }

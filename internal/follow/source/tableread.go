@@ -21,6 +21,9 @@ import (
 // yieldPoll is how long a read can keep a migration waiting, and the application behind that.
 const yieldPoll = 50 * time.Millisecond
 
+// patientReads is how many reads of a table give way before concurrent indexes must wait. A series of those would keep it stale.
+const patientReads = 2
+
 var (
 	// errRaced means that a migration has the table, wants it, or has changed it since it was described.
 	errRaced = errors.New("a migration came between")
@@ -31,13 +34,15 @@ var (
 )
 
 // tableRead reads all rows of one of PostgreSQL's tables at one snapshot. It goes at full speed, so that
-// its lock and its snapshot are held only briefly, and gives way to anyone who wants the table to itself.
+// its lock and its snapshot are held only briefly, and gives way to anyone who waits for either.
 type tableRead struct {
 	table *catalog.Table
 	// exported, if set, is the snapshot to read at. Otherwise the read takes its own.
 	exported string
 	// maxBytes is zero for no limit.
 	maxBytes int64
+	// raced counts the table's reads that have given way since the last whole one.
+	raced int
 	chunking
 	take func([]value.Row)
 }
@@ -53,11 +58,19 @@ type findings struct {
 // read gives the rows to take. After an error, take may have had some of the rows.
 func (s *Source) read(ctx context.Context, t tableRead) (findings, error) {
 	rows := newDecoding(t.table, t.chunking, t.take)
+	if raced, ok := s.racedReads.Load(t.table.ID); ok {
+		t.raced = raced.(int)
+	}
 	var found findings
 	err := s.withWatchdog(ctx, func(watch func(*pgconn.PgConn)) (err error) {
 		found, err = s.readText(ctx, t, rows, watch)
 		return err
 	})
+	if errors.Is(err, errRaced) {
+		s.racedReads.Store(t.table.ID, t.raced+1)
+	} else if err == nil {
+		s.racedReads.Delete(t.table.ID)
+	}
 	return found, rows.finish(err)
 }
 
@@ -67,8 +80,9 @@ func (s *Source) readText(ctx context.Context, t tableRead, rows *decoding, watc
 	defer watcher.Wait()
 	reading, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	watcher.Go(func() { stop(s.awaitRival(ctx, reading, t.table.ID)) })
 	err = s.pool.AcquireFunc(reading, func(conn *pgxpool.Conn) error {
+		pid := conn.Conn().PgConn().PID()
+		watcher.Go(func() { stop(s.awaitRival(ctx, reading, pid, t.raced < patientReads)) })
 		found, err = t.run(reading, conn.Conn(), rows, watch)
 		if err != nil && conn.Conn().IsClosed() { // The server may have ended a read that stalled.
 			err = errors.Join(errCut, err)
@@ -85,13 +99,14 @@ func (s *Source) readText(ctx context.Context, t tableRead, rows *decoding, watc
 	return found, err
 }
 
-// awaitRival returns errRaced when someone waits to lock out the table's readers, or nil after the read.
-func (s *Source) awaitRival(ctx, reading context.Context, id catalog.TableID) error {
-	const sql = "SELECT EXISTS (SELECT FROM pg_locks JOIN pg_database d ON d.oid = database " +
-		"WHERE datname = current_database() AND relation = $1 AND mode = 'AccessExclusiveLock' AND NOT granted)"
+// awaitRival returns errRaced when someone waits for a session's lock, or with forIndexes for its snapshot, as an index
+// that is built concurrently does. It returns nil after the read.
+func (s *Source) awaitRival(ctx, reading context.Context, pid uint32, forIndexes bool) error {
+	const sql = "SELECT EXISTS (SELECT FROM pg_locks WHERE CASE WHEN NOT granted AND (mode = 'AccessExclusiveLock' OR locktype = 'virtualxid' AND $2) " +
+		"AND locktype <> 'tuple' THEN $1 = ANY (pg_blocking_pids(pid)) END)"
 	for wait.Sleep(reading, yieldPoll) == nil {
 		var waits bool
-		if err := s.pool.QueryRow(ctx, sql, uint32(id)).Scan(&waits); err != nil {
+		if err := s.pool.QueryRow(ctx, sql, pid, forIndexes).Scan(&waits); err != nil {
 			return err
 		}
 		if waits {

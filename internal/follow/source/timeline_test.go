@@ -9,6 +9,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/choice"
+	"github.com/fanlight/fanlight/internal/follow/source/hosts"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
@@ -176,16 +177,61 @@ func TestTheReaderOfADrillNoticesThatThePrimaryIsBack(t *testing.T) {
 	_ = p.streamEnd()
 	p.second.Promote(t)
 	p.wantAt(s, p.second)
-	drill, _ := s.conns.Hosts.Chosen()
-	look := func() error {
-		_, err := s.conns.Hosts.Check(t.Context(), drill, &net.TCPAddr{})
-		return err
-	}
-	check(t, look())
-	wantEqual(t, "whether the stopped primary is back", s.conns.Hosts.Returned(t.Context()), false)
+	p.ownerURL = p.second.URL()
+	p.read(s)
 	p.first.Restart(t)
-	eventually(t, "the primary to be back", func() bool { return s.conns.Hosts.Returned(t.Context()) })
-	eventually(t, "the choice to be withdrawn", func() bool { return errors.Is(look(), choice.ErrUndecided) })
+	p.wantPromptEnd()
+}
+
+// wantPromptEnd is for a stream that has just been opened, and so has had its regular look at the other hosts.
+func (p pair) wantPromptEnd() {
+	p.t.Helper()
+	began := time.Now()
+	if err := p.streamEnd(); !errors.Is(err, choice.ErrUndecided) || time.Since(began) > hosts.CheckEvery/2 {
+		p.t.Errorf("the stream ended after %v with %v", time.Since(began), err)
+	}
+}
+
+func TestASwitchoverWhileNoStreamIsOpenNeedsNoCommand(t *testing.T) {
+	p := newPair(t)
+	s := p.follower()
+	p.awaitStandby()
+	p.first.Stop(t)
+	p.second.Promote(t)
+	p.wantAt(p.restarted(s), p.second)
+}
+
+func (p pair) awaitStandby() {
+	eventually(p.t, "the standby to get the log", func() bool { return p.ask("SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming'") == "1" })
+}
+
+func TestAnEarlierShutdownIsNoSwitchover(t *testing.T) {
+	p := newPair(t)
+	s := p.follower()
+	peer := p.restarted(s)
+	p.awaitStandby()
+	p.first.Stop(t)
+	p.second.Stop(t)
+	p.first.Restart(t)
+	p.wantAt(s, p.first)
+	peer.LearnTimeline(s.Timeline())
+	p.first.Stop(t)
+	p.second.Restart(t)
+	p.second.Promote(t)
+	wantUndecided(t, peer, p.host(p.second))
+}
+
+func TestAHostThatRefusesTheLoginMayBeThePrimary(t *testing.T) {
+	p := newPair(t)
+	s := p.follower()
+	p.second.Promote(t)
+	pgtest.Exec(t, p.second.URL(), "ALTER ROLE fanlight_postgres NOLOGIN")
+	s = p.restarted(s)
+	wantUndecided(t, s, p.host(p.first))
+	p.name(s, p.first)
+	p.wantAt(p.restarted(s), p.first)
+	pgtest.Exec(t, p.second.URL(), "ALTER ROLE fanlight_postgres LOGIN")
+	wantUndecided(t, p.restarted(s), p.host(p.first), p.host(p.second))
 }
 
 // The server ends the reader's other sessions first, and the reader may close its stream for that.
@@ -250,9 +296,7 @@ func TestTheReaderStopsWhenAnotherHostTakesWrites(t *testing.T) {
 	p.wantAt(peer, p.first)
 	p.read(s)
 	p.second.Promote(t)
-	if err := p.streamEnd(); !errors.Is(err, choice.ErrUndecided) {
-		t.Errorf("the stream ended with %v", err)
-	}
+	p.wantPromptEnd()
 	wantUndecided(t, s, p.host(p.first), p.host(p.second))
 
 	p.second.Stop(t) // The promotion stays known, also to a node that did not see it.

@@ -95,6 +95,8 @@ type Commit struct {
 	// key it changed, or whose copy it began or ended, or in which it changed too many rows to list.
 	// What was derived from them must be read again. A table with a key may gain columns without that.
 	Reshaped []catalog.TableID
+	// UnlistedBytes is about what the tables hold for the changes that are not in Changes.
+	UnlistedBytes int
 	// Groups, if set, is Changes in a form that is quicker to route: see match.Forecast. It is never stored.
 	Groups any
 }

@@ -120,6 +120,17 @@ func (p *Part) take() ([]Op, error) {
 	return p.decode()
 }
 
+// Repack lets go of the ops, which are then unpacked again when they are needed.
+func (p *Part) Repack() { p.ops.Store(nil) }
+
+// Peek gives the ops, and leaves the part as it is.
+func (p *Part) Peek() ([]Op, error) {
+	if ops := p.ops.Load(); ops != nil {
+		return *ops, nil
+	}
+	return p.decode()
+}
+
 // Ops unpacks the part, unless that has been done.
 func (p *Part) Ops() ([]Op, error) {
 	if ops := p.ops.Load(); ops != nil {

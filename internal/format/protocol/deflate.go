@@ -62,7 +62,7 @@ func DeflateFrame(frame []byte) []byte {
 }
 
 // AllowDeflate lets messages be compressed. Before it keeps the bytes that one unpacks to, the reader
-// tells grown of them, which may wait or fail.
+// tells grown of them, which may wait or fail. It tells of zero before it begins.
 func (r *MessageReader) AllowDeflate(grown func(bytes int) error) { r.grown = grown }
 
 // Some payloads grow when they are compressed, though by less than this share and these bytes.
@@ -80,6 +80,9 @@ func (r *MessageReader) isDeflated(header *ws.Header, state ws.State) bool {
 // inflate replaces the payload in dst[start:] by up to limit bytes of its message. It unpacks no more than that,
 // so a small payload cannot take much time or memory. cut is ErrTooLong if the payload is not whole.
 func (r *MessageReader) inflate(dst []byte, start, limit int, cut error) ([]byte, error) {
+	if refusal := r.grown(0); refusal != nil {
+		return dst[:start], refusal
+	}
 	var source io.Reader = bytes.NewReader(dst[start:])
 	if cut == nil {
 		source = io.MultiReader(source, strings.NewReader(flushMark+finalBlock))

@@ -71,7 +71,7 @@ func NewError(code sqlerr.Code, message string, retryAfter time.Duration) *Error
 	if retryAfter > 0 {
 		retryAfter += rand.N(retryAfter/2 + 1)
 	}
-	return &Error{Code: string(code), Message: message, RetryAfter: retryAfter}
+	return &Error{Code: string(code), Message: sqlerr.Shorten(message), RetryAfter: retryAfter}
 }
 
 func (e *Error) Error() string { return e.Message + " (SQLSTATE " + e.Code + ")" }

@@ -70,11 +70,7 @@ func find(t testing.TB) string {
 			return path
 		}
 	}
-	const missing = "this test needs Chromium on the PATH, or its path in FANLIGHT_TEST_BROWSER"
-	if os.Getenv("CI") != "" {
-		t.Fatal(missing)
-	}
-	t.Skip(missing)
+	testkit.Lacks(t, "Chromium on the PATH, or its path in FANLIGHT_TEST_BROWSER")
 	return ""
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/serve/auth"
@@ -30,6 +31,9 @@ type user struct {
 	Cleared bool   `json:"cleared"`
 	Skill   string `json:"skill,omitempty"`
 }
+
+// String is the user's name on the page.
+func (u user) String() string { return fmt.Sprint(strings.ToUpper(u.Kind[:1]), u.Kind[1:], " ", u.ID) }
 
 var users = []user{
 	{ID: 10, Kind: "dispatcher", Region: 1},
@@ -53,6 +57,8 @@ type request struct {
 	User  int    `json:"user"`
 	Job   int64  `json:"job,string"`
 	Skill string `json:"skill"`
+	// Assignee is who is to get the job.
+	Assignee int `json:"assignee"`
 	// Status is the job's as the visitor saw it.
 	Status string `json:"status"`
 	Node   int    `json:"node"`
@@ -87,12 +93,20 @@ func (a action) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // forUser makes an action that needs one of the demo's users.
 func forUser(do func(context.Context, user, request) (any, error)) action {
 	return func(ctx context.Context, r request) (any, error) {
-		i := slices.IndexFunc(users, func(u user) bool { return u.ID == r.User })
-		if i < 0 {
-			return nil, refuse("the demo has no user %d", r.User)
+		u, err := findUser(r.User)
+		if err != nil {
+			return nil, err
 		}
-		return do(ctx, users[i], r)
+		return do(ctx, u, r)
 	}
+}
+
+func findUser(id int) (user, error) {
+	i := slices.IndexFunc(users, func(u user) bool { return u.ID == id })
+	if i < 0 {
+		return user{}, refuse("the demo has no user %d", id)
+	}
+	return users[i], nil
 }
 
 func (d *Demo) actions() map[string]action {
@@ -108,9 +122,7 @@ func (d *Demo) actions() map[string]action {
 			return auth.Sign(d.cluster.JWTSecret, claims)
 		}),
 		"create": forUser(d.createJob),
-		"assign": forUser(func(ctx context.Context, u user, r request) (any, error) {
-			return d.write(ctx, "UPDATE jobs SET status = 'assigned', assignee_id = $1 WHERE id = $2 AND status = 'open' AND (NOT confidential OR $3)", u.ID, r.Job, u.Cleared)
-		}),
+		"assign": forUser(d.assignJob),
 		"advance": forUser(func(ctx context.Context, u user, r request) (any, error) {
 			return d.write(ctx, "UPDATE jobs SET status = CASE status WHEN 'assigned' THEN 'started' ELSE 'done' END WHERE assignee_id = $1 AND id = $2 AND status = $3", u.ID, r.Job, r.Status)
 		}),
@@ -128,9 +140,36 @@ func (d *Demo) createJob(ctx context.Context, u user, r request) (any, error) {
 	if choices == nil {
 		return nil, refuse("the demo has no skill %q", r.Skill)
 	}
+	if err := d.checkAccess(ctx, u, u.Region); err != nil {
+		return nil, err
+	}
 	customer := (u.Region-1)*customersPerRegion + 1 + rand.N(customersPerRegion)
 	return d.write(ctx, `INSERT INTO jobs (region_id, customer_id, skill, priority, title, price, due_at)
 		VALUES ($1, $2, $3, 1, $4, $5, now() + interval '4 hours')`, u.Region, customer, r.Skill, choices[rand.N(len(choices))], 80+rand.N(300))
+}
+
+func (d *Demo) assignJob(ctx context.Context, u user, r request) (any, error) {
+	assignee, err := findUser(r.Assignee)
+	if err != nil {
+		return nil, err
+	}
+	for _, party := range []user{u, assignee} {
+		if err := d.checkAccess(ctx, party, u.Region); err != nil {
+			return nil, err
+		}
+	}
+	return d.write(ctx, `UPDATE jobs SET status = 'assigned', assignee_id = $1
+		WHERE id = $2 AND region_id = $3 AND status = 'open' AND (NOT confidential OR $4)`, assignee.ID, r.Job, u.Region, assignee.Cleared)
+}
+
+// checkAccess guards a write. The backend writes as the tables' owner, whom no policy binds.
+func (d *Demo) checkAccess(ctx context.Context, u user, region int) error {
+	const member = "SELECT EXISTS (SELECT FROM region_members WHERE user_id = $1 AND region_id = $2 AND active)"
+	var allowed bool
+	if err := d.db.QueryRow(ctx, member, u.ID, region).Scan(&allowed); err != nil || allowed {
+		return err
+	}
+	return refuse("%s has no access to region %d.", u, region)
 }
 
 // written is what a page needs to wait for its own write.

@@ -20,10 +20,7 @@ func Require(t testing.TB) {
 	t.Helper()
 	for _, program := range []string{"node", "npm"} {
 		if _, err := exec.LookPath(program); err != nil {
-			if os.Getenv("CI") == "true" {
-				t.Fatal(err)
-			}
-			t.Skipf("this test needs Node.js 20 or later, and there is no %s on the PATH", program)
+			testkit.Lacks(t, "Node.js 20 or later, and there is no "+program+" on the PATH")
 		}
 	}
 }

@@ -217,6 +217,9 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 	return group.Wait()
 }
 
+// Address is the node's peer address, which is its name in the dashboard and in every node's log.
+func (n *Node) Address() string { return n.peer }
+
 // Running reports whether the node was started by this cluster, and has not ended.
 func (n *Node) Running() bool {
 	select {

@@ -41,7 +41,7 @@ func StartWithExtensions(t testing.TB) *Server {
 	t.Helper()
 	programs := os.Getenv("FANLIGHT_TEST_EXTENDED_POSTGRES_BIN")
 	if programs == "" {
-		t.Skip("set FANLIGHT_TEST_EXTENDED_POSTGRES_BIN to the programs of a PostgreSQL that has PostGIS and pgvector")
+		testkit.Lacks(t, "a PostgreSQL that has PostGIS and pgvector, with its programs in FANLIGHT_TEST_EXTENDED_POSTGRES_BIN")
 	}
 	return start(t, programs, nil)
 }

@@ -239,8 +239,8 @@ func (s *Session) Setting(name string) (string, bool) {
 	case "is_superuser":
 		return onOrOff(s.mustBeSuperuser("") == nil), true
 	}
-	text, ok := s.settings.now[name]
-	return text, ok
+	_, ok := s.defaults[name]
+	return s.settings.now[name], ok
 }
 
 // set changes a parameter. A nil text resets it.
@@ -254,6 +254,10 @@ func (s *Session) set(name string, text *string, local bool) (err error) {
 		if accepted, err = s.accept(name, *text); err != nil {
 			return err
 		}
+	}
+	if _, known := s.defaults[name]; !known { // No rollback or reset forgets a custom name.
+		s.defaults = maps.Clone(s.defaults)
+		s.defaults[name] = ""
 	}
 	next := settings{maps.Clone(s.settings.now), s.settings.lasting}
 	if next.now[name] = accepted; !local {

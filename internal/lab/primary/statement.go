@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"strconv"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -194,55 +193,4 @@ func (s *Session) run(st *Statement, call txn.Call) (txn.Result, error) {
 		err = cmp.Or(context.Cause(s.running), err)
 	}
 	return result, err
-}
-
-func (s *Session) utility(st *Statement) (result Result, err error) {
-	switch n := st.node.GetNode().(type) {
-	case nil:
-	case *pg.Node_TransactionStmt:
-		result.Tag, err = s.control(n.TransactionStmt)
-	case *pg.Node_VariableSetStmt:
-		result.Tag, err = s.setStatement(n.VariableSetStmt)
-	case *pg.Node_VariableShowStmt:
-		text, ok := s.Setting(n.VariableShowStmt.Name)
-		if !ok {
-			return result, unknownSetting(n.VariableShowStmt.Name)
-		}
-		result = Result{txn.Result{Count: 1, Columns: st.Columns, Rows: []value.Row{value.NewRow(value.Text(text))}, Output: []int{0}}, "SHOW"}
-	case *pg.Node_DeallocateStmt:
-		result.Tag, err = s.deallocate(n.DeallocateStmt)
-	case *pg.Node_DiscardStmt:
-		if result.Tag = strings.Replace(n.DiscardStmt.Target.String(), "_", " ", 1); n.DiscardStmt.Target == pg.DiscardMode_DISCARD_ALL {
-			clear(s.prepared)
-			clear(s.currval)
-			s.restore(settings{s.defaults, s.defaults})
-		}
-	case *pg.Node_VacuumStmt: // There is nothing to clean or to measure.
-		if result.Tag = "ANALYZE"; n.VacuumStmt.IsVacuumcmd {
-			result.Tag = "VACUUM"
-		}
-	case *pg.Node_CheckPointStmt:
-		if result.Tag, err = "CHECKPOINT", s.mustBeSuperuser("execute CHECKPOINT"); err == nil {
-			err = s.db.storage.Checkpoint()
-		}
-	case *pg.Node_TruncateStmt:
-		if result.Tag, err = "TRUNCATE TABLE", cmp.Or(s.mayWrite(), s.checkSearchPath()); err == nil {
-			err = s.tx.Truncate(s.running, s.role(), st.node)
-		}
-	default:
-		if err = cmp.Or(s.mayWrite(), s.checkSearchPath()); err == nil {
-			result.Tag, err = s.tx.Define(s.running, s.role(), st.node)
-		}
-	}
-	return result, err
-}
-
-func (s *Session) deallocate(stmt *pg.DeallocateStmt) (tag string, err error) {
-	if stmt.Isall {
-		clear(s.prepared)
-		return "DEALLOCATE ALL", nil
-	}
-	_, err = s.Prepared(stmt.Name)
-	s.Deallocate(stmt.Name)
-	return "DEALLOCATE", err
 }

@@ -111,3 +111,11 @@ func TestCopyIsOneStatementWhateverItsLineEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestSkipLockedNeverWaitsOnATableWithoutAKey(t *testing.T) {
+	db := open(t, vfs.NewMemory())
+	const pick = "SET lock_timeout = '10s'; SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"
+	expect(t, db, "CREATE TABLE jobs (id int); INSERT INTO jobs VALUES (1), (2)", "", pick, "1")
+	number(t, connect(t, db), "BEGIN; "+pick)
+	expect(t, db, pick, "0A000")
+}

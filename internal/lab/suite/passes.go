@@ -21,6 +21,8 @@ type pass struct {
 	flags map[string][]string
 	// postgres names a variable with the directory of other server programs than the usual.
 	postgres string
+	// last puts its jobs behind all others.
+	last bool
 }
 
 // selection picks tests by two patterns. The first must match the package's whole path.
@@ -53,7 +55,7 @@ var suites = map[string][]*pass{
 	}},
 	"full": {{
 		name: "race", build: build{race: true, tags: "invariants"},
-		tests: []selection{all(".*")},
+		tests: []selection{all(".*")}, except: []selection{all("e2e/open")},
 		flags: map[string][]string{"internal/live/window": {"-seeds=2"}},
 	}, {
 		// Windows start no goroutines, and the race detector makes their seeds six times as slow.
@@ -68,6 +70,17 @@ var suites = map[string][]*pass{
 			pick("e2e/faults", "TakenAndGivenBack"),
 		},
 	}, {
+		// Two nodes that keep few rows in memory are compared with PostgreSQL, amid migrations and faults.
+		name: "cold", build: build{tags: "invariants"},
+		tests: []selection{pick("e2e/host", "^TestColdRowsStayRight$")},
+		flags: map[string][]string{"e2e/host": {"-cold-rounds=30"}},
+	}, {
+		// From 2,000 commits a second the fence passes commits by a census. These guards each change another catalog.
+		name: "busy", build: build{tags: "invariants"},
+		tests: []selection{pick("e2e/faults", "TakenAndGivenBack")},
+		flags: map[string][]string{"e2e/faults": {"-flip-busy=NULL", "-flip-guards=^(a restrictive policy|row security|a column's grant|" +
+			"a revoked membership|BYPASSRLS|a function's body|a view's query|a role's path)$"}},
+	}, {
 		// Systems other than Linux keep a goroutine for each connection, and make ordinary system calls.
 		name: "goroutines", build: build{race: true, tags: "goroutines"},
 		tests: []selection{all("internal/serve/gateway")},
@@ -76,6 +89,10 @@ var suites = map[string][]*pass{
 		name:  "planted",
 		tests: []selection{pick("internal/follow/cluster/simulation", "Planted")},
 		flags: map[string][]string{"internal/follow/cluster/simulation": {"-planted"}},
+	}, {
+		// The checks of open bugs are expected to fail.
+		name: "open", last: true,
+		tests: []selection{all("e2e/open")},
 	}},
 }
 

@@ -44,8 +44,8 @@ type Options struct {
 	Merge bool
 	// Resume, if set, continues an earlier connection.
 	Resume *Resume
-	// Congested, if set, reports whether the node has so much unsent output that no large result may start.
-	Congested func() bool
+	// Congested, if set, reports whether the node has much unsent output. Then large results may start only within room bytes.
+	Congested func() (room int, congested bool)
 }
 
 // Resume is where a client stopped. Each of its subscriptions gets every step after Position, or
@@ -174,6 +174,24 @@ type Result struct {
 	// Output lists the columns of Rows that make up the result. No other may be sent.
 	Output []int
 	Rows   []value.Row
+	// Pause, if set, lets others work. Resumed.Holds must call it now and then.
+	Pause func()
+}
+
+// Measure adds up a size of the rows' visible columns, and stops once that is past a limit.
+func (r *Result) Measure(size func(value.Row, []int) int, limit int) (bytes int) {
+	for i := 0; i < len(r.Rows) && bytes <= limit; i++ {
+		bytes += size(r.Rows[i], r.Output)
+	}
+	return bytes
+}
+
+// HeadingBytes is about the size of the columns' names and types, as they are sent.
+func (r *Result) HeadingBytes() (bytes int) {
+	for i := range r.Columns {
+		bytes += 2 + len(r.Columns[i].Name) + len(r.Columns[i].Type.ColumnName())
+	}
+	return bytes
 }
 
 // Reset replaces a result.

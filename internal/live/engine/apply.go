@@ -19,6 +19,7 @@ func (r *runner) apply(c *entry.Commit) {
 	}
 	sc.at = match.MarkOf(c)
 	sc.send(sc.at, r.onPause)
+	sc.partIfBusy(r.onPause)
 }
 
 // advance applies the commit that the set was offered. The sessions' steps are left to send.

@@ -1,7 +1,7 @@
 package engine
 
 import (
-	"errors"
+	"cmp"
 	"slices"
 	"sync"
 
@@ -11,42 +11,36 @@ import (
 
 const heldUpMessage = "another visitor's query holds this connection up"
 
-var errCrowding = errors.New("the query is too costly for a scope that strangers share")
-
-// guest is a worker that gives up where it would keep strangers waiting for memory.
-type guest struct {
+// newcomer is a worker that gives up where it would keep strangers waiting for memory.
+type newcomer struct {
 	window.Worker
-	giveUp func() error
+	guest *guest
 }
 
-func (g guest) Wait(cause wait.Cause, done <-chan struct{}) error {
+func (n newcomer) Wait(cause wait.Cause, done <-chan struct{}) error {
 	if cause == wait.ForMemory {
-		return g.giveUp()
+		return n.guest.giveUp()
 	}
-	return g.Worker.Wait(cause, done)
+	return n.Worker.Wait(cause, done)
 }
 
 // acquireAsGuest is acquire for a visitor's new subscription. Past its share it fails with errCrowding.
 func (r *runner) acquireAsGuest(sub *subscription) error {
-	s, sc, before, crowding := sub.session, r.scope, r.spent(), false
+	s, sc, before, g := sub.session, r.scope, r.spent(), &guest{worker: r, patience: maxGuestTime}
 	total := func() expense {
 		cost := r.spent().minus(before)
 		return expense{time: s.guestCost.time + cost.time, bytes: s.guestCost.bytes + cost.bytes}
 	}
-	giveUp := func() error {
-		crowding = true
-		return errCrowding
-	}
 	job := r.jobAt(sc.at, window.Start)
-	job.Worker = guest{job.Worker, giveUp}
+	job.Worker, job.Strangers = newcomer{job.Worker, g}, g
 	err := r.acquire(sub, unless(job, func() error {
 		if total().time > maxGuestTime {
-			return giveUp()
+			return g.giveUp()
 		}
-		return s.ctx.Err()
+		return cmp.Or(g.err, s.ctx.Err())
 	}))
 	switch {
-	case err != nil && !crowding:
+	case err != nil && g.err == nil:
 		return err
 	case err == nil && len(sub.view.subscriptions) > 1:
 		return nil
@@ -83,17 +77,13 @@ func (s *session) stepAside() {
 // and it gives no outcomes.
 func (sc *scope) advanceForVisitors(p *window.Pass, job window.Job) []window.Outcome {
 	start, worker := clock(), job.Worker
-	verdict := sync.OnceValue(func() error {
-		if !sc.hasStrangers() {
-			return nil
-		}
-		return errCrowding
-	})
+	g := &guest{worker: worker, patience: maxSharedCommit, alone: sync.OnceValue(func() bool { return !sc.hasStrangers() })}
+	job.Strangers = g
 	job = unless(job, func() error {
-		if clock()-start <= maxSharedCommit {
-			return nil
+		if clock()-start > maxSharedCommit {
+			return g.giveUp()
 		}
-		return verdict()
+		return g.err
 	})
 	outcomes := sc.epoch.costs.advance(sc.set, p, job)
 	if len(outcomes) > 0 && outcomes[0].Before != nil {
@@ -103,7 +93,8 @@ func (sc *scope) advanceForVisitors(p *window.Pass, job window.Job) []window.Out
 		sc.scatter(worker.Pause)
 		return nil
 	}
-	if clock()-start > maxSharedCommit {
+	sc.busyUntil = max(sc.busyUntil, start) + sharedTimeShare*(clock()-start)
+	if clock()-start > maxSharedCommit || g.err != nil {
 		for _, s := range sc.sessions {
 			s.stepAside()
 		}
@@ -111,7 +102,18 @@ func (sc *scope) advanceForVisitors(p *window.Pass, job window.Job) []window.Out
 	return outcomes
 }
 
-// scatter moves all visitors from the position before a commit that was abandoned. Each applies it on the way to its group.
+// partIfBusy follows a commit's steps. Strangers part once commits together have kept them waiting too long. A command
+// would come too late for that, since it waits for the log's head.
+func (sc *scope) partIfBusy(pause func()) {
+	if sc.busyUntil == 0 || sc.busyUntil-clock() <= maxSharedCommit || slices.ContainsFunc(sc.sessions, sc.isAmidCommand) {
+		return
+	}
+	if sc.busyUntil = 0; len(sc.sessions) > 1 && sc.hasStrangers() {
+		sc.scatter(pause)
+	}
+}
+
+// scatter moves all visitors from the scope's position. Each applies the later commits on the way to its group.
 func (sc *scope) scatter(pause func()) {
 	for _, s := range slices.Clone(sc.sessions) {
 		switch {

@@ -52,6 +52,8 @@ type attempt struct {
 	err     error
 	// readsTokenTimes is of the plan, if there is one.
 	readsTokenTimes bool
+	// pause, if set, is called during a long comparison.
+	pause func()
 }
 
 type action uint8
@@ -125,7 +127,7 @@ func whileUnknown(to target) action {
 
 func decideResume(resumed *delivery.Resumed, now attempt) verdict {
 	unknown := asUnknown(now.err) != nil
-	outgrown := now.err != nil && sqlerr.From(now.err).Code == sqlerr.ProgramLimitExceeded
+	outgrown := sqlerr.IsOwn(now.err, sqlerr.ProgramLimitExceeded)
 	switch failed := now.err != nil && !unknown && !outgrown; {
 	case failed && window.IsRefusal(now.err): // Another node may have room, and spare the client a reset.
 		return verdict{action: doRefuse, err: now.err}
@@ -141,7 +143,7 @@ func decideResume(resumed *delivery.Resumed, now attempt) verdict {
 		return verdict{action: doDefer, reason: delivery.ReasonSchema}
 	}
 	result := now.rows.Result
-	result.Columns = now.columns
+	result.Columns, result.Pause = now.columns, now.pause
 	if !resumed.Holds(&result) {
 		return verdict{action: doRestart, reason: delivery.ReasonMismatch}
 	}

@@ -134,7 +134,7 @@ func (c *client) open(resume *delivery.Resume) {
 	s := c.sink
 	c.mu.Unlock()
 	var err error
-	if c.session, err = c.h.engine.Open(c.who, delivery.Options{Merge: c.merge, Resume: resume, Congested: c.h.congested.Load}, s); err != nil {
+	if c.session, err = c.h.engine.Open(c.who, delivery.Options{Merge: c.merge, Resume: resume, Congested: func() (int, bool) { return 0, c.h.congested.Load() }}, s); err != nil {
 		c.h.t.Fatal(err)
 	}
 }

@@ -16,7 +16,7 @@ const maxQueueWait = 15 * time.Second
 // jobAt makes a job that is good until the runner's next. Outside the pool, a read that needs a new index waits for it.
 func (r *runner) jobAt(at match.Mark, kind window.Kind) window.Job {
 	r.snapshot = r.pin.At(at.Position)
-	job := window.Job{Kind: kind, Tables: &r.snapshot, NowMicros: at.NowMicros, Worker: r, WaitForIndex: !r.inPool}
+	job := window.Job{Kind: kind, Tables: &r.snapshot, NowMicros: at.NowMicros, Worker: r, WaitForIndex: !r.inPool, Strangers: r.strangers}
 	if kind.IsNew() {
 		job.Worker = starter{r}
 	}
@@ -63,6 +63,40 @@ type quitter struct {
 }
 
 func (q quitter) Abandoned() error { return q.abandoned() }
+
+// Wait looks up from a wait for an index, which can take minutes.
+func (q quitter) Wait(cause wait.Cause, done <-chan struct{}) error {
+	const lookEvery = 100 * time.Millisecond
+	if cause != wait.ForIndex {
+		return q.Worker.Wait(cause, done)
+	}
+	for q.abandoned() == nil {
+		if over, err := waitAtMost(q.Worker, lookEvery, cause, done); over {
+			return err
+		}
+	}
+	return q.abandoned()
+}
+
+// waitAtMost reports whether a wait was over within some time.
+func waitAtMost(w window.Worker, limit time.Duration, cause wait.Cause, done <-chan struct{}) (over bool, err error) {
+	either, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	go func() {
+		defer cancel()
+		select {
+		case <-done:
+		case <-either.Done():
+		}
+	}()
+	err = w.Wait(cause, either.Done())
+	select {
+	case <-done:
+		return true, err
+	default:
+		return err != nil, err
+	}
+}
 
 // unless gives a job that ends once abandoned fails.
 func unless(job window.Job, abandoned func() error) window.Job {

@@ -68,6 +68,22 @@ func TestChangesThatCancelOutAreCoveredByAPosition(t *testing.T) {
 	}
 }
 
+func TestAStepNamesItsSpanThoughTheChangesCancelOut(t *testing.T) {
+	h := newNotes(t, time.Hour)
+	c, holding := h.connectHeldBack(ann(`"x": 1`))
+	c.subscribe(myNotes)
+	holding.Store(true)
+	first := h.commit(`INSERT INTO notes VALUES (2, 1)`)
+	h.commit(`DELETE FROM notes WHERE id = 2`)
+	c.onRunner(func(_ *runner, s *session) {
+		s.subscriptions[1].keep()
+		if s.prepare(nil); s.step.First != first {
+			t.Errorf("the span starts at %v, want %v", s.step.First, first)
+		}
+		s.step = delivery.Step{}
+	})
+}
+
 func TestAMigrationFailsOneQueryWhileALargeResultIsHeldBack(t *testing.T) {
 	h := newNotes(t, time.Hour, `INSERT INTO numbers SELECT generate_series(1, 9000)`, `UPDATE notes SET tier = 1`)
 	c, holding := h.connectHeldBack(user(1))

@@ -3,8 +3,6 @@ package engine
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -34,13 +32,11 @@ type migration struct {
 
 type migrations struct {
 	recent *lru.Cache[lsn.Position, *migration]
-	// rebuiltAt is on the node's clock.
-	rebuiltAt *atomic.Int64
 }
 
 func newMigrations() migrations {
 	recent, _ := lru.New[lsn.Position, *migration](maxMigrations) // This fails only for a size below 1.
-	return migrations{recent, new(atomic.Int64)}
+	return migrations{recent}
 }
 
 // at compares the catalogs once, for all shards and runners.
@@ -75,14 +71,4 @@ func (m *migration) touchesScope(sc *scope) bool {
 		}
 	}
 	return false
-}
-
-// Rebuilding reports whether a change of the catalog has taken anyone's windows in the last second.
-func (e *Engine) Rebuilding() bool {
-	ep := e.current.Load()
-	if ep == nil {
-		return false
-	}
-	at := time.Duration(ep.migrations.rebuiltAt.Load())
-	return at != 0 && clock()-at < time.Second
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
@@ -65,13 +66,23 @@ func (r *runner) rebuild(to target, all []rebuilding, abandoned func() error) (s
 		if errors.Is(err, errCrowding) {
 			return &verdict{action: doRefuse, err: err}
 		}
-		one.verdict = decide(to, one.before, one.outcome(err))
+		now := one.outcome(err)
+		now.pause = r.pause
+		one.verdict = decide(to, one.before, now)
 		if one.action == doRestart || one.action == doRefuse {
 			return &one.verdict
 		}
 		r.pause()
 	}
 	return nil
+}
+
+// rebuildAsGuest is rebuild for a visitor among strangers. It reports whether the visitor may stay.
+func (r *runner) rebuildAsGuest(to target, all []rebuilding, g *guest, abandoned func() error) (stays bool) {
+	r.strangers = g
+	defer func() { r.strangers = nil }()
+	r.rebuild(to, all, func() error { return cmp.Or(g.err, abandoned()) })
+	return g.err == nil
 }
 
 // accept puts verdicts into their session's step. It cannot fail, pause or wait.

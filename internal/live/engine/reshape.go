@@ -30,18 +30,13 @@ func (r *runner) reshape(c *entry.Commit) {
 			r.pause()
 		}
 	}
-	if len(stale) > 0 && c.Catalog != sc.at.Catalog {
-		sc.epoch.migrations.rebuiltAt.Store(int64(clock()))
-	}
 	sc.at = match.MarkOf(c)
 	sc.advance(r.pass, r.jobAt(sc.at, window.Commit), c)
 	for _, s := range slices.Clone(sc.sessions) {
-		w := sc.withdrawals
-		r.rebuild(to, stale[s], w.abandoner(r, s))
-		if w != nil && w.due == s {
-			w.withdraw(sc, s)
-		} else {
+		if w := sc.withdrawals; w.rebuild(r, s, to, stale[s]) {
 			sc.accept(to, stale[s]...)
+		} else {
+			w.withdraw(sc, s)
 		}
 	}
 	for _, s := range sc.sessions {

@@ -100,7 +100,10 @@ func (r *runner) waitForLog(ctx context.Context, position lsn.Position) bool {
 // nodes' disks were restored with the primary's, only the commit's time shows that.
 func (ep *epoch) lost(from *delivery.Resume) bool {
 	mark, ok := ep.log.At(from.Position)
-	return ok && mark.CommitMicros != from.CommitMicros && mark.CommitMicros != 0 && from.CommitMicros != 0
+	if !ok {
+		return ep.pauses.exclude(from.Position, from.CommitMicros)
+	}
+	return mark.CommitMicros != from.CommitMicros && mark.CommitMicros != 0 && from.CommitMicros != 0
 }
 
 // turnAway ends a session whose position the log has not reached. If the log is known to hold all that

@@ -44,6 +44,8 @@ type runner struct {
 	finishing bool
 	// catchingUp is set while it works towards the log's head, and not on a request at the head.
 	catchingUp bool
+	// strangers is set while it rebuilds the windows of one visitor among others.
+	strangers window.Strangers
 	// abdicated is set once the scope has been handed to another scope's runner.
 	abdicated bool
 }

@@ -37,6 +37,8 @@ type scope struct {
 	withdrawals *withdrawals
 	// stray is set while its one session is too late to join the scope of its context.
 	stray bool
+	// busyUntil is when the time that its visitors' commits have taken is made up.
+	busyUntil time.Duration
 
 	scopeKey
 	members int // guarded by epoch.mu

@@ -41,7 +41,7 @@ type session struct {
 	subscriptions map[uint32]*subscription
 	waiting       []waiter
 	awaited       []lsn.Position
-	congested     func() bool
+	congested     func() (room int, congested bool)
 	// guestCost is what a visitor has cost its scope, and leaving is set once it is due to move for that.
 	guestCost expense
 	leaving   bool

@@ -7,6 +7,7 @@ import (
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/live/window"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 const (
@@ -31,22 +32,28 @@ func (r *runner) start(s *session, subscriptions []*subscription, reason deliver
 // mustNotStart reports whether the results are large, and the node has no room to queue them. Their
 // rows would stay until the client has read them, also after an unsubscribe.
 func (s *session) mustNotStart(subscriptions ...*subscription) bool {
-	if s.congested == nil || !s.congested() {
+	if s.congested == nil {
 		return false
 	}
-	bytes := 0
+	room, congested := s.congested()
+	if !congested {
+		return false
+	}
+	room = max(room, smallResultBytes)
 	for _, sub := range subscriptions {
 		if sub.parked() {
 			continue
 		}
-		for _, row := range sub.result().Rows {
-			if bytes += len(row); bytes > smallResultBytes {
-				return true
-			}
+		result := sub.result()
+		if room -= result.HeadingBytes() + result.Measure(queuedBytes, room); room < 0 {
+			return true
 		}
 	}
 	return false
 }
+
+// queuedBytes is the larger of a row's two forms, since it waits in one and then in the other.
+func queuedBytes(row value.Row, output []int) int { return max(len(row), row.TextSize(output)) }
 
 // begin gives a new subscription its first result.
 func (r *runner) begin(s *session, w waiter) {

@@ -130,12 +130,14 @@ func (s *session) addMerged(pause func()) {
 		}
 		if len(edits) > 0 {
 			s.step.Updates = append(s.step.Updates, delivery.Update{ID: sub.ID, Output: output, Edits: edits})
-			s.step.First = s.mergeFrom
 		}
 		sub.sent, sub.behind, sub.only = result, false, delivery.Update{}
 		if pause != nil {
 			pause()
 		}
+	}
+	if s.hasStep() { // It covers the span, even if the changes in that have cancelled out.
+		s.step.First = s.mergeFrom
 	}
 	s.mergeFrom, s.mergeWork, s.spanEnded = 0, 0, true
 }

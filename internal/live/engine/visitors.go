@@ -19,6 +19,8 @@ const (
 	maxGuestTime = 100 * time.Millisecond
 	// maxSharedCommit is how long a commit may take there before all go to their groups.
 	maxSharedCommit = 250 * time.Millisecond
+	// Commits may take one part in sharedTimeShare of its time, and about maxSharedCommit more.
+	sharedTimeShare = 2
 	// maxMoves is the move with which a visitor gets a scope that nobody else joins. Each computes all its windows again.
 	maxMoves = 3
 )

@@ -18,8 +18,8 @@ type withdrawals struct {
 	before map[*session]*savedSession
 	// until is the runner's work time at which the migration has had maxSharedCommit.
 	until time.Duration
-	// due is the session that has given up on a window, and must leave.
-	due *session
+	// patience is how much longer the visitors may wait, together.
+	patience time.Duration
 }
 
 // savedSession is all of a session that a migration changes before its step is sent.
@@ -35,7 +35,7 @@ func (sc *scope) allowWithdrawals(start time.Duration) *withdrawals {
 	if len(sc.sessions) < 2 || !sc.sessions[0].who.Visitor || !sc.hasStrangers() {
 		return nil
 	}
-	w := &withdrawals{at: sc.at, before: map[*session]*savedSession{}, until: start + maxSharedCommit}
+	w := &withdrawals{at: sc.at, before: map[*session]*savedSession{}, until: start + maxSharedCommit, patience: maxSharedCommit}
 	for _, s := range sc.sessions {
 		if sc.isAmidCommand(s) || s.hasStep() {
 			continue
@@ -49,21 +49,23 @@ func (sc *scope) allowWithdrawals(start time.Duration) *withdrawals {
 	return w
 }
 
-// abandoner says when to give up on a session's new windows. Once the migration's time is up, each session
+// rebuild opens a session's new windows, or reports that it must leave. Once the migration's time is up, each session
 // still gets a small share, so that cheap ones stay. Only the runner's own time counts, since all scopes of
 // a node may be waiting for turns.
-func (w *withdrawals) abandoner(r *runner, s *session) func() error {
+func (w *withdrawals) rebuild(r *runner, s *session, to target, stale []rebuilding) (stays bool) {
 	if w == nil {
-		return s.ctx.Err
+		r.rebuild(to, stale, s.ctx.Err)
+		return true
 	}
-	until := max(w.until, r.workTime()+maxSharedCommit/maxSessionsPerScope)
-	return func() error {
+	const share = maxSharedCommit / maxSessionsPerScope
+	until, g := max(w.until, r.workTime()+share), &guest{worker: r, patience: max(w.patience, share)}
+	defer func() { w.patience = g.patience }()
+	return r.rebuildAsGuest(to, stale, g, func() error {
 		if r.workTime() > until {
-			w.due = s
-			return errCrowding
+			return g.giveUp()
 		}
 		return s.ctx.Err()
-	}
+	})
 }
 
 // withdraw tells one who cannot move to resume.

@@ -174,14 +174,21 @@ func (x *Index) work() (most int) {
 func (x *Index) appendRoutes(routes []*Route, limit int) []*Route {
 	for _, shapes := range x.tables {
 		for _, s := range shapes {
-			for _, first := range s.buckets {
-				for b := &first; b != nil; b = b.next {
-					routes = appendTree(routes, b.root)
-				}
-				if len(routes) >= limit {
-					return routes[:limit]
-				}
+			if routes = s.appendRoutes(routes, limit); len(routes) == limit {
+				return routes
 			}
+		}
+	}
+	return routes
+}
+
+func (s *shapeIndex) appendRoutes(routes []*Route, limit int) []*Route {
+	for _, first := range s.buckets {
+		for b := &first; b != nil; b = b.next {
+			routes = appendTree(routes, b.root)
+		}
+		if len(routes) >= limit {
+			return routes[:limit]
 		}
 	}
 	return routes

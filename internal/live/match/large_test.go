@@ -2,6 +2,7 @@ package match
 
 import (
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,12 +17,6 @@ func TestOldCommitsShareALargeValue(t *testing.T) {
 	const commits = 1000
 	body := value.Text(strings.Repeat("x", 256<<10))
 	version := func(n lsn.Position) value.Row { return value.NewRow(value.Int(int64(n)), body) }
-	liveMiB := func() int64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return int64(stats.HeapAlloc >> 20)
-	}
 	log, before := NewLog(Mark{}, time.Hour), liveMiB()
 	log.Slabs = func(_ catalog.TableID, row value.Row) (string, int) { return string(row), 0 }
 	for n, old := lsn.Position(1), version(0); n <= commits; n++ {
@@ -42,5 +37,74 @@ func TestOldCommitsShareALargeValue(t *testing.T) {
 	}
 	if oldest := log.Append([]entry.Commit{{Position: commits + 1, Floor: 500}}); oldest > 500 || oldest < 400 {
 		t.Errorf("with a floor at 500, the log starts at %d", oldest)
+	}
+}
+
+func liveMiB() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc >> 20)
+}
+
+func TestLargeValuesAreSharedInCommitsOfAnyKind(t *testing.T) {
+	body := value.Text(strings.Repeat("x", 256<<10))
+	version := func(n int) value.Row { return value.NewRow(value.Int(int64(n)), body) }
+	for name, test := range map[string]struct {
+		commits, largeRows, smallRows int
+		reshaped                      []catalog.TableID
+	}{
+		"wide":       {commits: 32, largeRows: 30, smallRows: maxPackedChanges},
+		"migrations": {commits: 32, largeRows: 30, reshaped: []catalog.TableID{9}},
+		"few":        {commits: 12, largeRows: 80},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log, before := NewLog(Mark{}, time.Hour), liveMiB()
+			log.Slabs = func(_ catalog.TableID, row value.Row) (string, int) { return string(row), 0 }
+			current, catalogs := slices.Repeat([]value.Row{version(0)}, test.largeRows), make([]*catalog.Catalog, 1+test.commits)
+			for n := 1; n <= test.commits; n++ {
+				changes := make([]entry.TableChange, test.largeRows+test.smallRows)
+				for i := range current {
+					changes[i].Old, current[i] = current[i], version(n)
+					changes[i].New = current[i]
+				}
+				if test.reshaped != nil {
+					catalogs[n] = new(catalog.Catalog)
+				}
+				log.Append([]entry.Commit{{Position: lsn.Position(n), Catalog: catalogs[n], Changes: changes, Reshaped: test.reshaped}})
+			}
+			if grown := liveMiB() - before; grown > 128 {
+				t.Errorf("the log takes %d MiB", grown)
+			}
+			for n := 0; n < test.commits; {
+				run, _ := log.After(lsn.Position(n))
+				for _, c := range run.Commits() {
+					if n++; c.Changes[0].Old != version(n-1) || c.Changes[0].New != version(n) || c.Catalog != catalogs[n] || !slices.Equal(c.Reshaped, test.reshaped) {
+						t.Fatalf("commit %d is wrong", n)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestALogThatIsCutShortLetsGoOfItsRows(t *testing.T) {
+	for _, listed := range []bool{true, false} {
+		log, before := NewLog(Mark{}, time.Hour), liveMiB()
+		log.Slabs = func(_ catalog.TableID, row value.Row) (string, int) { return string(row), 0 }
+		const commits, kept = 200, 2 * freshSegments
+		var oldest lsn.Position
+		for n := lsn.Position(1); n <= commits; n++ {
+			c := entry.Commit{Position: n, ElapsedMicros: int64(n) * 1000, Floor: max(n, kept) - kept, UnlistedBytes: segmentBytes}
+			if listed {
+				c.UnlistedBytes, c.Changes = 0, make([]entry.TableChange, segmentChanges)
+				c.Changes[0].New = value.NewRow(value.Text(strings.Repeat("x", 512<<10)))
+			}
+			oldest = log.Append([]entry.Commit{c})
+		}
+		if grown := liveMiB() - before; grown > 30 || oldest != commits-kept {
+			t.Errorf("with changes that are listed (%v), the log takes %d MiB and starts at %d", listed, grown, oldest)
+		}
+		runtime.KeepAlive(log)
 	}
 }

@@ -26,10 +26,10 @@ const commitBytes, changeBytes = 96, 48
 
 const (
 	// The newest segments stay unpacked, for the readers that are nearly current.
-	freshSegments    = 8
-	maxPackedChanges = 8 * segmentChanges
+	freshSegments, maxFreshLargeBytes = 8, 4 * segmentBytes
+	maxPackedChanges                  = 8 * segmentChanges
 	// A list of slabs keeps them alive until its last segment goes. So a new one is started slabLists times
-	// in the retained time.
+	// in the time that is kept.
 	slabLists = 8
 )
 
@@ -50,6 +50,8 @@ type Log struct {
 	fresh  int
 	// The first overdue segments are older than the retained time, and have overdueBytes.
 	overdue, overdueBytes int
+	// shortened is set once a Floor has made it keep less than the retained time.
+	shortened bool
 
 	mu       sync.RWMutex
 	oldest   Mark // the commit before the first segment
@@ -102,6 +104,7 @@ func (l *Log) grow(commits []entry.Commit) {
 	l.trim()
 	for len(commits) > 0 && len(l.segments) > 1 && l.lasts[0] <= commits[len(commits)-1].Floor {
 		l.dropOldest()
+		l.shortened = true
 	}
 	if l.grown != nil {
 		close(l.grown)
@@ -138,17 +141,28 @@ func (l *Log) dropOldest() {
 }
 
 func (l *Log) pack() {
-	if now := l.head.ElapsedMicros; now-l.packer.sinceMicros > l.retain.Microseconds()/slabLists {
+	now, keptMicros := l.head.ElapsedMicros, l.retain.Microseconds()
+	if l.shortened {
+		keptMicros = min(keptMicros, now-l.oldest.ElapsedMicros)
+	}
+	if now-l.packer.sinceMicros > keptMicros/slabLists {
 		l.packer.restart(now, l.oldest.ElapsedMicros)
 	}
-	for l.fresh = min(l.fresh, len(l.segments)); l.fresh > freshSegments; l.fresh-- {
-		if i := len(l.segments) - l.fresh; l.segments[i].ordinary() {
+	for l.fresh = min(l.fresh, len(l.segments)); l.fresh > freshSegments || l.fresh > 1 && l.freshLargeBytes() > maxFreshLargeBytes; l.fresh-- {
+		if i := len(l.segments) - l.fresh; l.segments[i].packable() {
 			packed := l.packer.pack(l.segments[i], l.Slabs)
 			l.mu.Lock()
 			l.segments[i] = packed
 			l.mu.Unlock()
 		}
 	}
+}
+
+func (l *Log) freshLargeBytes() (bytes int) {
+	for _, s := range l.segments[len(l.segments)-l.fresh:] {
+		bytes += s.largeBytes
+	}
+	return bytes
 }
 
 // Head is the newest commit.

@@ -39,6 +39,9 @@ func (m *mail) add(l *letter, routes int32) bool {
 			m.letters, m.overflowed = nil, true
 		}
 	}
+	if l.from == handedBack {
+		m.letters, m.overflowed = nil, true
+	}
 	if !m.overflowed {
 		m.letters = append(m.letters, *l)
 	}

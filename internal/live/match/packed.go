@@ -3,6 +3,8 @@ package match
 import (
 	"maps"
 	"math"
+	"slices"
+	"sort"
 	"unsafe"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -17,11 +19,19 @@ import (
 // A row is a place in one of a list of slabs. That list keeps the slabs alive, so a reader needs no pin
 // on the tables, and may keep what it unpacks for ever.
 type packed struct {
-	catalog *catalog.Catalog
+	// shapes has the first commit and each that reshapes.
+	shapes  []packedShape
 	marks   []packedMark
 	changes []packedChange
 	slabs   []string
 	large   []*value.SharedRow
+}
+
+// packedShape is what one commit has reshaped, and the catalog from there on.
+type packedShape struct {
+	commit   int
+	catalog  *catalog.Catalog
+	reshaped []catalog.TableID
 }
 
 type packedMark struct {
@@ -44,6 +54,8 @@ const (
 	largeRowBytes = 16 << 10
 )
 
+func updatesLargeRow(c *entry.TableChange) bool { return min(len(c.Old), len(c.New)) > largeRowBytes }
+
 func (p *packed) row(r packedRow) value.Row {
 	if r.size == 0 {
 		return ""
@@ -61,10 +73,15 @@ func (p *packed) change(number uint32) entry.TableChange {
 
 func (p *packed) commit(i int, changes []entry.TableChange) entry.Commit {
 	m := &p.marks[i]
-	return entry.Commit{
+	c := entry.Commit{
 		Position: m.position, CommitMicros: m.commitMicros, NowMicros: m.nowMicros, ElapsedMicros: m.elapsedMicros,
-		Catalog: p.catalog, Changes: changes,
+		Changes: changes,
 	}
+	shape := &p.shapes[sort.Search(len(p.shapes), func(j int) bool { return p.shapes[j].commit > i })-1]
+	if c.Catalog = shape.catalog; shape.commit == i {
+		c.Reshaped = shape.reshaped
+	}
+	return c
 }
 
 // Slabs finds the memory that a row of a table lies in, and its offset there. That may be the row itself.
@@ -97,29 +114,31 @@ type slabKey struct {
 	size  int
 }
 
-// pack gives a segment like a full one that does not reshape.
+// pack gives a segment like a full one.
 func (p *packer) pack(s *segment, slabs Slabs) *segment {
 	out := &packed{
-		catalog: s.commits[0].Catalog,
 		marks:   make([]packedMark, len(s.commits)),
 		changes: make([]packedChange, 0, s.start(len(s.commits))),
 	}
 	for i := range s.commits {
 		c := &s.commits[i]
 		out.marks[i] = packedMark{c.Position, c.CommitMicros, c.NowMicros, c.ElapsedMicros}
+		if _, reshapes := slices.BinarySearch(s.reshaping, uint16(i)); reshapes || i == 0 {
+			out.shapes = append(out.shapes, packedShape{i, c.Catalog, c.Reshaped})
+		}
 		for _, change := range c.Changes {
 			out.changes = append(out.changes, p.change(out, change, slabs))
 		}
 	}
 	out.slabs = p.slabs
 	indexes, entries := s.copyIndexes()
-	return &segment{contents: contents{packed: out, ends: s.ends}, bytes: s.bytes, indexes: indexes, entries: entries}
+	return &segment{contents: contents{packed: out, ends: s.ends, reshaping: s.reshaping}, bytes: s.bytes, indexes: indexes, entries: entries}
 }
 
 func keyOf(memory string) slabKey { return slabKey{unsafe.StringData(memory), len(memory)} }
 
 func (p *packer) change(out *packed, c entry.TableChange, slabs Slabs) packedChange {
-	if min(len(c.Old), len(c.New)) <= largeRowBytes {
+	if !updatesLargeRow(&c) {
 		return packedChange{c.Table, c.Same, p.row(c.Table, c.Old, slabs), p.row(c.Table, c.New, slabs)}
 	}
 	before := p.latest[keyOf(string(c.Old))].row

@@ -1,11 +1,13 @@
 package match
 
 import (
+	"math"
 	"sync"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 // Router probes each commit once for the routes of many owners, and leaves what it finds in their inboxes.
@@ -53,12 +55,18 @@ type letter struct {
 	from, to int32
 }
 
+// handedBack is the from of a letter that has no offer, and has its owner take all routes back.
+const handedBack = -1
+
 // maxUnposted keeps the letters of a huge commit from being held twice.
 const maxUnposted = 1024
 
 // Route makes the letters of a commit, which must stay as it is, and counts the inboxes that they are for.
 func (r *Router) Route(c *entry.Commit) int {
 	r.latest = r.latest[:0]
+	for _, table := range c.Reshaped {
+		r.handBack(c, table)
+	}
 	if !r.index.Empty() {
 		r.index.probeCommit(c, r)
 	}
@@ -72,6 +80,21 @@ func (r *Router) Route(c *entry.Commit) int {
 		}
 	}
 	return int(count)
+}
+
+// handBack gives up the routes that compute on the rows of a table which a commit has reshaped. Their formulas may
+// not fit its later rows. The owners find their changes in the log, and so meet that commit before any such row.
+func (r *Router) handBack(c *entry.Commit, table catalog.TableID) {
+	var routes []*Route
+	for _, s := range r.index.tables[table] {
+		if s.derived != nil {
+			routes = s.appendRoutes(routes, math.MaxInt)
+		}
+	}
+	for _, route := range routes {
+		r.accept(letter{commit: c, route: route, serial: route.serial, from: handedBack})
+		r.index.evict(route)
+	}
 }
 
 func (r *Router) accept(l letter) {

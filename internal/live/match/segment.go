@@ -15,8 +15,8 @@ import (
 // full they index it on demand. The writer never pays for those indexes.
 type segment struct {
 	contents
-	// bytes is about what its commits keep alive.
-	bytes int
+	// bytes is about what its commits keep alive, and largeBytes the part of that for updates of large rows.
+	bytes, largeBytes int
 
 	mu sync.Mutex
 	// indexes holds, sorted, the top half of each row's hash above the number of its change.
@@ -101,11 +101,15 @@ func (s *segment) full() bool {
 	return len(s.ends) == segmentCommits || s.start(len(s.ends)) >= segmentChanges || s.bytes >= segmentBytes
 }
 
-// ordinary reports whether a segment may be packed and searched. One with a wide commit may not: each
+// ordinary reports whether a segment is worth packing and may be searched. One with a wide commit is not: each
 // of its readers would unpack a copy, and an index of it is large and takes long.
 func (s *segment) ordinary() bool {
 	return len(s.reshaping) == 0 && s.start(len(s.ends)) <= maxPackedChanges
 }
+
+// packable also takes in a segment that is mostly large rows. The tables count their unchanged values
+// only once, so nothing would bound its copies of them.
+func (s *segment) packable() bool { return s.ordinary() || 2*s.largeBytes > s.bytes }
 
 func (s *segment) copyIndexes() (_ map[shape][]uint64, entries int) {
 	s.mu.Lock()
@@ -119,12 +123,16 @@ func (s *segment) add(c entry.Commit, before Mark) {
 	}
 	s.ends = append(s.ends, s.start(len(s.commits))+uint32(len(c.Changes)))
 	s.commits = append(s.commits, c)
-	s.bytes += commitBytes + changeBytes*len(c.Changes)
+	s.bytes += commitBytes + changeBytes*len(c.Changes) + c.UnlistedBytes
 	if grouped, ok := c.Groups.(*groupedCommit); ok {
 		s.bytes += grouped.bytes
 	}
 	for i := range c.Changes {
-		s.bytes += len(c.Changes[i].Old) + len(c.Changes[i].New)
+		change := &c.Changes[i]
+		bytes := len(change.Old) + len(change.New)
+		if s.bytes += bytes; updatesLargeRow(change) {
+			s.largeBytes += bytes
+		}
 	}
 }
 

@@ -48,6 +48,8 @@ type budget struct {
 	// what is excused.
 	examinedRows, heldBytes int
 	lookedAt, madeBytes     int
+	// readBytes is what the reads under way hold, which counts towards no limit of the user's.
+	readBytes int
 	// sparedRows is at least what lookedAt would also have, if no work were shared.
 	sparedRows int
 	// clocksRead makes a cell with a clock too dear for a trace, which has no timer.
@@ -73,7 +75,7 @@ type budget struct {
 func (p *Pass) begin(set *Set, kind work) {
 	p.set, p.window, p.env.Subqueries = set, nil, (*subqueries)(p)
 	if p.onPause == nil {
-		p.onPause, p.onWait = p.paused, p.wait
+		p.onPause, p.onWait, p.onHolding, p.onLook = p.paused, p.wait, p.holding, p.look
 	}
 	p.env.Meter = plan.Meter{MaxTime: set.config.Time, MaxBytes: set.config.HeldBytes, Pause: p.onPause}
 	p.lookedBefore += p.lookedAt
@@ -177,8 +179,17 @@ func (p *Pass) look(rows int) error {
 	return p.rest()
 }
 
-// made is what the work has taken: rows that are on their way, or what the set has gained, whichever operator keeps it.
-func (p *Pass) made() int { return max(p.madeBytes, p.set.bytes-p.bytesBefore) }
+// holding is the Holding of a request.
+func (p *Pass) holding(bytes int) error {
+	if p.readBytes += bytes; bytes > 0 && p.made() >= p.nextReport {
+		return p.seekRoom()
+	}
+	return nil
+}
+
+// made is what the work has taken: what its reads hold, and rows that are on their way or what the set has gained,
+// whichever operator keeps it.
+func (p *Pass) made() int { return p.readBytes + max(p.madeBytes, p.set.bytes-p.bytesBefore) }
 
 func (p *Pass) report(bytes int) {
 	p.set.config.Memory.Add(memory.Working, 0, int64(bytes-p.reportedBytes))
@@ -239,5 +250,8 @@ func (p *Pass) afford(bytes int) error {
 }
 
 func (p *Pass) errTooMuch() error {
+	if p.job.Strangers != nil {
+		p.job.Strangers.Full()
+	}
 	return sqlerr.New(sqlerr.ProgramLimitExceeded, "the user's queries need more than the limit of %d MiB of rows: narrow them", p.set.config.HeldBytes>>20)
 }

@@ -13,7 +13,7 @@ import (
 func TestRandomQueriesOverColdRows(t *testing.T) {
 	var diskReads [2]atomic.Int64
 	t.Cleanup(func() {
-		if random, board := diskReads[0].Load(), diskReads[1].Load(); *seeds > 1 && min(random, board) < 3*int64(*seeds) {
+		if random, board := diskReads[0].Load(), diskReads[1].Load(); *seeds > 1 && min(random, board) < 10*int64(*seeds) {
 			t.Errorf("the disk was read only %d and %d times", random, board)
 		}
 	})
@@ -35,7 +35,7 @@ func TestRandomQueriesOverColdRows(t *testing.T) {
 		if seed%3 != 0 {
 			h.share(int(seed%3*4 - 3))
 		}
-		for step := 0; step < 8; step += 2 {
+		for step := 0; step < 24; step += 2 {
 			tables := h.db.GoCold(maxBytes)
 			h.pin = tables.PinHead()
 			h.commit(writes(step)...)

@@ -19,7 +19,9 @@ func (w *Window) finish(p *Pass) (o Outcome) {
 		o.Edits = w.applyPulled(p)
 	}
 	for i := range o.Edits {
-		w.resultBytes += len(o.Edits[i].New) * int(w.repeats)
+		if row := o.Edits[i].New; row != "" && w.resultBytes <= w.set.config.ResultBytes {
+			w.resultBytes += row.TextBound(o.Output)
+		}
 	}
 	switch {
 	case len(o.Edits) == 0:

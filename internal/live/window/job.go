@@ -38,6 +38,16 @@ type Job struct {
 	Worker    Worker
 	// Observe, if set, is called in Advance after each piece of work, with the window that it was for.
 	Observe func(*Window)
+	// Strangers is set if the set also serves others than those whom the work is for.
+	Strangers Strangers
+}
+
+// Strangers is told what would fall on them, for as long as the job can be abandoned.
+type Strangers interface {
+	// Wait takes the place of the Worker's, for all but memory.
+	Wait(cause wait.Cause, done <-chan struct{}) error
+	// Full says that the set has met the limit on a user's memory.
+	Full()
 }
 
 // Worker is the scheduler's side of a job. During Pause and Wait nobody else may use the set.
@@ -60,7 +70,13 @@ func (p *Pass) abandoned() error {
 // wait is the wait.Func of all but a wait for memory. Others may use the job's place meanwhile.
 func (p *Pass) wait(cause wait.Cause, done <-chan struct{}) (err error) {
 	p.ticket.unreserve()
-	p.env.Meter.Wait(func() { err = p.job.Worker.Wait(cause, done) })
+	p.env.Meter.Wait(func() {
+		if p.job.Strangers != nil && !p.irrevocable {
+			err = p.job.Strangers.Wait(cause, done)
+		} else {
+			err = p.job.Worker.Wait(cause, done)
+		}
+	})
 	p.env.Meter.Fail(err)
 	return err
 }
@@ -70,7 +86,7 @@ var errUnavailable = sqlerr.New(sqlerr.InsufficientResources, "this node cannot 
 // readTables is the only way to the tables. A failure of the disk sticks, since an expression may drop the error.
 func (p *Pass) readTables(request *access.Request, yield func(value.Row) bool) error {
 	if request.Wait == nil {
-		request.Wait = p.onWait
+		request.Wait, request.Holding, request.Reexamined = p.onWait, p.onHolding, p.onLook
 	}
 	request.WaitForIndex = p.job.WaitForIndex
 	err := p.job.Tables.Read(request, yield)

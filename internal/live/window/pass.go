@@ -24,11 +24,13 @@ type Pass struct {
 	// irrevocable is set while results are changing, so that the job cannot be abandoned.
 	irrevocable bool
 	// ticket is own, or that of the Pass whose rival this is. onPause and onWait are the methods paused and wait.
-	ticket  *ticket
-	own     ticket
-	onPause func()
-	onWait  wait.Func
-	set     *Set
+	ticket    *ticket
+	own       ticket
+	onPause   func()
+	onWait    wait.Func
+	onHolding func(bytes int) error
+	onLook    func(rows int) error
+	set       *Set
 	// window is the one that is being computed or pulled.
 	window *Window
 	env    plan.Env

@@ -21,6 +21,8 @@ type recurseOp struct {
 	made int
 	// sightings has those rows by their key, if the recursion is distinct.
 	sightings map[string]*sightings
+	// turn counts the calls of distinct.
+	turn int
 }
 
 // level is the rows of one depth, by the cell that gives their children.
@@ -183,6 +185,8 @@ type sightings struct {
 	key string
 	// all is in the order of depth, and then of form.
 	all []sighting
+	// settled is the last turn that has settled them.
+	settled int
 }
 
 type sighting struct {
@@ -209,8 +213,11 @@ func (r *recurseOp) distinct(p *Pass, depth int, changes []change, due agenda) [
 	}
 	clear(changes)
 	changes = changes[:0]
-	for _, s := range touched {
-		changes = appendChange(changes, r.settle(s, depth, due))
+	r.turn++
+	for i, s := range touched {
+		if p.yield(i); s.settled != r.turn {
+			s.settled, changes = r.turn, appendChange(changes, r.settle(s, depth, due))
+		}
 	}
 	return changes
 }
@@ -240,8 +247,12 @@ func sightingBytes(row value.Row) int { return 2*len(row) + 128 }
 // settle shows or hides the sightings at a depth. Those further down wait for their turn, since they
 // may rest on rows that are about to go.
 func (r *recurseOp) settle(s *sightings, depth int, due agenda) (c change) {
+	atDepth := func(one sighting, depth int) int { return one.depth - depth }
+	from, _ := slices.BinarySearchFunc(s.all, depth, atDepth)
+	to, _ := slices.BinarySearchFunc(s.all, depth+1, atDepth)
 	first := slices.IndexFunc(s.all, func(one sighting) bool { return one.count > 0 })
-	for i := range s.all {
+	// Those above are settled. Of those below, only the nearest can become the first here, or cease to be.
+	for i := from; i < min(to+1, len(s.all)); i++ {
 		switch one := &s.all[i]; {
 		case one.shown == (i == first):
 		case one.depth > depth:
@@ -252,13 +263,13 @@ func (r *recurseOp) settle(s *sightings, depth int, due agenda) (c change) {
 			c.New, one.shown = one.row, true
 		}
 	}
-	s.all = slices.DeleteFunc(s.all, func(one sighting) bool {
+	kept := slices.DeleteFunc(s.all[from:to], func(one sighting) bool {
 		if one.count == 0 {
 			r.resize(-sightingBytes(one.row))
 		}
 		return one.count == 0
 	})
-	if len(s.all) == 0 && r.sightings[s.key] == s {
+	if s.all = slices.Delete(s.all, from+len(kept), to); len(s.all) == 0 && r.sightings[s.key] == s {
 		delete(r.sightings, s.key)
 	}
 	return c

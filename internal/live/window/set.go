@@ -297,7 +297,7 @@ func (set *Set) rebuild(p *Pass, cause error, culprits ...*Window) {
 	}
 	set.dropState()
 	// A window that may have outgrown a start must outlive another's failure. But no commit gets more by passing a limit.
-	culprits, pastLimit := append(culprits, p.window), sqlerr.From(cause).Code == sqlerr.ProgramLimitExceeded
+	culprits, pastLimit := append(culprits, p.window), sqlerr.IsOwn(cause, sqlerr.ProgramLimitExceeded)
 	for i, o := range outcomes {
 		if o.Err = cmp.Or(o.Err, p.abandoned()); o.Err == nil {
 			if !pastLimit || !slices.Contains(culprits, o.Window) {

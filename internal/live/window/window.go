@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/prefetch"
-	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -54,9 +53,7 @@ type Window struct {
 	choice    choice
 	nextDirty *Window
 	dirty     bool
-	// repeats is at least how often the result shows one column.
-	repeats int32
-	// resultBytes is at least the size of the result's visible columns.
+	// resultBytes is at least the size of the result's text.
 	resultBytes int
 	// heldBytes is what the window, and the cells that it was the first to need, count for.
 	heldBytes int
@@ -88,14 +85,7 @@ func newWindow(set *Set, spec Spec, key string) *Window {
 	} else {
 		w = new(Window)
 	}
-	w.set, w.spec, w.key, w.repeats, w.choice.query = set, spec, key, 1, spec.Query
-	var seen entry.ColumnSet
-	for _, column := range spec.Query.Output {
-		if seen&entry.Columns(column) != 0 {
-			w.repeats++
-		}
-		seen |= entry.Columns(column)
-	}
+	w.set, w.spec, w.key, w.choice.query = set, spec, key, spec.Query
 	return w
 }
 
@@ -254,15 +244,12 @@ func (w *Window) measure() error {
 		return err
 	}
 	limit := w.set.config.ResultBytes
-	// The window is charged for each row of its result, so that is a bound too.
-	if min(w.resultBytes, w.charged*int(w.repeats)) <= limit {
+	if w.resultBytes <= limit {
 		return nil
 	}
-	w.resultBytes = 0
-	for _, row := range w.Result().Rows {
-		for _, column := range w.spec.Query.Output {
-			w.resultBytes += len(row.Cell(column))
-		}
+	result := w.Result()
+	if w.resultBytes = result.Measure(value.Row.TextBound, limit); w.resultBytes > limit {
+		w.resultBytes = result.Measure(value.Row.TextSize, limit)
 	}
 	if w.resultBytes > limit {
 		return oversized{sqlerr.New(sqlerr.ProgramLimitExceeded, "the result is larger than the limit of %d bytes", limit)}

@@ -97,7 +97,7 @@ func (v *Verifier) KeySetFailing() bool { return v.keys.jwks != nil && v.keys.jw
 
 // Keyless reports whether no token can be verified until the JWKS's server is back.
 func (v *Verifier) Keyless() bool {
-	return len(v.keys.secrets.Keys) == 0 && v.keys.jwks.keys.Load() == nil
+	return len(v.keys.secrets.Keys) == 0 && v.keys.jwks.youngerThan(jwksMaxAge) == nil
 }
 
 var errOtherSecret = errors.New("signature is invalid: the token was not signed with this node's secret")

@@ -24,14 +24,16 @@ import (
 )
 
 const (
-	// jwksRefresh is how long a withdrawn key can still be trusted, while the provider answers.
-	jwksRefresh = 5 * time.Minute
+	// jwksMaxAge is how long keys are trusted after their fetch began, and so the longest that a withdrawn one is.
+	jwksMaxAge = 5 * time.Minute
+	// jwksRefresh is the age at which they are fetched again. The rest of jwksMaxAge is for outages of the provider.
+	jwksRefresh = 30 * time.Second
 	// jwksLookupGap is the least time between fetches for tokens that no known key verifies, which anyone can
 	// cause. A fetch that failed is repeated after it too.
 	jwksLookupGap = 5 * time.Second
-	// jwksTimeout bounds a fetch that tokens may wait for, and apart from that a token's wait for its turn to cause one.
+	// jwksTimeout bounds a token's wait for a fetch, and apart from that its wait for its turn to cause one.
 	jwksTimeout = 3 * time.Second
-	// jwksPatience bounds a fetch without which the node would not start, or would stay without current keys.
+	// jwksPatience bounds a fetch, which goes on when tokens stop waiting.
 	jwksPatience = 15 * time.Second
 	maxJWKSBytes = 4 << 20
 )
@@ -40,13 +42,50 @@ const (
 type keySet struct {
 	url     string
 	lookups *rate.Limiter
-	// fetching keeps an older answer from replacing a newer one.
-	fetching sync.Mutex
-	// asOf is when the last fetch that worked began, unless that was the start's. It needs fetching.
-	asOf time.Time
+	client  *http.Client
 	// keys is nil until a fetch has worked.
-	keys    atomic.Pointer[[]jwkset.JWK]
+	keys    atomic.Pointer[fetchedKeys]
 	failing atomic.Bool
+
+	mu sync.Mutex
+	// latest is the fetch that began last, or nil.
+	latest *attempt
+	// asOf is when the last fetch that worked began, unless that was the start's.
+	asOf time.Time
+}
+
+type fetchedKeys struct {
+	all   []jwkset.JWK
+	began time.Time
+}
+
+// attempt is one fetch. err is set before done is closed.
+type attempt struct {
+	done chan struct{}
+	err  error
+}
+
+var errStillFetching = &delivery.Refusal{Message: "the JWKS is being fetched", RetryAfter: time.Second}
+
+// wait gives the outcome of a fetch as a time to retry, or nil if it worked.
+func (a *attempt) wait(ctx context.Context) error {
+	select {
+	case <-a.done:
+		if a.err != nil {
+			return &delivery.Refusal{Message: "the token's key must be looked up, and the JWKS cannot be fetched now", RetryAfter: jwksLookupGap}
+		}
+		return nil
+	case <-ctx.Done():
+	case <-time.After(jwksTimeout):
+	}
+	return errStillFetching
+}
+
+// newKeyClient connects afresh for each fetch. Under HTTP/2 a timeout would leave a silent connection in the pool.
+func newKeyClient() *http.Client {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.DisableKeepAlives = true
+	return &http.Client{Transport: transport}
 }
 
 var errNotInSet = errors.New("its key is not in the JWKS")
@@ -58,15 +97,16 @@ func (e outageError) Unwrap() error { return e.error }
 
 // followKeySet fetches the keys, and keeps them current until ctx ends.
 func followKeySet(ctx context.Context, address string, outlastOutage bool) (*keySet, error) {
-	s := &keySet{url: address, lookups: rate.NewLimiter(rate.Every(jwksLookupGap), 1)}
+	s := &keySet{url: address, client: newKeyClient(), lookups: rate.NewLimiter(rate.Every(jwksLookupGap), 1)}
 	timeout := jwksPatience
 	if outlastOutage {
 		timeout = jwksTimeout // The node need not wait, since it tries again.
 	}
+	began := time.Now()
 	keys, err := s.fetch(ctx, timeout)
 	switch _, outage := errors.AsType[outageError](err); {
 	case err == nil:
-		s.keys.Store(&keys)
+		s.keys.Store(&fetchedKeys{keys, began})
 	case outage && outlastOutage:
 		s.failing.Store(true)
 		slog.Error("the JWKS cannot be fetched, so its tokens cannot sign in yet", "error", err)
@@ -74,37 +114,63 @@ func followKeySet(ctx context.Context, address string, outlastOutage bool) (*key
 		return nil, err
 	}
 	go func() {
-		for due := time.Now().Add(jwksRefresh); wait.Sleep(ctx, jwksLookupGap) == nil; {
-			timeout := jwksTimeout
-			if s.failing.Load() {
-				timeout = jwksPatience
-			} else if time.Now().Before(due) {
-				continue
-			}
-			if s.refresh(ctx, timeout) == nil {
-				due = time.Now().Add(jwksRefresh)
+		for wait.Sleep(ctx, jwksLookupGap) == nil {
+			if s.failing.Load() || s.youngerThan(jwksRefresh) == nil {
+				<-s.begin(ctx).done
 			}
 		}
 	}()
 	return s, nil
 }
 
-func (s *keySet) refresh(ctx context.Context, timeout time.Duration) error {
-	s.fetching.Lock()
-	defer s.fetching.Unlock()
-	return s.refreshLocked(ctx, timeout)
+// youngerThan gives the keys, or nil if there are none so young.
+func (s *keySet) youngerThan(age time.Duration) *fetchedKeys {
+	if keys := s.keys.Load(); keys != nil && time.Since(keys.began) < age {
+		return keys
+	}
+	return nil
 }
 
-func (s *keySet) refreshLocked(ctx context.Context, timeout time.Duration) error {
-	began := time.Now()
-	keys, err := s.fetch(ctx, timeout)
-	if failed := s.failing.Swap(err != nil); err == nil {
-		s.keys.Store(&keys)
-		s.asOf = began
-	} else if !failed {
-		slog.Error("the JWKS cannot be fetched, so the node keeps the keys that it had", "error", err)
+func (s *keySet) begin(ctx context.Context) *attempt {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.beginLocked(ctx)
+}
+
+// beginIfDue begins a fetch if a token may cause one now. Otherwise it gives the latest, so that nobody who has missed
+// a turn misses its fetch too. It gives none that is likely to hang.
+func (s *keySet) beginIfDue(ctx context.Context) (a *attempt, own bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lookups.Allow() {
+		return s.beginLocked(ctx), true
+	} else if s.failing.Load() {
+		return nil, false
 	}
-	return err
+	return s.latest, false
+}
+
+// beginLocked starts a fetch that outlasts ctx, since it serves all who have a key.
+func (s *keySet) beginLocked(ctx context.Context) *attempt {
+	a, began := &attempt{done: make(chan struct{})}, time.Now()
+	s.latest = a
+	go func() {
+		defer close(a.done)
+		var keys []jwkset.JWK
+		keys, a.err = s.fetch(context.WithoutCancel(ctx), jwksPatience)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if began.Before(s.asOf) {
+			return // A later fetch has answered.
+		}
+		if failed := s.failing.Swap(a.err != nil); a.err == nil {
+			s.keys.Store(&fetchedKeys{keys, began})
+			s.asOf = began
+		} else if !failed {
+			slog.Error("the JWKS cannot be fetched, so its keys will soon be too old to trust", "max_age", jwksMaxAge.String(), "error", a.err)
+		}
+	}()
+	return a
 }
 
 func (s *keySet) fetch(ctx context.Context, timeout time.Duration) ([]jwkset.JWK, error) {
@@ -114,7 +180,7 @@ func (s *keySet) fetch(ctx context.Context, timeout time.Duration) ([]jwkset.JWK
 	if err != nil {
 		return nil, errors.New("--jwks-url is not a URL") // The cause would quote its password.
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := s.client.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		return nil, outageError{failure.Err} // The URL's query may hold a secret.
 	} else if err != nil {
@@ -172,11 +238,11 @@ func (s *keySet) find(ctx context.Context, token *jwt.Token) (any, error) {
 	return s.held(token)
 }
 
-// knows reports whether there are keys, and among them the one that a token names, if it names one.
+// knows reports whether there are keys to trust, and among them the one that a token names, if it names one.
 func (s *keySet) knows(token *jwt.Token) bool {
 	_, named := token.Header[jwkset.HeaderKID]
-	keys := s.keys.Load()
-	return keys != nil && (!named || slices.ContainsFunc(*keys, func(key jwkset.JWK) bool { return mayName(token, key) }))
+	keys := s.youngerThan(jwksMaxAge)
+	return keys != nil && (!named || slices.ContainsFunc(keys.all, func(key jwkset.JWK) bool { return mayName(token, key) }))
 }
 
 // mayName is false if a token names another key.
@@ -185,10 +251,10 @@ func mayName(token *jwt.Token, key jwkset.JWK) bool {
 	return !named || id == any(key.Marshal().KID)
 }
 
-// held is find without a fetch. One must have worked before.
+// held is find without a fetch. find must have just passed.
 func (s *keySet) held(token *jwt.Token) (any, error) {
 	var found jwt.VerificationKeySet
-	for _, key := range *s.keys.Load() {
+	for _, key := range s.keys.Load().all {
 		if alg := key.Marshal().ALG.String(); mayName(token, key) && (alg == "" || algorithm(alg) == algorithm(token.Method.Alg())) {
 			found.Keys = append(found.Keys, key.Key())
 		}
@@ -205,52 +271,37 @@ func (s *keySet) recheck(ctx context.Context, token *jwt.Token, arrived time.Tim
 	if s.failing.Load() {
 		return false // The fetch is being repeated, and may hang.
 	}
-	s.fetching.Lock()
-	defer s.fetching.Unlock()
-	if !s.asOf.Before(arrived) {
+	if !s.fetchedAt().Before(arrived) {
 		return true
 	}
-	if s.lookups.Allow() {
-		return s.refreshLocked(context.WithoutCancel(ctx), jwksTimeout) == nil
+	if a, _ := s.beginIfDue(ctx); a != nil && a.wait(ctx) != nil {
+		return false
 	}
 	// The bearers of the replaced key's tokens must hear that they need new ones. The claim is in whole seconds.
 	issued, _ := token.Claims.GetIssuedAt()
-	return !s.failing.Load() && (issued == nil || issued.Add(time.Second).Before(s.asOf))
+	asOf := s.fetchedAt()
+	return !asOf.Before(arrived) || !s.failing.Load() && (issued == nil || issued.Add(time.Second).Before(asOf))
 }
 
-// lookUp fetches the keys for a token that names an unknown one, unless a fetch that is under way brings it.
+func (s *keySet) fetchedAt() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.asOf
+}
+
+// lookUp fetches the keys for a token that names no trusted one, unless a fetch that is under way brings it.
 func (s *keySet) lookUp(ctx context.Context, token *jwt.Token) error {
 	turn, cancel := context.WithTimeout(ctx, jwksTimeout)
 	defer cancel()
-	if !s.failing.Load() { // Otherwise that fetch may hang.
-		s.fetching.Lock()
-		// The turn is taken under the lock, so that nobody who has missed it misses its fetch too.
-		if !s.knows(token) && s.lookups.Allow() {
-			defer s.fetching.Unlock()
-			return orRetry(s.refreshLocked(context.WithoutCancel(ctx), jwksTimeout))
-		}
-		s.fetching.Unlock()
-		if s.knows(token) {
+	if a, own := s.beginIfDue(ctx); a != nil {
+		if err := a.wait(turn); s.knows(token) {
 			return nil
+		} else if own || errors.Is(err, errStillFetching) {
+			return err
 		}
 	}
 	if s.lookups.Wait(turn) != nil {
-		return &delivery.Refusal{Message: "the token's key is unknown, and the JWKS was fetched a moment ago", RetryAfter: jwksLookupGap}
+		return &delivery.Refusal{Message: "the token's key must be looked up, and the JWKS was asked for a moment ago", RetryAfter: jwksLookupGap}
 	}
-	if !s.failing.Load() {
-		s.fetching.Lock()
-	} else if !s.fetching.TryLock() {
-		return orRetry(errNotInSet) // The fetch that is under way may take all of jwksPatience.
-	}
-	defer s.fetching.Unlock()
-	// The fetch serves all who have that key, so it outlasts this client.
-	return orRetry(s.refreshLocked(context.WithoutCancel(ctx), jwksTimeout))
-}
-
-// orRetry turns the failure of a lookup into a time to retry.
-func orRetry(err error) error {
-	if err != nil {
-		return &delivery.Refusal{Message: "the token's key is unknown, and the JWKS cannot be fetched now", RetryAfter: jwksLookupGap}
-	}
-	return nil
+	return s.begin(ctx).wait(ctx)
 }

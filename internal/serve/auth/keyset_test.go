@@ -1,10 +1,12 @@
 package auth
 
 import (
+	"context"
 	"crypto/ed25519"
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -247,5 +249,57 @@ func TestTokensThatArriveDuringTheFetchOfTheirKeyWaitForIt(t *testing.T) {
 	p.expect("unknown", "later")
 	if fetches := p.fetches.Load(); fetches != 2 {
 		t.Errorf("%d fetches, want the start's and one more", fetches)
+	}
+}
+
+func TestKeysAreNotTrustedPastTheirAge(t *testing.T) {
+	p := provide(t, entry("old", ""), entry("kept", ""))
+	p.publish()
+	set := p.verifier.keys.jwks
+	set.keys.Store(&fetchedKeys{set.keys.Load().all, time.Now().Add(-5 * time.Minute)})
+	if p.expect("old", "later"); !p.verifier.Keyless() {
+		t.Error("a verifier that trusts no key does not say so")
+	}
+	p.publish(entry("kept", ""))
+	p.expect("kept", "accepted")
+	p.expect("old", "refused")
+}
+
+func TestNoFetchDependsOnAnEarlierConnection(t *testing.T) {
+	type answered struct{}
+	var id atomic.Value
+	id.Store("old")
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Context().Value(answered{}).(*atomic.Bool).Swap(true) {
+			<-r.Context().Done()
+			return
+		}
+		fmt.Fprintf(w, `{"keys":[%s]}`, entry(id.Load().(string), ""))
+	}))
+	server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return context.WithValue(ctx, answered{}, new(atomic.Bool))
+	}
+	server.Start()
+	defer server.Close()
+	p := provider{t: t, verifier: verifier(t, Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audiences: []string{"app"}})}
+	p.verifier.keys.jwks.lookups.SetLimit(rate.Inf)
+	id.Store("new")
+	p.expect("new", "accepted")
+	p.expect("old", "refused")
+}
+
+func TestASlowFetchGoesOnWithoutItsToken(t *testing.T) {
+	t.Parallel()
+	p := provide(t, entry("old", ""))
+	p.delay.Store(int64(jwksTimeout + 500*time.Millisecond))
+	p.publish(entry("new", ""))
+	_, _ = p.verifier.Verify(t.Context(), signText(t, jwt.SigningMethodEdDSA, privateKey("new"), "new", `{"aud":"app"}`))
+	set := p.verifier.keys.jwks
+	set.mu.Lock()
+	fetch := set.latest
+	set.mu.Unlock()
+	<-fetch.done
+	if p.expect("new", "accepted"); p.fetches.Load() != 2 {
+		t.Errorf("%d fetches, want the start's and one more", p.fetches.Load())
 	}
 }

@@ -2,10 +2,10 @@ package check
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/fanlight/fanlight/internal/base/textfile"
 	"github.com/fanlight/fanlight/internal/sql/parse"
 )
 
@@ -17,10 +17,10 @@ type Allowed struct {
 	byName  map[string]Query
 }
 
-// ReadAllowed reads a file of queries, or a directory of .sql files. Each must be a SELECT that
-// parses. Whether it is supported depends on the database, and is for fanlight check to say.
-func ReadAllowed(path string) (*Allowed, error) {
-	queries, err := readPath(path)
+// NewAllowed takes the Files of a path. Each query must be a SELECT that parses. Whether it is
+// supported depends on the database, and is for fanlight check to say.
+func NewAllowed(path string, files []textfile.File) (*Allowed, error) {
+	queries, err := queriesOf(files)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +76,10 @@ func (a *Allowed) Find(role, sent string) (Query, bool) {
 	return Query{}, false
 }
 
-var parameter = regexp.MustCompile(`^\$\d+$`)
+// isParameter tells $1 from a string in dollar quotes, whose tag starts with no digit.
+func isParameter(token string) bool {
+	return len(token) > 1 && token[0] == '$' && '0' <= token[1] && token[1] <= '9'
+}
 
 // shapeOf ignores white space, comments, the case of unquoted words, how parameters are numbered, and the
 // length of a list after IN whose parameters stand nowhere else. Literals count.
@@ -84,7 +87,7 @@ func shapeOf(sql string) (string, error) {
 	canonical, err := parse.Canonical(sql)
 	tokens, uses := strings.Split(canonical, "\x00"), map[string]int{}
 	for _, token := range tokens {
-		if parameter.MatchString(token) {
+		if isParameter(token) {
 			uses[token]++
 		}
 	}

@@ -1,21 +1,18 @@
 package check
 
 import (
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/fanlight/fanlight/internal/base/textfile"
 )
 
+func allowedIn(text string) (*Allowed, error) {
+	return NewAllowed("allowed.sql", []textfile.File{{Path: "allowed.sql", Content: text}})
+}
+
 func TestAllowedQueries(t *testing.T) {
-	read := func(text string) (*Allowed, error) {
-		path := filepath.Join(t.TempDir(), "allowed.sql")
-		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		return ReadAllowed(path)
-	}
-	list, err := read("\ufeff-- The feed.\r\nSELECT id FROM jobs\r\nWHERE status = 'open' LIMIT $1;\r\nselect 1; SELECT 1")
+	list, err := allowedIn("\ufeff-- The feed.\r\nSELECT id FROM jobs\r\nWHERE status = 'open' LIMIT $1;\r\nselect 1; SELECT 1")
 	if err != nil || list.Len() != 2 {
 		t.Fatalf("got %+v, %v", list, err)
 	}
@@ -37,7 +34,7 @@ func TestAllowedQueries(t *testing.T) {
 		"SELECT 1;\nDELETE FROM jobs":        "allowed.sql:2: DELETE FROM jobs is not a SELECT",
 		"\nSELECT a FROM t\nSELECT b FROM t": "allowed.sql:2: syntax error",
 	} {
-		if _, err := read(text); err == nil || !strings.Contains(err.Error(), says) {
+		if _, err := allowedIn(text); err == nil || !strings.Contains(err.Error(), says) {
 			t.Errorf("%q gave %v, want %q", text, err, says)
 		}
 	}

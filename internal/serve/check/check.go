@@ -56,21 +56,36 @@ type PolicyVerdict struct {
 	Verdict
 }
 
-// Queries judges each query as a subscription of a role.
+// Queries judges each query as a subscription of each of its roles, or of this role if it names none.
 func Queries(cat *catalog.Catalog, role string, queries []Query) ([]QueryVerdict, error) {
 	verdicts := []QueryVerdict{}
 	for _, query := range queries {
-		if err := requireRole(cat, role); err != nil {
+		if err := requireRole(cat, role); err != nil && query.Roles == nil {
 			return nil, err
 		}
-		planned, err := planner.Live(cat, role, query.SQL)
-		verdict := QueryVerdict{Query: query, Verdict: verdictOf(err)}
-		if err == nil {
-			verdict.WholeTables = wholeTables(planned)
-		}
-		verdicts = append(verdicts, verdict)
+		verdicts = append(verdicts, judgeQuery(cat, query, query.rolesOr(role)))
 	}
 	return verdicts, nil
+}
+
+func judgeQuery(cat *catalog.Catalog, query Query, roles []string) QueryVerdict {
+	var whole []string
+	for _, role := range roles {
+		if err := requireRole(cat, role); err != nil {
+			return QueryVerdict{Query: query, Verdict: verdictOf(sqlerr.New(sqlerr.UndefinedObject, "%v", err))}
+		}
+		planned, err := planner.Live(cat, role, query.SQL)
+		if err != nil {
+			verdict := verdictOf(err)
+			if query.Roles != nil {
+				verdict.Message = "as " + role + ": " + verdict.Message
+			}
+			return QueryVerdict{Query: query, Verdict: verdict}
+		}
+		whole = append(whole, wholeTables(planned)...)
+	}
+	slices.Sort(whole)
+	return QueryVerdict{Query: query, Verdict: verdictOf(nil), WholeTables: slices.Compact(whole)}
 }
 
 func requireRole(cat *catalog.Catalog, role string) error {
@@ -87,8 +102,7 @@ func wholeTables(q *plan.Query) (names []string) {
 			names = append(names, qualified(scan.Table))
 		}
 	}
-	slices.Sort(names)
-	return slices.Compact(names)
+	return names
 }
 
 func isWhole(p plan.Probe) bool {

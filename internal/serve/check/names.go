@@ -12,45 +12,83 @@ import (
 )
 
 var (
-	// annotation and rolesWord also find near misses, since roles that went unnoticed would leave a query open to all.
-	rolesWord  = regexp.MustCompile(`(?i)\B@roles\b`)
-	annotation = regexp.MustCompile(`(?im)^(.*?)(--|/?\*)[ \t]*@(name|roles?)\b(.*)$`)
-	signature  = regexp.MustCompile(`^([A-Za-z_]\w*)\s*(?:\(\s*([A-Za-z_]\w*(?:\s*,\s*[A-Za-z_]\w*)*)?\s*\))?$`)
+	annotation = regexp.MustCompile(`(?i)^--[ \t]*@(name|roles?)\b(.*)$`)
+	// rolesWord finds near misses, since roles that went unnoticed would leave a query open to all.
+	rolesWord = regexp.MustCompile(`(?i)(--|\*)[ \t]*@roles?\b|\B@roles\b`)
+	// commentMarks and statementText find a query among comments. One that stood before another had a semicolon.
+	commentMarks  = regexp.MustCompile(`(?m)^[ \t]*--|/\*|\*/`)
+	statementText = regexp.MustCompile(`(?ims)\A[( \t]*(select|table|values|with)\b.*?;[ \t]*(--|$)`)
+	signature     = regexp.MustCompile(`^([A-Za-z_]\w*)\s*(?:\(\s*([A-Za-z_]\w*(?:\s*,\s*[A-Za-z_]\w*)*)?\s*\))?$`)
 )
 
-var errMisplacedRoles = errors.New("write -- @roles on a line of its own, above its query")
+var (
+	errMisplacedRoles = errors.New("write -- @roles on a line of its own, above its query")
+	errOrphaned       = errors.New("this annotation stands above a query that is commented out: remove it, or move it down to its own query")
+)
 
 // annotate gives queries what the comments above them say.
 func annotate(source, script string, pieces []parse.Piece, queries []Query) error {
-	failAt := func(offset int, err error) error {
-		return fmt.Errorf("%s:%d: %w", source, 1+strings.Count(script[:offset], "\n"), err)
+	comments, err := parse.Comments(script)
+	if err != nil {
+		return fmt.Errorf("%s: %w", source, err)
 	}
-	heeded := map[int]bool{} // by where the word ends
-	for _, at := range annotation.FindAllStringSubmatchIndex(script, -1) {
-		part := func(i int) string { return strings.TrimSpace(script[at[2*i]:at[2*i+1]]) }
-		isName := strings.EqualFold(part(3), "name")
-		next := slices.IndexFunc(pieces, func(piece parse.Piece) bool { return piece.Offset+len(piece.SQL) > at[0] })
-		var err error
-		switch placed := part(1) == "" && part(2) == "--" && next >= 0 && pieces[next].Offset >= at[1]; {
-		case placed && isName:
-			err = queries[next].setName(part(4))
-		case placed:
-			err = queries[next].addRoles(part(4))
-		case !isName: // Other tools have a @name of their own.
-			err = errMisplacedRoles
+	next := 0
+	for _, comment := range comments {
+		for next < len(pieces) && pieces[next].Offset+len(pieces[next].SQL) <= comment.Offset {
+			next++
 		}
-		if err != nil {
-			return failAt(at[0], err)
+		var below *Query
+		onward := script[comment.Offset:]
+		if next < len(pieces) && pieces[next].Offset < comment.Offset {
+			onward = comment.SQL
+		} else if next < len(pieces) {
+			onward = script[comment.Offset:pieces[next].Offset]
+			if before := strings.TrimRight(script[:comment.Offset], " \t\f"); before == "" || strings.HasSuffix(before, "\n") {
+				below = &queries[next]
+			}
 		}
-		heeded[at[7]] = true
-	}
-	for _, at := range rolesWord.FindAllStringIndex(script, -1) {
-		inQuery := slices.ContainsFunc(pieces, func(piece parse.Piece) bool { return piece.Offset <= at[0] && at[1] <= piece.Offset+len(piece.SQL) })
-		if !heeded[at[1]] && !inQuery {
-			return failAt(at[0], errMisplacedRoles)
+		if err := heed(comment.SQL, onward, below); err != nil {
+			at := comment.Offset
+			if word := rolesWord.FindStringIndex(comment.SQL); word != nil {
+				at += word[0]
+			}
+			return fmt.Errorf("%s:%d: %w", source, 1+strings.Count(script[:at], "\n"), err)
 		}
 	}
 	return nil
+}
+
+// heed reads one comment. onward is the text from its start to the next query. below is that query, if the comment
+// starts a line above it.
+func heed(comment, onward string, below *Query) error {
+	parts := annotation.FindStringSubmatch(comment)
+	switch {
+	case parts == nil || below == nil: // A @name may be another tool's.
+		for _, at := range rolesWord.FindAllStringIndex(comment, -1) {
+			if retired := at[0] > 0 && comment[at[0]] == '-' && holdsQuery(onward[at[1]:]); !retired {
+				return errMisplacedRoles
+			}
+		}
+		return nil
+	case holdsQuery(onward):
+		return errOrphaned
+	case strings.EqualFold(parts[1], "name"):
+		return below.setName(strings.TrimSpace(parts[2]))
+	default:
+		return below.setRoles(strings.TrimSpace(parts[2]))
+	}
+}
+
+// holdsQuery tells a query that is commented out from prose.
+func holdsQuery(comments string) bool {
+	for text := commentMarks.ReplaceAllString(comments, ""); text != ""; _, text, _ = strings.Cut(text, "\n") {
+		if statement := statementText.FindString(text); statement != "" {
+			if _, err := parse.Script(statement); err == nil {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func words(list string) []string {
@@ -66,7 +104,10 @@ func (q *Query) setName(text string) error {
 	return nil
 }
 
-func (q *Query) addRoles(text string) error {
+func (q *Query) setRoles(text string) error {
+	if q.Roles != nil { // The first may be left over from another query.
+		return errors.New("want one -- @roles for a query, with commas between its roles")
+	}
 	if text == "" {
 		return errors.New("@roles names no role")
 	}
@@ -78,6 +119,14 @@ func (q *Query) addRoles(text string) error {
 		q.Roles = append(q.Roles, names[0])
 	}
 	return nil
+}
+
+// rolesOr gives the roles for which the tools plan the query.
+func (q *Query) rolesOr(otherwise string) []string {
+	if q.Roles == nil {
+		return []string{otherwise}
+	}
+	return q.Roles
 }
 
 func (q *Query) isFor(role string) bool { return q.Roles == nil || slices.Contains(q.Roles, role) }

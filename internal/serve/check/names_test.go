@@ -1,8 +1,6 @@
 package check
 
 import (
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -10,10 +8,8 @@ import (
 )
 
 func TestNamesRolesAndLists(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "q.sql")
-	testkit.Check(t, os.WriteFile(path, []byte("-- @name pay\r\n-- @roles staff, boss\r\nSELECT 1;\n"+
-		"SELECT a IN ($1, $2) LIMIT $3; SELECT b IN ($1), $1; SELECT c IN ($1 + 1)"), 0o600))
-	list, err := ReadAllowed(path)
+	list, err := allowedIn("-- @name pay\r\n-- @roles staff, boss\r\nSELECT 1;\n" +
+		"SELECT a IN ($1, $2) LIMIT $3; SELECT b IN ($1), $1; SELECT c IN ($1 + 1)")
 	testkit.Check(t, err)
 	for asked, want := range map[string]bool{
 		"boss @pay": true, "anon @pay": false, "boss @": false, "boss select 1": true, "anon SELECT 1": false,
@@ -62,5 +58,51 @@ func TestTypeScriptOfNamedQueries(t *testing.T) {
 		if !strings.Contains(strings.Join(strings.Fields(got), " "), want) {
 			t.Errorf("%s\ngave %s\nwant %s", script, got, want)
 		}
+	}
+}
+
+func TestAQueryThatIsCommentedOutLendsNothing(t *testing.T) {
+	for retired, loads := range map[string]bool{
+		"/*\n-- @name old\n-- @roles anon\nSELECT 1;\n*/":  true,
+		"-- -- @name old\n-- -- @roles anon\n-- SELECT 1;": true,
+		"SELECT '\n-- @name old\n-- @roles anon\n';":       true,
+		"-- @roles anon\n-- SELECT 1;":                     false,
+		"-- @name old\n-- select 1\n-- ;":                  false,
+		"-- @name old\n/* SELECT 1 */;":                    false,
+		"/*\n-- @roles anon\nwith their addresses;\n*/":    false,
+		"-- @roles anon":                                   false,
+		"/*\n-- @roles anon\n*/":                           false,
+	} {
+		list, err := allowedIn(retired + "\n\n-- @roles staff\n-- Select people; all\n-- with their addresses;\n-- oldest first.\nSELECT 2;")
+		if (err == nil) != loads {
+			t.Errorf("%q gave %v", retired, err)
+		}
+		if err != nil {
+			continue
+		}
+		_, byVisitor := list.Find("anon", "SELECT 2")
+		_, byOldName := list.Find("staff", "@old")
+		if _, byStaff := list.Find("staff", "SELECT 2"); byVisitor || byOldName || !byStaff {
+			t.Errorf("after %q: for a visitor %t, by the old name %t, for staff %t", retired, byVisitor, byOldName, byStaff)
+		}
+	}
+}
+
+func TestQueriesAreJudgedForTheirOwnRoles(t *testing.T) {
+	cat := testCatalog(t)
+	for script, want := range map[string]string{
+		"-- @roles authenticated\nTABLE open":         "",
+		"-- @roles authenticated\nTABLE closed":       "as authenticated: permission denied for table closed",
+		"-- @roles authenticated, nobody\nTABLE open": `role "nobody" does not exist in the database`,
+	} {
+		queries, err := Read([]string{"-"}, strings.NewReader(script))
+		testkit.Check(t, err)
+		verdicts, err := Queries(cat, "unused", queries)
+		if testkit.Check(t, err); verdicts[0].Message != want {
+			t.Errorf("%q gave %+v", script, verdicts[0].Verdict)
+		}
+	}
+	if _, err := Read([]string{"-- @name a\nSELECT 1", "-- @name a\nSELECT 2"}, nil); err == nil {
+		t.Error("one name for two queries passed")
 	}
 }

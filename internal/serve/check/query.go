@@ -46,37 +46,47 @@ func Read(arguments []string, stdin io.Reader) (queries []Query, err error) {
 		}
 		queries = append(queries, found...)
 	}
-	return queries, nil
+	_, err = byName(queries)
+	return queries, err
 }
 
 func readPath(path string) ([]Query, error) {
-	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		return readDirectory(path)
+	files, err := Files(path)
+	if err != nil {
+		return nil, err
 	}
-	return readFile(path)
+	return queriesOf(files)
 }
 
 func isScript(path string) bool { return strings.EqualFold(filepath.Ext(path), ".sql") }
 
-func readDirectory(dir string) (queries []Query, err error) {
-	err = fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() || !isScript(path) {
-			return err
+// Files reads a file, or the .sql files below a directory.
+func Files(path string) ([]textfile.File, error) {
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		return textfile.Read(path)
+	}
+	var paths []string
+	err := fs.WalkDir(os.DirFS(path), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && isScript(name) {
+			paths = append(paths, filepath.Join(path, name))
 		}
-		found, err := readFile(filepath.Join(dir, path))
-		queries = append(queries, found...)
 		return err
 	})
-	return queries, err
-}
-
-func readFile(path string) ([]Query, error) {
-	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	return readScript(path, file)
+	return textfile.Read(paths...)
+}
+
+func queriesOf(files []textfile.File) (queries []Query, err error) {
+	for _, file := range files {
+		found, err := readScript(file.Path, strings.NewReader(file.Content))
+		if err != nil {
+			return nil, err
+		}
+		queries = append(queries, found...)
+	}
+	return queries, nil
 }
 
 var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")

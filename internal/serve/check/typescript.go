@@ -50,11 +50,7 @@ func (m Module) Source(cat *catalog.Catalog) (string, error) {
 }
 
 func (m Module) plan(cat *catalog.Catalog, query Query) (planned *plan.Query, err error) {
-	roles := query.Roles
-	if roles == nil {
-		roles = []string{m.Role}
-	}
-	for _, role := range roles {
+	for _, role := range query.rolesOr(m.Role) {
 		if err := requireRole(cat, role); err != nil {
 			return nil, err
 		}

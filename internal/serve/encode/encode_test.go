@@ -169,3 +169,54 @@ func TestDocumentedExample(t *testing.T) {
 		}
 	}
 }
+
+func TestLittleOfAStepIsEncodedAtOnceWhateverMakesItLarge(t *testing.T) {
+	nested := value.Text(`"`)
+	for range 14 {
+		nested = value.Record([]string{"f"}, []value.Value{nested})
+	}
+	wide := slices.Repeat([]plan.ResultColumn{{Name: strings.Repeat("n", 63), Type: columns[0].Type}}, 400)
+	for name, add := range map[string]func(*delivery.Step, uint32){
+		"headings": func(s *delivery.Step, id uint32) {
+			s.Resets = append(s.Resets, delivery.Reset{ID: id, Result: delivery.Result{Columns: wide}})
+		},
+		"nested rows": func(s *delivery.Step, id uint32) {
+			s.Resets = append(s.Resets, delivery.Reset{ID: id, Result: delivery.Result{Columns: columns, Output: output, Rows: []value.Row{row(1, nested, "")}}})
+		},
+		"nested edits": func(s *delivery.Step, id uint32) {
+			s.Updates = append(s.Updates, delivery.Update{ID: id, Output: output, Edits: []delivery.Edit{{Old: row(1, value.Null, ""), New: row(1, nested, "")}}})
+		},
+		"one column many times": func(s *delivery.Step, id uint32) {
+			s.Updates = append(s.Updates, delivery.Update{ID: id, Output: make([]int, 300), Edits: []delivery.Edit{{New: row(1, value.Text(strings.Repeat("x", 99)), "")}}})
+		},
+	} {
+		const items = 40
+		step := &delivery.Step{History: 1, Position: 101}
+		for id := range uint32(items) {
+			add(step, id+1)
+		}
+		if batch, _, _, _ := new(Encoder).AppendStep(nil, step, fixedSigner("cursor")); len(batch) > promptBytes+100*items {
+			t.Errorf("%s: %d bytes were encoded at once", name, len(batch))
+		}
+		if got := roundTrip(t, step).Items; len(got) != items {
+			t.Errorf("%s: got %d items", name, len(got))
+		}
+	}
+}
+
+func TestAnErrorThatQuotesAHugeValueIsCut(t *testing.T) {
+	end := delivery.End{ID: 1, Err: &sqlerr.Error{Code: sqlerr.UndefinedObject, Message: strings.Repeat("€", 1<<20)}}
+	message := roundTrip(t, &delivery.Step{History: 1, Position: 101, Ends: []delivery.End{end}}).Items[0].Err.Message
+	if len(message) > 5000 || !strings.HasSuffix(message, "€…") {
+		t.Errorf("got %d bytes, which end in %q", len(message), message[len(message)-9:])
+	}
+}
+
+func TestHashingALargeResultLetsOthersWork(t *testing.T) {
+	const rows = 100
+	pauses := 0
+	long := row(1, value.Text(strings.Repeat("x", bytesPerPause)), "")
+	if Hash(&delivery.Result{Columns: columns, Output: output, Rows: slices.Repeat([]value.Row{long}, rows), Pause: func() { pauses++ }}); pauses != rows {
+		t.Errorf("it paused %d times", pauses)
+	}
+}

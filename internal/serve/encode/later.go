@@ -5,13 +5,14 @@ import (
 	"unsafe"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // promptBytes is about as much of a step as AppendStep encodes itself.
 const promptBytes = 128 << 10
 
-// Later is rows or edits that AppendStep has left out. A step can be far larger than the results
+// Later is a heading, rows or edits that AppendStep has left out. A step can be far larger than the results
 // behind it, since any number of subscriptions may share one. So the rest of a large step keeps only
 // references to its rows, which are immutable, and is encoded as fast as the client takes it.
 type Later struct {
@@ -19,19 +20,35 @@ type Later struct {
 	At int
 	// Bytes is about its size, and Held the memory that it keeps alive and no earlier one of its step does.
 	Bytes, Held int
+	// Widest is about the most that one call of Append writes.
+	Widest int
 
 	output []int
 	rows   []value.Row
 	edits  []delivery.Edit
 	// patch, if set, writes the rows.
 	patch *patch
+	// heading, if set, is the result whose heading is all that it writes.
+	heading *delivery.Result
 }
 
-// Len is the number of its rows or edits.
-func (l *Later) Len() int { return len(l.rows) + len(l.edits) }
+// Len is the number of its pieces.
+func (l *Later) Len() int {
+	if l.heading != nil {
+		return 1
+	}
+	return len(l.rows) + len(l.edits)
+}
+
+func (l *Later) count(pieceBytes int) {
+	l.Bytes, l.Widest = l.Bytes+pieceBytes, max(l.Widest, pieceBytes)
+}
 
 // Append appends one of them. They must be taken in order, and once.
 func (l *Later) Append(dst []byte, i int) []byte {
+	if l.heading != nil {
+		return appendHeading(dst, l.heading)
+	}
 	if l.patch != nil {
 		return l.patch.appendRow(dst, i)
 	}
@@ -41,8 +58,9 @@ func (l *Later) Append(dst []byte, i int) []byte {
 	return appendEdit(dst, &l.edits[i], l.output)
 }
 
-// What a list takes for each of its rows or edits.
+// What a list takes by itself, and for each of its rows or edits.
 const (
+	heldPerList = int(unsafe.Sizeof(Later{}) + unsafe.Sizeof(delivery.Result{}))
 	heldPerRow  = int(unsafe.Sizeof(value.Row("")))
 	heldPerEdit = int(unsafe.Sizeof(delivery.Edit{}))
 )
@@ -59,6 +77,7 @@ type leftOut struct {
 type listKey struct {
 	row    *value.Row
 	edit   *delivery.Edit
+	column *plan.ResultColumn
 	length int
 }
 
@@ -74,16 +93,19 @@ func (o *leftOut) measure(key listKey, describe func() Later) *Later {
 }
 
 func (o *leftOut) leave(later *Later, at int) {
-	later.At = at
+	later.At, later.Held = at, later.Held+heldPerList
 	o.list, later.Held = append(o.list, *later), 0
 }
 
 // appendEdits appends the edits that show, or leaves them for later if they take more than room.
 func (o *leftOut) appendEdits(dst []byte, update *delivery.Update, room int) (_ []byte, shown bool) {
-	if edits := update.Edits; !surelyWithin(edits, room) {
-		later := o.measure(listKey{edit: &edits[0], length: len(edits)}, func() Later {
-			bytes := editsBytes(update)
-			return Later{Bytes: bytes, Held: bytes + heldPerEdit*len(edits)}
+	if edits := update.Edits; !surelyWithin(update, room) {
+		later := o.measure(listKey{edit: &edits[0], length: len(edits)}, func() (later Later) {
+			for i := range edits {
+				later.count(shownBytes(&edits[i], update.Output))
+			}
+			later.Held = later.Bytes + heldPerEdit*len(edits)
+			return later
 		})
 		if later.Bytes == 0 {
 			return dst, false
@@ -101,6 +123,20 @@ func (o *leftOut) appendEdits(dst []byte, update *delivery.Update, room int) (_ 
 		dst = appendEdit(dst, &update.Edits[i], update.Output)
 	}
 	return dst, len(dst) > start
+}
+
+// appendHeading appends a result's heading, or leaves it for later if it takes more than room and that saves memory.
+func (o *leftOut) appendHeading(dst []byte, result *delivery.Result, room int) []byte {
+	bytes := result.HeadingBytes()
+	if bytes <= max(room, heldPerList) {
+		return appendHeading(dst, result)
+	}
+	later := o.measure(listKey{column: &result.Columns[0], length: len(result.Columns)}, func() Later {
+		return Later{Bytes: bytes, Widest: bytes, Held: bytes + len(result.Columns)*int(unsafe.Sizeof(result.Columns[0]))}
+	})
+	later.heading = new(*result)
+	o.leave(later, len(dst))
+	return dst
 }
 
 // appendRows appends a result's rows, or leaves them for later if they take more than room.
@@ -125,7 +161,7 @@ func (o *leftOut) measureRows(result *delivery.Result) *Later {
 	return o.measure(listKey{row: &result.Rows[0], length: len(result.Rows)}, func() Later {
 		later := Later{output: result.Output, rows: result.Rows}
 		for _, row := range result.Rows {
-			later.Bytes += rowBytes(row, result.Output)
+			later.count(1 + row.TextBound(result.Output))
 			later.Held += heldPerRow + len(row)
 		}
 		return later
@@ -135,42 +171,33 @@ func (o *leftOut) measureRows(result *delivery.Result) *Later {
 // editBytes is about what an edit takes besides its cells.
 const editBytes = 4
 
-// surelyWithin settles the usual case without a look at any cell.
-func surelyWithin(edits []delivery.Edit, room int) bool {
-	for i := range edits {
-		if room -= editBytes + len(edits[i].New); room < 0 {
+// surelyWithin settles the usual case without comparing cells.
+func surelyWithin(update *delivery.Update, room int) bool {
+	for i := range update.Edits {
+		if row := update.Edits[i].New; row != "" {
+			room -= row.TextBound(update.Output)
+		}
+		if room -= editBytes; room < 0 {
 			return false
 		}
 	}
 	return true
 }
 
-// editsBytes goes by the cells' stored sizes. It is zero exactly if no edit shows.
-func editsBytes(update *delivery.Update) (bytes int) {
-	for i := range update.Edits {
-		switch edit := &update.Edits[i]; {
-		case edit.Old == "":
-			bytes += editBytes + rowBytes(edit.New, update.Output)
-		case edit.New == "":
-			bytes += editBytes
-		default:
-			if edit.From != edit.To {
-				bytes += editBytes
-			}
-			for _, column := range update.Output {
-				if cell := edit.New.Cell(column); cell != edit.Old.Cell(column) {
-					bytes += editBytes + len(cell)
-				}
-			}
-		}
+// shownBytes is zero exactly if the edit does not show.
+func shownBytes(edit *delivery.Edit, output []int) (bytes int) {
+	switch {
+	case edit.Old == "":
+		return editBytes + edit.New.TextBound(output)
+	case edit.New == "":
+		return editBytes
+	case edit.From != edit.To:
+		bytes = editBytes
 	}
-	return bytes
-}
-
-func rowBytes(row value.Row, output []int) int {
-	bytes := 1
 	for _, column := range output {
-		bytes += 1 + len(row.Cell(column))
+		if cell := edit.New.Cell(column); cell != edit.Old.Cell(column) {
+			bytes += editBytes + value.CellTextBound(cell)
+		}
 	}
 	return bytes
 }

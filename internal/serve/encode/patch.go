@@ -31,7 +31,7 @@ func (o *leftOut) appendReset(dst []byte, reset *delivery.Reset, cursor string, 
 	}
 	dst = protocol.AppendString(protocol.AppendString(appendItem(dst, kind, reset.ID), string(reset.Reason)), cursor)
 	if kind == protocol.ItemReset {
-		dst = appendHeading(dst, &reset.Result)
+		dst = o.appendHeading(dst, &reset.Result, end-len(dst))
 		return o.appendRows(dst, &reset.Result, end-len(dst))
 	}
 	later := o.measureRows(&reset.Result)

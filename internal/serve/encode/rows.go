@@ -10,13 +10,19 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
+const bytesPerPause = 4 << 10
+
 // Hash equals protocol.Hash of what a client holds after a reset to this result.
 func Hash(result *delivery.Result) uint32 {
 	buf := appendHeading(make([]byte, 0, 512), result)
-	hash := crc32.ChecksumIEEE(buf)
+	hash, unpaused := crc32.ChecksumIEEE(buf), 0
 	for _, row := range result.Rows {
 		buf = appendRow(buf[:0], row, result.Output)
 		hash = crc32.Update(hash, crc32.IEEETable, buf)
+		if unpaused += len(buf); unpaused >= bytesPerPause && result.Pause != nil {
+			result.Pause()
+			unpaused = 0
+		}
 	}
 	return hash
 }

@@ -32,6 +32,10 @@ type connection struct {
 	// spool is nil unless a large step is being sent, and spooledBytes is its part of the backlog.
 	spool        *spool
 	spooledBytes atomic.Int64
+	// printing belongs to the spool's goroutine.
+	printing effort
+	// lateBytes is the output since the connection was last within the limits on its backlog.
+	lateBytes int
 	// expires is when the latest token does, and stepsExpire when the one does that steps are computed
 	// for. Zero is never. refreshes has the tokens that the engine has yet to take up.
 	expires, stepsExpire time.Time
@@ -58,12 +62,18 @@ type connection struct {
 	input       *input
 	session     delivery.Session
 	takesAdvice bool
+	payer       Payer
+	// arriving has the request that is being read.
+	arriving *Account
 	// resume starts the next one.
 	resume func()
 }
 
 func newConnection(g *Gateway, conn net.Conn) (*connection, error) {
-	c := &connection{gateway: g, subscriptions: subscriptions{secret: g.config.CursorSecret, memory: g.queryMemory}}
+	c := &connection{gateway: g}
+	c.payer = c.payerFor("")
+	c.subscriptions = subscriptions{secret: g.config.CursorSecret, memory: g.queryMemory.Open(c.payer)}
+	c.arriving, c.socket.memory = g.queryMemory.Open(c.payer), g.outputMemory.Open(c.payer)
 	if c.stream = &c.socket; g.config.TLS != nil {
 		c.stream = tls.Server(&c.socket, g.config.TLS)
 	}
@@ -105,8 +115,9 @@ func (c *connection) serve(ctx context.Context, err error) {
 }
 
 func (c *connection) serveRequest(ctx context.Context) error {
-	request, err := c.input.next(c.gateway.config.Limits.requestBytes())
-	return c.handle(ctx, &request, err)
+	return c.input.next(c.gateway.config.Limits.requestBytes(), func(request protocol.Request, err error) error {
+		return c.handle(ctx, &request, err)
+	})
 }
 
 // expectInput gives the client this long to send something or to take its output, or less if its token expires sooner.

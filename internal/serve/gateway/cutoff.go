@@ -78,25 +78,19 @@ func lifeLeft(expires time.Time) time.Duration {
 
 // followRefreshes moves the last cutoff for a client that does not know yet that its connection has ended.
 func (c *connection) followRefreshes(ctx context.Context, last *time.Timer) {
-	for c.outputLags() {
-		request, err := c.input.next(c.gateway.config.Limits.requestBytes())
-		if err != nil && !errors.Is(err, protocol.ErrTooLong) {
-			return
-		}
+	follow := func(request protocol.Request, err error) error {
 		if err != nil || request.Kind != protocol.RequestRefresh || len(request.Token) > tokenBytes {
-			continue
+			return err
 		}
 		c.input.charge(c.input.requests, refreshCost)
 		if grant, err := c.gateway.config.Verifier.Verify(ctx, request.Token); err == nil && holderOf(grant.Identity) == c.holder {
 			last.Reset(lifeLeft(grant.Expires))
 		}
+		return nil
 	}
-}
-
-// CutOffAt bounds a response of Config.HTTP by its token's expiry. It takes the request's context.
-func CutOffAt(ctx context.Context, expires time.Time) {
-	c := ctx.Value(connectionKey{}).(*connection)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.cutAt(expires)
+	for c.outputLags() {
+		if err := c.input.next(c.gateway.config.Limits.requestBytes(), follow); err != nil && !errors.Is(err, protocol.ErrTooLong) {
+			return
+		}
+	}
 }

@@ -22,5 +22,7 @@ func (c *connection) negotiateDeflate(offer httphead.Option) (accepted httphead.
 }
 
 func (c *connection) wouldDeflate(batch []byte) bool {
-	return len(batch) >= deflateFromBytes && c.deflates
+	return len(batch) >= deflateFromBytes && c.deflatesOutput()
 }
+
+func (c *connection) deflatesOutput() bool { return c.deflates && c.gateway.config.Compress }

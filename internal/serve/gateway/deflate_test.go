@@ -15,7 +15,13 @@ import (
 )
 
 func TestOnlyLargeBatchesAreCompressedAndOnlyIfThatWasAgreed(t *testing.T) {
-	n := gt.Start(t, withLimits(gateway.Limits{Stall: untimed}))
+	testCompression(t, true)
+}
+
+func TestNoBatchIsCompressedUnlessTheOperatorAsks(t *testing.T) { testCompression(t, false) }
+
+func testCompression(t *testing.T, on bool) {
+	n := gt.Start(t, func(config *gateway.Config) { config.Limits.Stall, config.Compress = untimed, on })
 	browser, narrow := wsflate.Parameters{ClientMaxWindowBits: 1}.Option(), wsflate.Parameters{ServerMaxWindowBits: 10}.Option()
 	for name, offer := range map[string]struct {
 		options []httphead.Option
@@ -39,7 +45,7 @@ func TestOnlyLargeBatchesAreCompressedAndOnlyIfThatWasAgreed(t *testing.T) {
 				unpacked = 0
 				session.Answer(10, slices.Repeat([]string{"Boiler"}, rows)...)
 				got := p.expect(protocol.RecordStep).Items[0].Rows
-				if len(got) != rows || (unpacked > 0) != (offer.agreed && rows > 100) {
+				if len(got) != rows || (unpacked > 0) != (on && offer.agreed && rows > 100) {
 					t.Errorf("%d of %d rows came, with %d bytes unpacked", len(got), rows, unpacked)
 				}
 			}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
 	"runtime"
 	"slices"
@@ -50,6 +51,8 @@ func newGate(load *atomic.Pointer[Load]) *gate {
 type handshake struct {
 	socket *socket
 	begun  bool
+	// plain is set for what seems to be an ordinary HTTP request, which may close its half as soon as it is sent.
+	plain bool
 	// queued is when it last asked for a place, and entered when it got the one that it holds, or zero.
 	queued, entered time.Time
 	granted         chan bool
@@ -67,6 +70,7 @@ func (h *handshake) read(p []byte) (int, error) {
 	if err != nil {
 		return n, err
 	}
+	h.plain = h.socket.gateway.config.TLS == nil && isPlainRequest(p[:n])
 	return n, h.enter()
 }
 
@@ -81,13 +85,19 @@ func (h *handshake) enter() error {
 	if !h.begun {
 		g.metrics.handshakeWaits.Observe(waited.Seconds())
 	}
-	// It may have given up in the kernel's queue too. But without TLS there is little to save, and a
-	// plain request may close its half as soon as it is sent.
-	if !h.begun && (g.config.TLS != nil || waited > longQueue) && h.socket.hungUp() {
+	// It may have given up in the kernel's queue too. But without TLS there is little to save.
+	if !h.begun && (g.config.TLS != nil || waited > longQueue) && h.abandoned() {
 		return errAbandoned
 	}
 	h.begun = true
 	return h.socket.extendDeadline(waited)
+}
+
+func (h *handshake) abandoned() bool { return !h.plain && h.socket.hungUp() }
+
+func isPlainRequest(start []byte) bool {
+	whole := bytes.Contains(start, []byte("\r\n\r\n"))
+	return bytes.HasPrefix(start, []byte("POST ")) || whole && !bytes.Contains(bytes.ToLower(start), []byte("\nsec-websocket-key:"))
 }
 
 func (h *handshake) leave() {
@@ -177,7 +187,7 @@ func (g *gate) sweep() {
 	g.mu.Unlock()
 	gone := map[*handshake]bool{}
 	for _, h := range waiting {
-		if h.socket.hungUp() {
+		if h.abandoned() {
 			gone[h] = true
 		}
 	}

@@ -59,6 +59,8 @@ type Config struct {
 	// Origins are the web origins whose pages may connect, such as "https://app.example.com". Empty
 	// allows all, which is safe because a page must hold a token: no cookie signs it in.
 	Origins []string
+	// Compress has large batches compressed for clients that offer it. Their sizes then tell of their text.
+	Compress bool
 	// Allow fails for a query that clients may not subscribe to.
 	Allow Allow
 	// HTTP answers the requests that open no WebSocket. A response must end by itself in a drain.
@@ -72,18 +74,21 @@ type Config struct {
 
 // Gateway accepts clients and joins each to a session of the engine.
 type Gateway struct {
-	config  Config
-	metrics *metrics
-	poller  *poller
-	gate    *gate
-	load    atomic.Pointer[Load]
+	config            Config
+	metrics           *metrics
+	poller            *poller
+	gate              *gate
+	reading, printing *places
+	load              atomic.Pointer[Load]
 	// clockZero is when the clock that clients see read zero. It is long enough ago that every
 	// instant that matters has a positive reading.
 	clockZero time.Time
 	// queryMemory is that of requests, and of the subscriptions' texts and parameters.
 	queryMemory *Budget
-	plainMemory *Budget
-	quotas      quotas
+	// outputMemory is that of sockets' backlogs and of spools.
+	outputMemory *Budget
+	plainMemory  *Budget
+	quotas       quotas
 
 	mu          sync.Mutex
 	connections map[*connection]struct{}
@@ -115,8 +120,10 @@ func New(config Config) (*Gateway, error) {
 	g := &Gateway{config: config, clockZero: time.Now().Add(-time.Hour), connections: map[*connection]struct{}{}}
 	g.plain, g.quotas.users = map[*connection]bool{}, map[string]*usage{}
 	g.advisable, g.gate = map[*connection]advised{}, newGate(&g.load)
+	g.reading, g.printing = newPlaces(), newPlaces()
+	g.outputMemory = NewBudget(config.Memory, memory.Output, config.Limits.NodeBacklogBytes, 0)
 	g.queryMemory = NewBudget(config.Memory, memory.Requests, config.Limits.NodeQueryBytes, smallQueryBytes)
-	g.plainMemory = NewBudget(config.Memory, memory.Streams, config.Limits.NodeBacklogBytes/4, smallQueryBytes)
+	g.plainMemory = NewBudget(config.Memory, memory.Streams, config.Limits.NodePlainBytes, smallQueryBytes)
 	g.SetLoad(Load{})
 	if g.poller, err = newPoller(); err != nil {
 		return nil, err
@@ -172,7 +179,7 @@ func (g *Gateway) admit(ctx context.Context, conn net.Conn) error {
 func (g *Gateway) forget(c *connection) {
 	_ = c.chargeTo("", false) // No user has no quota.
 	c.mu.Lock()
-	g.queryMemory.Resize(&c.subscriptions.queryBytes, 0)
+	c.subscriptions.resize(0)
 	c.mu.Unlock()
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"time"
 
@@ -11,8 +12,12 @@ import (
 	"github.com/fanlight/fanlight/internal/format/protocol"
 )
 
-// readBufferBytes holds a ping. Larger requests are read past the buffer.
-const readBufferBytes = 128
+const (
+	// readBufferBytes holds a ping. Larger requests are read past the buffer.
+	readBufferBytes = 128
+	// costlyQueryBytes is the size from which a query needs one of the places.
+	costlyQueryBytes = 2 << 10
+)
 
 // input reads a connection's requests no faster than the limits allow. A client past them is not
 // refused: it is read later, and TCP makes it wait.
@@ -24,6 +29,9 @@ type input struct {
 	requests   *rate.Limiter
 	// pending is what has been read since the last whole request.
 	pending int
+	// unpaid is the bytes that have yet to be charged to the rate, which cannot be done in a place.
+	unpaid int
+	effort effort
 }
 
 func newInput(c *connection) *input {
@@ -36,7 +44,7 @@ func newInput(c *connection) *input {
 	in.buffered = bufio.NewReaderSize(in, readBufferBytes)
 	in.messages = protocol.NewMessageReader(in.buffered, ws.StateServerSide, in.pong)
 	if c.deflates {
-		in.messages.AllowDeflate(in.count)
+		in.messages.AllowDeflate(in.unpack)
 	}
 	return in
 }
@@ -44,21 +52,39 @@ func newInput(c *connection) *input {
 // Read is the source of the messages.
 func (in *input) Read(p []byte) (int, error) {
 	n, err := in.connection.stream.Read(p)
-	if refusal := in.count(n); refusal != nil {
+	in.charge(in.bytes, n)
+	if refusal := in.hold(n); refusal != nil {
 		return 0, refusal
 	}
 	return n, err
 }
 
-// count charges for bytes that were read or unpacked.
-func (in *input) count(n int) error {
-	if n > 0 {
-		in.charge(in.bytes, n)
-	}
-	if g := in.connection.gateway; !g.queryMemory.Resize(&in.pending, min(in.pending+n, g.config.Limits.requestBytes())) {
+// unpack is told of the bytes that a compressed message grows by.
+func (in *input) unpack(n int) error {
+	in.unpaid += n
+	in.work(in.pending+n > tokenBytes)
+	return in.hold(n)
+}
+
+// hold counts the memory of bytes that were read or unpacked. A refusal here ends the whole connection.
+func (in *input) hold(n int) error {
+	c := in.connection
+	if in.pending = min(in.pending+n, c.gateway.config.Limits.requestBytes()); !c.arriving.Resize(in.pending, LiveWork) {
 		return errNoQueryMemory
 	}
 	return nil
+}
+
+// work comes before each piece of work on a message that has arrived whole.
+func (in *input) work(costly bool) {
+	in.effort.begin(in.connection.gateway.reading, in.connection.payer, costly)
+}
+
+// rest ends any work, and pays for it.
+func (in *input) rest() {
+	in.effort.end()
+	in.charge(in.bytes, in.unpaid)
+	in.unpaid = 0
 }
 
 // peek fails with errWouldWait if no input is left above the socket, in this buffer or in that of TLS.
@@ -71,7 +97,10 @@ func (in *input) peek() error {
 }
 
 func (in *input) charge(limiter *rate.Limiter, cost int) {
-	if delay := limiter.ReserveN(time.Now(), cost).Delay(); delay > 0 {
+	if cost == 0 {
+		return
+	}
+	if delay := limiter.ReserveN(time.Now(), min(cost, limiter.Burst())).Delay(); delay > 0 {
 		in.connection.gateway.metrics.throttled.Add(delay.Seconds())
 		time.Sleep(delay)
 	}
@@ -82,24 +111,42 @@ func (in *input) pong(payload []byte) {
 	c := in.connection
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.ended {
+	if frame := ws.MustCompileFrame(ws.NewPongFrame(payload)); c.admitOutput(len(frame)) {
 		// A failed socket is closed, which the next read reports.
-		_, _ = c.stream.Write(ws.MustCompileFrame(ws.NewPongFrame(payload)))
+		_, _ = c.stream.Write(frame)
 	}
 }
 
-// next reads a request of up to limit bytes. For a longer one it returns protocol.ErrTooLong, and
-// what could be read of its start.
-func (in *input) next(limit int) (protocol.Request, error) {
+// next reads a request of up to limit bytes, and returns what handle does. For a longer one that gets
+// protocol.ErrTooLong, and what could be read of its start. For a query, handle must wait for nothing.
+func (in *input) next(limit int, handle func(protocol.Request, error) error) error {
+	defer in.finish()
 	message, err := in.messages.Append(nil, limit)
-	in.connection.gateway.queryMemory.Resize(&in.pending, 0)
 	if err != nil && !errors.Is(err, protocol.ErrTooLong) {
-		return protocol.Request{}, err
+		return handle(protocol.Request{}, err)
 	}
-	in.charge(in.requests, 1)
+	if isQuery(message) {
+		in.work(len(message) >= costlyQueryBytes)
+	} else {
+		in.rest()
+	}
 	request, parseErr := protocol.ParseRequest(message)
-	if err != nil {
-		return request, err
-	}
-	return request, parseErr
+	in.unpaid += bytesPerParam * len(request.Params)
+	in.release() // A subscription is counted by itself.
+	return handle(request, cmp.Or(err, parseErr))
+}
+
+func (in *input) release() {
+	in.pending = 0
+	in.connection.arriving.Resize(0, LiveWork)
+}
+
+func (in *input) finish() {
+	in.release()
+	in.rest()
+	in.charge(in.requests, 1)
+}
+
+func isQuery(message []byte) bool {
+	return len(message) > 0 && (message[0] == byte(protocol.RequestSubscribe) || message[0] == byte(protocol.RequestResume))
 }

@@ -3,8 +3,11 @@ package gateway
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"syscall"
 	"time"
+
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 // Limits bound what clients can cost. A zero field takes its default.
@@ -21,13 +24,16 @@ type Limits struct {
 	// BacklogBytes is how much unsent output ends a connection at its next step. So a single step of
 	// any size gets through. The default is 64 MiB.
 	BacklogBytes int
-	// NodeBacklogBytes is how much unsent output, over all connections, ends each that is well behind
-	// at its next step. No large result starts from three quarters of it on. Config.HTTP may hold
-	// a quarter as much besides. The default is 1 GiB.
+	// NodeBacklogBytes bounds the unsent output of all connections. As it runs out, those who hold most start no
+	// large result, and then end at their next step if they are well behind. The default is 1 GiB, or a quarter of MemoryBytes.
 	NodeBacklogBytes int
 	// NodeQueryBytes bounds the memory of all requests and subscriptions' texts and parameters, beyond
-	// smallQueryBytes a connection. The default is 384 MiB.
+	// smallQueryBytes a connection. The default is 384 MiB, or an eighth of MemoryBytes.
 	NodeQueryBytes int
+	// NodePlainBytes bounds what Config.HTTP holds in the same way. The default is 256 MiB, or an eighth of MemoryBytes.
+	NodePlainBytes int
+	// MemoryBytes is the memory that the node has, if that is known. It only lowers defaults.
+	MemoryBytes int
 	// Stall is how long a full socket may take nothing, and how long each part of signing in may
 	// take. The default is 10 seconds.
 	Stall time.Duration
@@ -37,6 +43,14 @@ type Limits struct {
 
 // DefaultSQLBytes is the default of Limits.SQLBytes.
 const DefaultSQLBytes = 64 << 10
+
+// CheckSQLBytes fails for a query that is past a value of Limits.SQLBytes.
+func CheckSQLBytes(sql string, limit int) error {
+	if limit = cmp.Or(limit, DefaultSQLBytes); len(sql) > limit {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the SQL has %d bytes, and the limit is %d", len(sql), limit)
+	}
+	return nil
+}
 
 // The limits that operators have no reason to change.
 const (
@@ -51,6 +65,8 @@ const (
 	leastOwnFiles = 256
 	// smallBacklogBytes is what a healthy client may have unsent.
 	smallBacklogBytes = 256 << 10
+	// maxLateBytes is the replies and progress that may wait behind too much unsent output.
+	maxLateBytes = 128 << 10
 	// Past a burst that lets a connection subscribe to all that it may, its input is read this fast.
 	requestsPerSecond   = 500
 	inputBytesPerSecond = 1 << 20
@@ -59,7 +75,7 @@ const (
 )
 
 func (l Limits) withDefaults() (Limits, error) {
-	if min(l.SQLBytes, l.Subscriptions, l.UserConnections, l.UserSubscriptions, l.Connections, l.BacklogBytes, l.NodeBacklogBytes, l.NodeQueryBytes) < 0 || min(l.Stall, l.DrainTime) < 0 {
+	if min(l.SQLBytes, l.Subscriptions, l.UserConnections, l.UserSubscriptions, l.Connections, l.BacklogBytes, l.NodeBacklogBytes, l.NodeQueryBytes, l.NodePlainBytes, l.MemoryBytes) < 0 || min(l.Stall, l.DrainTime) < 0 {
 		return l, fmt.Errorf("a limit is negative: %+v", l)
 	}
 	var files syscall.Rlimit
@@ -72,8 +88,10 @@ func (l Limits) withDefaults() (Limits, error) {
 	l.UserSubscriptions = cmp.Or(l.UserSubscriptions, 10_000)
 	l.Connections = cmp.Or(l.Connections, clientFiles(int(min(files.Cur, 1<<30))))
 	l.BacklogBytes = cmp.Or(l.BacklogBytes, 64<<20)
-	l.NodeBacklogBytes = cmp.Or(l.NodeBacklogBytes, 1<<30)
-	l.NodeQueryBytes = cmp.Or(l.NodeQueryBytes, 384<<20)
+	l.MemoryBytes = cmp.Or(l.MemoryBytes, math.MaxInt)
+	l.NodeBacklogBytes = cmp.Or(l.NodeBacklogBytes, min(1<<30, l.MemoryBytes/4))
+	l.NodeQueryBytes = cmp.Or(l.NodeQueryBytes, min(384<<20, l.MemoryBytes/8))
+	l.NodePlainBytes = cmp.Or(l.NodePlainBytes, min(256<<20, l.MemoryBytes/8))
 	l.Stall = cmp.Or(l.Stall, 10*time.Second)
 	l.DrainTime = cmp.Or(l.DrainTime, 10*time.Second)
 	return l, nil

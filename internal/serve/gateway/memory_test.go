@@ -97,6 +97,12 @@ func TestAResumeThatIsPastTheUsersSubscriptionsByItselfKeepsThoseThatFit(t *test
 	}
 }
 
+// isCongested reports whether no result of a megabyte may start.
+func isCongested(session *gt.Session) bool {
+	room, congested := session.Options.Congested()
+	return congested && room < 1<<20
+}
+
 func TestResetsOfOneWindowAreHeldOnceAndCongestTheNode(t *testing.T) {
 	t.Parallel()
 	const subscriptions, bytes = 40, 1 << 20
@@ -107,11 +113,11 @@ func TestResetsOfOneWindowAreHeldOnceAndCongestTheNode(t *testing.T) {
 		gt.Expect[delivery.Subscription](session)
 		step.Resets = append(step.Resets, delivery.Reset{ID: id, Reason: delivery.ReasonInitial, Result: *result})
 	}
-	if session.Send(step); session.Options.Congested() {
+	if session.Send(step); isCongested(session) {
 		t.Error("each reset counts for the rows that they share")
 	}
 	step.Resets = []delivery.Reset{{ID: 1, Reason: delivery.ReasonSchema, Result: *gt.Result(strings.Repeat("y", 6*bytes))}}
-	if session.Send(step); !session.Options.Congested() {
+	if session.Send(step); !isCongested(session) {
 		t.Error("the node is not congested")
 	}
 }

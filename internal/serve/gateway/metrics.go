@@ -38,7 +38,7 @@ func newMetrics(registerer prometheus.Registerer, g *Gateway) *metrics {
 		return float64(g.Handshakes())
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "fanlight_backlog_bytes", Help: "Output that clients' sockets have not yet taken."}, func() float64 {
-		return float64(g.backlogBytes())
+		return float64(g.outputMemory.used())
 	})
 	m := &metrics{
 		delivered:  counter("fanlight_steps_delivered_total", "Deliveries: one for each result that a step updates or resets."),

@@ -3,7 +3,7 @@ package gateway
 import "time"
 
 // A client says nothing while it waits for a pong, and that waits behind all earlier output. So
-// output that is being taken is a sign of life too.
+// output that is being taken is a sign of life too. That holds only after a good token: a stranger could make their own output.
 
 // busyOutputBytes is more than progress records add up to between two looks.
 const busyOutputBytes = 16 << 10
@@ -22,7 +22,7 @@ func (s *socket) expectLife(within time.Duration, limit time.Time) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.wakeLocked()
-	s.patience = patience{allowed: true, limit: limit, taken: s.written - s.untaken()}
+	s.patience = patience{allowed: s.trusted.Load(), limit: limit, taken: s.written - s.untaken()}
 	return s.deadlineIn(within)
 }
 

@@ -12,6 +12,8 @@ import (
 	"sync"
 
 	"github.com/gobwas/ws"
+
+	"github.com/fanlight/fanlight/internal/serve/auth"
 )
 
 // notWebSocket lists the ways in which an ordinary HTTP request fails the handshake.
@@ -97,11 +99,28 @@ func (l *plainListener) Addr() net.Addr { return l.conn.LocalAddr() }
 
 type connectionKey struct{}
 
-// Serving gives the gateway that passed a request to Config.HTTP, from the request's context.
-func Serving(ctx context.Context) *Gateway { return ctx.Value(connectionKey{}).(*connection).gateway }
+func connectionOf(ctx context.Context) *connection { return ctx.Value(connectionKey{}).(*connection) }
 
-// PlainMemory is for what Config.HTTP holds for its requests.
-func (g *Gateway) PlainMemory() *Budget { return g.plainMemory }
+// Serving gives the gateway that passed a request to Config.HTTP. It takes the request's context, as do SignIn and InPlace.
+func Serving(ctx context.Context) *Gateway { return connectionOf(ctx).gateway }
+
+// SignIn bounds a response by its token's expiry, and opens an account for what the handler holds.
+func SignIn(ctx context.Context, grant auth.Grant) *Account {
+	c := connectionOf(ctx)
+	c.trust(grant.User)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cutAt(grant.Expires)
+	return c.gateway.plainMemory.Open(c.payer)
+}
+
+// InPlace works on some bytes of a request, in the caller's turn if they are many. The work must wait for nothing.
+func InPlace(ctx context.Context, bytes int, work func()) {
+	if c, served := ctx.Value(connectionKey{}).(*connection); served && bytes >= costlyQueryBytes {
+		defer c.gateway.reading.enter(c.payer, bytes > smallQueryBytes)()
+	}
+	work()
+}
 
 var errFull = errors.New("this node has all the connections that its limit on open files allows")
 

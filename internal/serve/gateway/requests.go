@@ -10,13 +10,6 @@ import (
 	"github.com/fanlight/fanlight/internal/live/delivery"
 )
 
-func (c *connection) nextRequest(within time.Duration) (protocol.Request, error) {
-	if err := c.expectInput(within); err != nil {
-		return protocol.Request{}, err
-	}
-	return c.input.next(c.gateway.config.Limits.requestBytes())
-}
-
 // handle takes a request together with the error from reading it, since a query that is too long
 // ends only its own subscription.
 func (c *connection) handle(ctx context.Context, request *protocol.Request, readErr error) error {

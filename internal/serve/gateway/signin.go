@@ -94,7 +94,7 @@ func (c *connection) signIn(ctx context.Context) error {
 	c.mu.Lock()
 	c.acceptTokens(1)
 	c.mu.Unlock()
-	options := delivery.Options{Merge: hello.Merge, Congested: c.gateway.congested}
+	options := delivery.Options{Merge: hello.Merge, Congested: c.congested}
 	if hello.History != 0 {
 		if options.Resume, err = c.readResume(&hello); err != nil {
 			return err
@@ -111,19 +111,22 @@ func (c *connection) signIn(ctx context.Context) error {
 }
 
 // readHello answers the pings that come first, all within the deadline that upgrade set.
-func (c *connection) readHello() (protocol.Request, error) {
-	for {
-		request, err := c.input.next(tokenBytes)
-		switch {
-		case errors.Is(err, protocol.ErrTooLong):
-			return request, errTokenTooLong
-		case err != nil || request.Kind == protocol.RequestHello:
-			return request, err
-		case request.Kind != protocol.RequestPing:
-			return request, protocol.Violation("request %d came before the hello", request.Kind)
-		}
-		c.pong()
+func (c *connection) readHello() (hello protocol.Request, err error) {
+	for err == nil && hello.Kind != protocol.RequestHello {
+		err = c.input.next(tokenBytes, func(request protocol.Request, err error) error {
+			switch hello = request; {
+			case errors.Is(err, protocol.ErrTooLong):
+				return errTokenTooLong
+			case err != nil || request.Kind == protocol.RequestHello:
+				return err
+			case request.Kind != protocol.RequestPing:
+				return protocol.Violation("request %d came before the hello", request.Kind)
+			}
+			c.pong()
+			return nil
+		})
 	}
+	return hello, err
 }
 
 // readResume reads what follows a hello. The engine does not know the connection yet, so nothing
@@ -142,29 +145,39 @@ func (c *connection) readResume(hello *protocol.Request) (*delivery.Resume, erro
 		}
 	}
 	defer func() { c.socket.onInput = nil }()
+	limits := &c.gateway.config.Limits
+	add := func(request protocol.Request, err error) error { return c.addResumed(resume, &request, err) }
 	for range hello.Resumes {
-		request, err := c.nextRequest(c.gateway.config.Limits.Stall)
-		if request.Kind != protocol.RequestResume {
-			return nil, cmp.Or(err, protocol.Violation("request %d came in place of a resume", request.Kind))
-		}
-		if admitted, err := c.admit(&request, err); err != nil {
+		if err := c.expectInput(limits.Stall); err != nil {
 			return nil, err
-		} else if !admitted {
-			continue
 		}
-		reason, newToken := c.checkCursor(&request, hello.History, hello.Position)
-		resume.Reset = cmp.Or(resume.Reset, reason)
-		if request.Summary != nil {
-			c.encoder.Summaries[request.ID] = request.Summary
+		if err := c.input.next(limits.requestBytes(), add); err != nil {
+			return nil, err
 		}
-		hash, cursor := request.Hash, splitCursor(request.Cursor)
-		resume.Subscriptions = append(resume.Subscriptions, delivery.Resumed{
-			Subscription: subscriptionOf(&request),
-			NewToken:     newToken,
-			Stale:        cursor.stale,
-			Binding:      cursor.binding,
-			Holds:        func(result *delivery.Result) bool { return encode.Hash(result) == hash },
-		})
 	}
 	return resume, nil
+}
+
+// addResumed takes a request together with the error from reading it, as handle does.
+func (c *connection) addResumed(resume *delivery.Resume, request *protocol.Request, readErr error) error {
+	if request.Kind != protocol.RequestResume {
+		return cmp.Or(readErr, protocol.Violation("request %d came in place of a resume", request.Kind))
+	}
+	if admitted, err := c.admit(request, readErr); !admitted {
+		return err
+	}
+	reason, newToken := c.checkCursor(request, resume.History, resume.Position)
+	resume.Reset = cmp.Or(resume.Reset, reason)
+	if request.Summary != nil {
+		c.encoder.Summaries[request.ID] = request.Summary
+	}
+	hash, cursor := request.Hash, splitCursor(request.Cursor)
+	resume.Subscriptions = append(resume.Subscriptions, delivery.Resumed{
+		Subscription: subscriptionOf(request),
+		NewToken:     newToken,
+		Stale:        cursor.stale,
+		Binding:      cursor.binding,
+		Holds:        func(result *delivery.Result) bool { return encode.Hash(result) == hash },
+	})
+	return nil
 }

@@ -29,6 +29,10 @@ type socket struct {
 	gateway *Gateway
 	// backlog counts the bytes in chunks, and the rest of the one being sent.
 	backlog atomic.Int64
+	// memory has the backlog, and the connection's spool.
+	memory *Account
+	// trusted is set once the client has shown a good token.
+	trusted atomic.Bool
 
 	mu sync.Mutex
 	// fd is closedFD from just before the connection is closed, so it never names another file.
@@ -113,7 +117,7 @@ func (s *socket) Write(p []byte) (int, error) {
 
 func (s *socket) count(bytes int64) {
 	s.backlog.Add(bytes)
-	s.gateway.countBacklog(bytes)
+	s.memory.add(int(bytes))
 }
 
 func (s *socket) sendBacklog() {

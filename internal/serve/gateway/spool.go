@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 	"slices"
+	"time"
+	"unsafe"
 
 	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/serve/encode"
@@ -27,12 +29,18 @@ type spooled struct {
 
 // enspool copies a batch to the end of the spool. It needs mu.
 func (c *connection) enspool(batch []byte, later []encode.Later) {
-	s := spooled{batch: slices.Clone(batch), later: later, unsent: len(batch), held: len(batch)}
+	s := spooled{batch: slices.Clone(batch), later: later, unsent: len(batch), held: len(batch) + int(unsafe.Sizeof(spooled{}))}
+	widest := 0
 	for _, l := range later {
-		s.unsent, s.held = s.unsent+l.Bytes, s.held+l.Held
+		s.unsent, s.held, widest = s.unsent+l.Bytes, s.held+l.Held, max(widest, l.Widest)
+	}
+	// Rows may be shared by any number of connections, but each prints them for itself.
+	if s.held = max(s.held, widest); widest > smallBacklogBytes && c.socket.memory.spare(LiveWork) < 0 {
+		c.endLocked(errNoOutputMemory)
+		return
 	}
 	c.spooledBytes.Add(int64(s.unsent))
-	c.gateway.countBacklog(int64(s.held))
+	c.socket.memory.add(s.held)
 	if c.spool == nil {
 		c.spool = &spool{emptied: make(chan struct{})}
 		go c.unspool()
@@ -50,7 +58,7 @@ func (c *connection) unspool() {
 			}
 		}
 		c.spooledBytes.Add(-int64(s.unsent))
-		c.gateway.countBacklog(-int64(s.held))
+		c.socket.memory.add(-s.held)
 	}
 }
 
@@ -70,6 +78,8 @@ func (c *connection) nextSpooled() (s spooled, ok bool) {
 }
 
 func (s *spooled) writeTo(w spoolWriter) error {
+	w.takeTurn()
+	defer w.c.printing.end()
 	buf, at := newBatch(), protocol.Headroom
 	for _, later := range s.later {
 		buf, at = append(buf, s.batch[at:later.At]...), later.At
@@ -89,15 +99,23 @@ type spoolWriter struct {
 	s *spooled
 }
 
+func (w spoolWriter) takeTurn() {
+	w.c.printing.begin(w.c.gateway.printing, w.c.socket.memory.paidBy(), false)
+}
+
 func (w spoolWriter) Write(part []byte) (int, error) {
-	if err := w.c.socket.waitSmall(context.Background()); err != nil { // The socket gives up on a client that stalls.
-		return 0, err
+	if w.c.socket.backlog.Load() > smallBacklogBytes || time.Since(w.c.printing.began) > busyAfter {
+		w.c.printing.end()
+		if err := w.c.socket.waitSmall(context.Background()); err != nil { // The socket gives up on a client that stalls.
+			return 0, err
+		}
+		w.takeTurn()
 	}
 	sent := min(len(part), w.s.unsent)
 	w.s.unsent -= sent
 	defer w.c.spooledBytes.Add(-int64(sent))
 	frame := part
-	if w.c.deflates {
+	if w.c.deflatesOutput() {
 		frame = protocol.DeflateFrame(part)
 	}
 	w.c.mu.Lock()

@@ -23,7 +23,7 @@ type subscriptions struct {
 	lastID     uint32
 	queryBytes int
 	// memory has queryBytes among the node's.
-	memory *Budget
+	memory *Account
 	// usage counts live among its user's. It is nil without a user.
 	usage *usage
 }
@@ -41,10 +41,11 @@ func (s *subscriptions) add(request *protocol.Request, limits *Limits) (excess *
 		return nil, protocol.Violation("subscription %d follows %d, and ids must rise", request.ID, s.lastID)
 	}
 	s.lastID = request.ID
+	if err := CheckSQLBytes(request.SQL, limits.SQLBytes); err != nil {
+		return overLimit("%v", err), nil
+	}
 	query, bytes := queryDigest(request)
 	switch bytes += bytesPerParam * len(request.Params); {
-	case len(request.SQL) > limits.SQLBytes:
-		return overLimit("the SQL has %d bytes, and the limit is %d", len(request.SQL), limits.SQLBytes), nil
 	case len(s.live) >= limits.Subscriptions:
 		return overLimit("the limit is %d subscriptions a connection", limits.Subscriptions), nil
 	case s.queryBytes+bytes > limits.queryBytes():
@@ -52,7 +53,7 @@ func (s *subscriptions) add(request *protocol.Request, limits *Limits) (excess *
 	}
 	if limit := s.usage.add(1, bytes, limits); limit != "" {
 		excess = overLimit("%s", limit)
-	} else if s.memory.Resize(&s.queryBytes, s.queryBytes+bytes) {
+	} else if s.resize(s.queryBytes + bytes) {
 		s.live = append(s.live, subscription{request.ID, bytes, query})
 		return nil, nil
 	} else {
@@ -62,6 +63,15 @@ func (s *subscriptions) add(request *protocol.Request, limits *Limits) (excess *
 		return nil, &delivery.Refusal{Message: excess.Message, RetryAfter: quotaRetry}
 	}
 	return excess, nil
+}
+
+// resize reports whether the node has room for queryBytes to change.
+func (s *subscriptions) resize(bytes int) bool {
+	fits := s.memory.Resize(bytes, NewWork)
+	if fits {
+		s.queryBytes = bytes
+	}
+	return fits
 }
 
 var errNoQueryMemory = &delivery.Refusal{Message: "this node has no memory to spare for more SQL and parameters", RetryAfter: fullRetry}
@@ -79,7 +89,7 @@ func (s *subscriptions) remove(id uint32) bool {
 	i, ok := s.find(id)
 	if ok {
 		s.usage.remove(1, s.live[i].bytes)
-		s.memory.Resize(&s.queryBytes, s.queryBytes-s.live[i].bytes)
+		s.resize(s.queryBytes - s.live[i].bytes)
 		s.live = slices.Delete(s.live, i, i+1)
 	}
 	return ok

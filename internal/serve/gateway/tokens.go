@@ -38,6 +38,7 @@ func (c *connection) checkToken(ctx context.Context, token string, resumes bool)
 	if err != nil {
 		return delivery.Identity{}, err
 	}
+	c.trust(grant.User)
 	grant.Visitor = grant.Subject == ""
 	next := credential{bearerOf(grant.Identity), grant.Expires}
 	c.mu.Lock()
@@ -48,6 +49,12 @@ func (c *connection) checkToken(ctx context.Context, token string, resumes bool)
 	}
 	c.expires, c.refreshes = next.expires, append(c.refreshes, next)
 	return grant.Identity, nil
+}
+
+// trust follows a good token.
+func (c *connection) trust(user string) {
+	c.socket.trusted.Store(true)
+	c.payAs(user)
 }
 
 // acceptTokens is takeUpTokens, and sends the accepts at once unless steps are queued before them. It needs mu.

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -19,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
@@ -91,13 +91,21 @@ func (n *node) healthChecks() *http.ServeMux {
 }
 
 func (n *node) serveExplain(w http.ResponseWriter, r *http.Request) {
-	var request ExplainRequest
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes)).Decode(&request); err != nil {
-		writeFailure(w, sqlerr.New(sqlerr.ProtocolViolation, "want a JSON object with token, sql and params: %v", err))
+	malformed := func(err error) error {
+		return sqlerr.New(sqlerr.ProtocolViolation, "want a JSON object with token, sql and params: %v", err)
+	}
+	body, err := readJSON(http.MaxBytesReader(w, r.Body, maxBodyBytes), malformed)
+	if err != nil {
+		writeFailure(w, err)
 		return
 	}
-	if limit := cmp.Or(n.config.GatewayLimits.SQLBytes, gateway.DefaultSQLBytes); len(request.SQL) > limit {
-		writeFailure(w, sqlerr.New(sqlerr.ProgramLimitExceeded, "the SQL has %d bytes, and the limit is %d", len(request.SQL), limit))
+	var request ExplainRequest
+	if err := json.Unmarshal(body, &request); err != nil {
+		writeFailure(w, malformed(err))
+		return
+	}
+	if err := gateway.CheckSQLBytes(request.SQL, n.config.GatewayLimits.SQLBytes); err != nil {
+		writeFailure(w, err)
 		return
 	}
 	explanation, err := n.explain(r.Context(), &request)
@@ -125,6 +133,10 @@ func writeFailure(w http.ResponseWriter, err error) {
 	failure := sqlerr.From(err)
 	if refusal, ok := errors.AsType[*delivery.Refusal](err); ok {
 		failure = &sqlerr.Error{Code: codeCannotConnectNow, Message: refusal.Message}
+	} else if reported, ok := errors.AsType[*client.Error](err); ok {
+		failure = &sqlerr.Error{Code: sqlerr.Code(reported.Code), Message: reported.Message}
+	} else if errors.Is(err, context.Canceled) {
+		failure = &sqlerr.Error{Code: codeCannotConnectNow, Message: "the request was cancelled: ask again"}
 	}
 	code := http.StatusBadRequest
 	if strings.HasPrefix(string(failure.Code), "53") { // The class of insufficient resources.

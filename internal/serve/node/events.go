@@ -1,16 +1,15 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/fanlight/fanlight/client"
@@ -26,115 +25,57 @@ var (
 
 // serveEvents streams one query's results as server-sent events, for trying a query with curl.
 func (n *node) serveEvents(w http.ResponseWriter, r *http.Request) {
-	var query client.Query
-	read := func(config *client.Config) (err error) {
-		config.Merge, query, err = readSubscription(r)
-		return err
-	}
-	n.serveAsClient(w, r, read, func(config client.Config, memory *streamMemory, expires time.Time) {
-		stream := &eventStream{response: w, lines: watch.NewJSON(w), memory: memory, expires: expires}
-		_ = watch.Run(r.Context(), config, query, stream) // The stream has had any error.
+	n.serveAsClient(w, r, 0, readSubscription, func(ctx context.Context, call *call) {
+		stream := &eventStream{response: w, lines: watch.NewJSON(w), call: call}
+		_ = watch.Run(ctx, call.config, call.queries[0], stream) // The stream has had any error.
+		if errors.Is(context.Cause(ctx), errInputEnded) {
+			_ = stream.fail(errInputEnded)
+		}
 	})
 }
 
-// serveAsClient checks a request's token, has its body read, and has it answered by a client that connects once.
-//
-// That is an ordinary client of this node's own gateway. That costs two more sockets and a copy of the
-// result, and leaves tokens, quotas, limits and staleness with the one implementation that they have.
-func (n *node) serveAsClient(w http.ResponseWriter, r *http.Request, read func(*client.Config) error, answer func(config client.Config, memory *streamMemory, expires time.Time)) {
-	front := gateway.Serving(r.Context())
-	memory := &streamMemory{budget: front.PlainMemory()}
-	defer memory.release()
-	r.Body = struct {
-		io.Reader
-		io.Closer
-	}{memory.meter(r.Body), r.Body}
-	token, expires, err := n.readToken(r)
-	config := client.Config{URLs: []string{"ws://" + n.clientAddress}, Token: token}
-	if err == nil {
-		err = read(&config)
-	}
-	if memory.exhausted() {
-		err = sqlerr.New(sqlerr.Code(errNoStreamMemory.Code), "%s", errNoStreamMemory.Message)
-	}
-	if err != nil {
-		writeFailure(w, err)
-		return
-	}
-	memory.keepRequest()
-	gateway.CutOffAt(r.Context(), expires)
-	var dialed atomic.Bool
-	config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-		// Going on elsewhere is for the caller, whose connection is to this node alone. An error with
-		// no time to retry makes the client give up, and is the last event.
-		if memory.exhausted() {
-			return nil, errNoStreamMemory
-		} else if dialed.Swap(true) {
-			return nil, errConnectionEnded
-		}
-		conn, err := front.DialSelf(ctx, network, address)
-		if err != nil {
-			return nil, &client.Error{Code: string(sqlerr.InsufficientResources), Message: err.Error()}
-		}
-		if n.config.TLSCert != "" { // The client's own TLS would hide the meter from it.
-			// The other end is this process's own listener, and the certificate need not name its address.
-			conn = tls.Client(conn, &tls.Config{InsecureSkipVerify: true})
-		}
-		return meteredConn{conn, memory, memory.meter(conn)}, nil
-	}
-	answer(config, memory, expires)
-}
-
-// readToken checks the token before the gateway does, since a stranger must not make the node hold a form of megabytes.
-func (n *node) readToken(r *http.Request) (token string, expires time.Time, err error) {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") || token == "" {
-		return "", expires, sqlerr.New(sqlerr.InvalidAuthorization, "send the user's token in the header Authorization: Bearer JWT")
-	}
-	token = strings.TrimSpace(token)
-	grant, err := n.verifier.Verify(r.Context(), token)
-	return token, grant.Expires, err
-}
-
-func readSubscription(r *http.Request) (merge bool, query client.Query, err error) {
+func readSubscription(r *http.Request, body []byte, call *call) (err error) {
+	var query client.Query
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	defer func() { r.Body, r.Form, r.PostForm = http.NoBody, nil, nil }() // The request lasts as long as its stream.
 	bad := func(format string, args ...any) error { return sqlerr.New(sqlerr.ProtocolViolation, format, args...) }
 	if err := r.ParseForm(); err != nil {
-		return merge, query, bad("%v: encode each value, as curl's --data-urlencode does", err)
+		return bad("%v: encode each value, as curl's --data-urlencode does", err)
 	}
 	for name, values := range r.Form {
 		switch name {
 		case "sql":
-			query.SQL = values[0]
+			query.SQL = strings.Clone(values[0])
 		case "param":
 			for _, value := range values {
-				query.Params = append(query.Params, client.Text(value))
+				query.Params = append(query.Params, client.Text(strings.Clone(value)))
 			}
 		case "after":
 			if err := query.After.UnmarshalText([]byte(values[0])); err != nil {
-				return merge, query, bad("after: %v", err)
+				return bad("after: %v", err)
 			}
 		// It is off unless the URL asks. client.Config.Merge has what it gains and when to ask, from journal/merge.md.
 		case "merge":
-			if merge, err = strconv.ParseBool(values[0]); err != nil {
-				return merge, query, bad("merge is %q, and must be true or false", values[0])
+			if call.config.Merge, err = strconv.ParseBool(values[0]); err != nil {
+				return bad("merge is %q, and must be true or false", values[0])
 			}
 		default:
-			return merge, query, bad("%q is none of sql, param, after and merge", name)
+			return bad("%q is none of sql, param, after and merge", name)
 		}
 	}
 	if len(r.Form["sql"]) != 1 {
-		return merge, query, bad("give one query, as sql")
+		return bad("give one query, as sql")
 	}
-	return merge, query, nil
+	call.queries = []client.Query{query}
+	return nil
 }
 
 // eventStream holds its headers back until the first event, so that an error gets its HTTP status.
 type eventStream struct {
 	response http.ResponseWriter
 	lines    watch.View
-	memory   *streamMemory
-	expires  time.Time
-	started  bool
+	*call
+	started bool
 }
 
 // Impatient implements watch.ImpatientView, so that a refusal gets its HTTP status.
@@ -160,7 +101,7 @@ func (s *eventStream) fail(err *client.Error) error {
 func (s *eventStream) write(event *watch.Event) error {
 	defer s.memory.settle()
 	if !s.started && event.Err != nil {
-		writeFailure(s.response, sqlerr.New(sqlerr.Code(event.Err.Code), "%s", event.Err.Message))
+		writeFailure(s.response, event.Err)
 		return nil
 	}
 	if !s.started {

@@ -8,16 +8,22 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/serve/gateway"
 	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
 	"github.com/fanlight/fanlight/internal/serve/watch"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
+func callUntil(expires time.Time) *call {
+	return &call{memory: streamOf(gateway.NewBudget(new(memory.Node), memory.Streams, 1<<20, 0)), expires: expires}
+}
+
 func TestAStreamWhoseQueryIsRefusedGets503(t *testing.T) {
 	n, response, ended := gt.Start(t), httptest.NewRecorder(), make(chan error, 1)
 	config := client.Config{URLs: []string{n.URL}, Token: gt.Token(t, "ann")}
-	stream := &eventStream{response: response, lines: watch.NewJSON(response), memory: &streamMemory{budget: n.Gateway.PlainMemory()}}
+	stream := &eventStream{response: response, lines: watch.NewJSON(response), call: callUntil(time.Time{})}
 	go func() { ended <- watch.Run(t.Context(), config, client.Query{SQL: "q"}, stream) }()
 	session := n.Session()
 	refusal := delivery.End{ID: gt.Expect[delivery.Subscription](session).ID, Err: &sqlerr.Error{Code: sqlerr.InsufficientResources, Message: "no room"}, RetryAfter: time.Second}
@@ -29,7 +35,7 @@ func TestAStreamWhoseQueryIsRefusedGets503(t *testing.T) {
 
 func TestAStreamShowsNoStepAfterItsTokenHasExpired(t *testing.T) {
 	response := httptest.NewRecorder()
-	stream := &eventStream{response: response, lines: watch.NewJSON(response), memory: &streamMemory{budget: gt.Start(t).Gateway.PlainMemory()}, expires: time.Now(), started: true}
+	stream := &eventStream{response: response, lines: watch.NewJSON(response), call: callUntil(time.Now()), started: true}
 	err := stream.Show(&watch.Event{Kind: "update", Rows: []client.Row{{client.Text("late")}}})
 	if body := response.Body.String(); err == nil || !strings.Contains(body, "28000") || strings.Contains(body, "late") {
 		t.Errorf("the stream ended with %v after %s", err, body)

@@ -71,7 +71,7 @@ func (n *node) explainHere(ctx context.Context, who delivery.Identity, request *
 		return nil, err
 	}
 	explanation, err := check.Explain(in.Catalog, check.Subscription{
-		Role: who.Role, Claims: who.AllClaims, SQL: request.SQL, Params: request.Params, Plan: in.Spec.Plan,
+		Role: who.Role, Claims: who.AllClaims, SQL: permit.SQL, Params: request.Params, Plan: in.Spec.Plan,
 	})
 	if err != nil {
 		return nil, err

@@ -33,7 +33,7 @@ func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics pr
 	for started := time.Now(); ; {
 		stopping := ctx.Err() != nil
 		reading := balance.Reading{
-			Now: time.Since(started), Fresh: n.member.Ready() && !stopping, Stopping: stopping, Staleness: n.member.Staleness(), Rebuilding: n.engine.Rebuilding(),
+			Now: time.Since(started), Fresh: n.member.Ready() && !stopping, Stopping: stopping, Staleness: n.member.Staleness(),
 			Lag: n.engine.Lag(), MeanLag: n.engine.MeanLag(), Connections: front.Connections(), Advisable: front.Advisable(), Keyless: n.verifier.Keyless(),
 		}
 		reading.Peers, reading.Majority = n.member.PeerLoads()

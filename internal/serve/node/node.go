@@ -32,6 +32,8 @@ import (
 
 // Config sets up a node.
 type Config struct {
+	// Compress is that of gateway.Config.
+	Compress bool
 	// Listen is the address for clients, and Admin the one for operators.
 	Listen, Admin string
 	// PublicURL is how clients name this node, if not by its advertised host and the port of Listen.
@@ -187,7 +189,7 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener, metrics 
 	front, err := gateway.New(gateway.Config{
 		Engine: n.engine, Memory: &n.memory, Verifier: n.verifier, FreshAsOf: n.member.FreshAsOf, Ready: n.ready, HandedOver: handedOver,
 		CursorSecret: n.config.Cluster.Secret, AlternateCursorSecret: n.config.Cluster.AlternateSecret,
-		TLS: n.tls, Origins: n.config.Origins, Allow: n.allow, HTTP: plain, Limits: n.config.GatewayLimits, Registerer: metrics,
+		TLS: n.tls, Compress: n.config.Compress, Origins: n.config.Origins, Allow: n.allow, HTTP: plain, Limits: n.config.GatewayLimits, Registerer: metrics,
 	})
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fanlight/fanlight/client"
@@ -20,8 +21,6 @@ const (
 	// answerLimit bounds the wait for a position that never comes, or for a table that is being copied.
 	answerLimit = 30 * time.Second
 	maxQueries  = 100
-	// decodedPerByte allows for a body of empty objects, each of which becomes a struct in a slice that grows.
-	decodedPerByte = 32
 )
 
 var errNoAnswer = &client.Error{Code: string(codeCannotConnectNow), Message: fmt.Sprintf("there was no fresh answer within %s: ask again", answerLimit)}
@@ -36,25 +35,16 @@ type queryRequest struct {
 
 // serveQuery answers several queries once, all at one position.
 func (n *node) serveQuery(w http.ResponseWriter, r *http.Request) {
-	var body json.RawMessage
-	read := func(*client.Config) error { return badBody(json.NewDecoder(r.Body).Decode(&body)) }
-	n.serveAsClient(w, r, read, func(config client.Config, memory *streamMemory, expires time.Time) {
-		var results []client.Result
-		queries, err := readQueries(body, memory)
-		if err == nil {
-			results, err = askOnce(r.Context(), config, queries)
-		}
-		if err == nil && !expires.IsZero() && !time.Now().Before(expires) {
+	n.serveAsClient(w, r, lingerLimit, readQueries, func(ctx context.Context, call *call) {
+		history, results, err := askOnce(ctx, call.config, call.queries)
+		if err == nil && !call.expires.IsZero() && !time.Now().Before(call.expires) {
 			err = errStreamExpired
-		}
-		if reported, ok := errors.AsType[*client.Error](err); ok {
-			err = sqlerr.New(sqlerr.Code(reported.Code), "%s", reported.Message)
 		}
 		if err != nil {
 			writeFailure(w, err)
 			return
 		}
-		writeResults(w, results)
+		writeResults(w, history, results)
 	})
 }
 
@@ -65,22 +55,23 @@ func badBody(err error) error {
 	return sqlerr.New(sqlerr.ProtocolViolation, `%v: want a body such as {"queries": [{"sql": "SELECT $1", "params": ["7"]}]}`, err)
 }
 
-func readQueries(body []byte, memory *streamMemory) ([]client.Query, error) {
-	if err := memory.Reserve(decodedPerByte * len(body)); err != nil {
-		return nil, err
+func readQueries(_ *http.Request, body []byte, call *call) error {
+	body, err := readJSON(bytes.NewReader(body), badBody)
+	if err != nil {
+		return err
 	}
 	var request queryRequest
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields() // An after in the wrong place would go unheeded.
 	if err := decoder.Decode(&request); err != nil {
-		return nil, badBody(err)
+		return badBody(err)
 	}
 	if len(request.Queries) == 0 {
-		return nil, badBody(errors.New("no query"))
+		return badBody(errors.New("no query"))
 	} else if len(request.Queries) > maxQueries {
-		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "the limit is %d queries a request", maxQueries)
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the limit is %d queries a request", maxQueries)
 	}
-	queries := make([]client.Query, len(request.Queries))
+	call.queries = make([]client.Query, len(request.Queries))
 	for i, given := range request.Queries {
 		params := slices.Repeat([]client.Cell{client.Null}, len(given.Params))
 		for j, text := range given.Params {
@@ -88,19 +79,21 @@ func readQueries(body []byte, memory *streamMemory) ([]client.Query, error) {
 				params[j] = client.Text(*text)
 			}
 		}
-		queries[i] = client.Query{SQL: given.SQL, Params: params, After: request.After}
+		call.queries[i] = client.Query{SQL: given.SQL, Params: params, After: request.After}
 	}
-	return queries, nil
+	return nil
 }
 
 // askOnce waits until all queries are live together. A refusal is an error, since the caller may ask another node.
-func askOnce(ctx context.Context, config client.Config, queries []client.Query) ([]client.Result, error) {
+func askOnce(ctx context.Context, config client.Config, queries []client.Query) (client.History, []client.Result, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, errNoAnswer)
 	defer cancel()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	changed := make(chan struct{}, 1)
+	var history atomic.Uint64
 	config.OnEvent = func(event *client.Event) {
+		history.Store(uint64(event.History))
 		if event.Kind == client.EventFailed {
 			fail(event.Err)
 		}
@@ -116,7 +109,7 @@ func askOnce(ctx context.Context, config client.Config, queries []client.Query) 
 	}
 	c, err := client.New(config)
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	defer c.Close()
 	subscriptions := make([]*client.Subscription, len(queries))
@@ -126,18 +119,19 @@ func askOnce(ctx context.Context, config client.Config, queries []client.Query) 
 	for {
 		select {
 		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+			return 0, nil, context.Cause(ctx)
 		case <-changed:
 		}
+		before := history.Load() // Results never pass for those of a later history than their own.
 		results := c.Results(subscriptions...)
-		if !slices.ContainsFunc(results, func(r client.Result) bool { return r.State != client.Live }) {
-			return results, nil
+		if before != 0 && !slices.ContainsFunc(results, func(r client.Result) bool { return r.State != client.Live }) {
+			return client.History(before), results, nil
 		}
 	}
 }
 
 // writeResults goes row by row, since the JSON can be many times its result. Writes fail only if the caller has gone.
-func writeResults(w http.ResponseWriter, results []client.Result) {
+func writeResults(w http.ResponseWriter, history client.History, results []client.Result) {
 	setJSONHeaders(w)
 	out := bufio.NewWriterSize(w, 32<<10)
 	encoder := json.NewEncoder(out)
@@ -146,7 +140,7 @@ func writeResults(w http.ResponseWriter, results []client.Result) {
 			fmt.Fprint(out, ",")
 		}
 	}
-	fmt.Fprintf(out, `{"position":"%s","results":[`, results[0].Position)
+	fmt.Fprintf(out, `{"position":"%s","history":"%d","results":[`, results[0].Position, uint64(history))
 	for i, result := range results {
 		comma(i)
 		fmt.Fprint(out, `{"columns":[`)

@@ -4,10 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -28,32 +27,49 @@ import (
 // kernel, works the same for certbot, an editor and the swapped links of a Kubernetes volume.
 const reloadPeriod = time.Second
 
-// reloaded is a value that follows some files.
+// reloaded is a value that follows the content of some files. Their sizes and times prove nothing: some
+// releases give all files one time.
 type reloaded[T any] struct {
 	atomic.Pointer[T]
 	flag   string
-	paths  []string
-	load   func() (*T, error)
+	read   func() ([]textfile.File, error)
+	parse  func([]textfile.File) (*T, error)
 	failed atomic.Bool
-	// tried is the state of the files at the last load, and seen that at the last look.
-	tried, seen string
+	// tried is what was last parsed, and seen what the last look found.
+	tried, seen reading
 }
 
-// follow loads a value, and again whenever its files change, until ctx ends.
-func follow[T any](ctx context.Context, metrics prometheus.Registerer, flag string, load func() (*T, error), paths ...string) (*reloaded[T], error) {
-	r := &reloaded[T]{flag: flag, paths: paths, load: load, tried: stateOf(paths)}
-	value, err := load()
-	if err != nil {
-		return nil, fmt.Errorf("reading --%s: %w", flag, err)
+type reading struct {
+	files []textfile.File
+	err   error
+}
+
+func (r reading) equal(other reading) bool {
+	return slices.Equal(r.files, other.files) && (r.err == nil) == (other.err == nil)
+}
+
+// follow loads the value, and again whenever its files change, until ctx ends.
+func (r *reloaded[T]) follow(ctx context.Context, metrics prometheus.Registerer, paths ...string) error {
+	files, err := r.read()
+	if err := r.load(reading{files, err}); err != nil {
+		return fmt.Errorf("reading --%s: %w", r.flag, err)
 	}
-	r.Store(value)
-	reportReload(metrics, flag, r.failed.Load)
+	reportReload(metrics, r.flag, r.failed.Load)
+	if slices.ContainsFunc(paths, isPipe) {
+		return nil
+	}
 	go func() {
 		for wait.Sleep(ctx, reloadPeriod) == nil {
 			r.look()
 		}
 	}()
-	return r, nil
+	return nil
+}
+
+// isPipe reports whether a path can be read only once.
+func isPipe(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && !info.IsDir() && !info.Mode().IsRegular()
 }
 
 func reportReload(metrics prometheus.Registerer, flag string, failed func() bool) {
@@ -68,54 +84,43 @@ func reportReload(metrics prometheus.Registerer, flag string, failed func() bool
 }
 
 // look loads files that have changed and then stood still, so that it does not meet them half written.
-// It keeps trying after a failure, whose cause may be mended with no sign on the files, as by chown.
 func (r *reloaded[T]) look() {
-	state := stateOf(r.paths)
-	settled := state == r.seen
-	if r.seen = state; !settled || state == r.tried && !r.failed.Load() {
+	files, err := r.read()
+	now := reading{files, err}
+	settled := now.equal(r.seen)
+	if r.seen = now; !settled || now.equal(r.tried) {
 		return
 	}
-	value, err := r.load()
-	if stateOf(r.paths) != state {
-		return
-	}
-	if err != nil && state != r.tried {
+	err = r.load(now)
+	if r.failed.Store(err != nil); err != nil {
 		slog.Error("a changed file cannot be used, so the node keeps what it had", "flag", r.flag, "error", err)
+	} else {
+		slog.Info("reloaded", "flag", r.flag)
 	}
-	if r.tried = state; err != nil {
-		r.failed.Store(true)
-		return
-	}
-	r.Store(value)
-	r.failed.Store(false)
-	slog.Info("reloaded", "flag", r.flag)
 }
 
-// stateOf changes when any of the files does, or anything in a directory among them.
-func stateOf(paths []string) string {
-	var state strings.Builder
-	note := func(path string) {
-		if info, err := os.Stat(path); err == nil {
-			fmt.Fprintln(&state, path, info.Size(), info.Mode(), info.ModTime().UnixNano())
-		}
+func (r *reloaded[T]) load(from reading) error {
+	if r.tried = from; from.err != nil {
+		return from.err
 	}
-	for _, path := range paths {
-		note(path)
-		_ = fs.WalkDir(os.DirFS(path), ".", func(name string, _ fs.DirEntry, _ error) error {
-			note(filepath.Join(path, name))
-			return nil
-		})
+	value, err := r.parse(from.files)
+	if err == nil {
+		r.Store(value)
 	}
-	return state.String()
+	return err
 }
 
 // followCertificate gives a configuration whose handshakes use the files' latest pair.
 func followCertificate(ctx context.Context, metrics prometheus.Registerer, certFile, keyFile string) (*tls.Config, error) {
-	certificate, err := follow(ctx, metrics, "tls-cert", func() (*tls.Certificate, error) {
-		pair, err := textfile.LoadKeyPair(certFile, keyFile)
-		return &pair, err
-	}, certFile, keyFile)
-	if err != nil {
+	certificate := &reloaded[tls.Certificate]{
+		flag: "tls-cert",
+		read: func() ([]textfile.File, error) { return textfile.Read(certFile, keyFile) },
+		parse: func(files []textfile.File) (*tls.Certificate, error) {
+			pair, err := textfile.KeyPair(files[0], files[1], "")
+			return &pair, err
+		},
+	}
+	if err := certificate.follow(ctx, metrics, certFile, keyFile); err != nil {
 		return nil, err
 	}
 	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
@@ -134,13 +139,21 @@ const (
 	loggedQueryBytes        = 4096
 )
 
+func allowedAt(path string) *reloaded[check.Allowed] {
+	return &reloaded[check.Allowed]{
+		flag:  "allowed-queries",
+		read:  func() ([]textfile.File, error) { return check.Files(path) },
+		parse: func(files []textfile.File) (*check.Allowed, error) { return check.NewAllowed(path, files) },
+	}
+}
+
 // followAllowed gives a function that fails for a query that is not in the files.
 func followAllowed(ctx context.Context, metrics prometheus.Registerer, path string) (gateway.Allow, error) {
 	if path == "" {
 		return allowAll, nil
 	}
-	list, err := follow(ctx, metrics, "allowed-queries", func() (*check.Allowed, error) { return check.ReadAllowed(path) }, path)
-	if err != nil {
+	list := allowedAt(path)
+	if err := list.follow(ctx, metrics, path); err != nil {
 		return nil, err
 	}
 	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{

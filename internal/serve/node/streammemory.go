@@ -15,18 +15,20 @@ import (
 const (
 	// bytesPerInputByte allows for a buffer that grows, and for the texts that are decoded from it.
 	bytesPerInputByte = 4
-	cellBytes         = int(unsafe.Sizeof(protocol.Cell{}))
+	// copiesOfQuery allows for a query and for the request that carries it.
+	copiesOfQuery = 2
+	cellBytes     = int(unsafe.Sizeof(protocol.Cell{}))
 )
 
 var errNoStreamMemory = &client.Error{Code: string(sqlerr.InsufficientResources), Message: "this node has no memory to spare for the stream: ask again, or use a client library"}
 
 // streamMemory is what one stream holds: its request, its rows, and the input that has come since its last event.
 type streamMemory struct {
-	budget *gateway.Budget
+	account *gateway.Account
 
 	mu                   sync.Mutex
 	request, rows, input int
-	held                 int
+	work                 gateway.Work
 	// over is set once it has been refused or released.
 	over bool
 }
@@ -36,17 +38,34 @@ func (m *streamMemory) change(edit func()) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	edit()
-	m.over = m.over || !m.budget.Resize(&m.held, m.request+m.rows+m.input)
+	m.over = m.over || !m.account.Resize(m.request+m.rows+m.input, m.work)
 	return !m.over
 }
 
 func (m *streamMemory) exhausted() bool { return !m.change(func() {}) }
-func (m *streamMemory) keepRequest()    { m.change(func() { m.request, m.input = m.input, 0 }) }
-func (m *streamMemory) settle()         { m.change(func() { m.input = 0 }) }
+
+// settle follows each event.
+func (m *streamMemory) settle() { m.change(func() { m.input, m.work = 0, gateway.LiveWork }) }
+
+// keepQueries counts what was decoded, in place of the body that it came from.
+func (m *streamMemory) keepQueries(queries []client.Query) {
+	bytes := 0
+	for _, query := range queries {
+		bytes += copiesOfQuery * (len(query.SQL) + rowBytes(query.Params))
+	}
+	m.change(func() { m.request, m.input = bytes, 0 })
+}
+
+func rowBytes(row []client.Cell) (bytes int) {
+	for _, cell := range row {
+		bytes += cellBytes + len(cell.Text)
+	}
+	return bytes
+}
 
 func (m *streamMemory) release() {
 	m.change(func() {
-		m.budget.Resize(&m.held, 0)
+		m.account.Resize(0, m.work)
 		m.over = true
 	})
 }
@@ -54,9 +73,7 @@ func (m *streamMemory) release() {
 func (m *streamMemory) keepRows(rows []client.Row) bool {
 	bytes := len(rows) * int(unsafe.Sizeof(client.Row{}))
 	for _, row := range rows {
-		for _, cell := range row {
-			bytes += cellBytes + len(cell.Text)
-		}
+		bytes += rowBytes(row)
 	}
 	return m.change(func() { m.rows, m.input = bytes, 0 })
 }

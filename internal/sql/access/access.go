@@ -32,6 +32,15 @@ type Request struct {
 	// Expected, if set, may be told beforehand that about so many more rows will be looked at. Its
 	// error ends the read.
 	Expected func(rows int) error
+	// Holding, if set, is told between rows that the read has come to hold so many more bytes, once that is
+	// much, and at its end that it has let go of them. Its error ends the read.
+	Holding func(bytes int) error
+	// Beside counts the other reads that are open for the same result. They share one read's memory.
+	Beside int
+	// Borrowed, if set, is where those reads count the bytes that they have taken beyond their shares.
+	Borrowed *int
+	// Reexamined, if set, takes the place of Examined for rows that are looked at again for want of memory.
+	Reexamined func(rows int) error
 	// Search, if set, may be called once the read has proved long. The rows that its result rules out may
 	// then be left out. It may give nil.
 	Search func() *Search

@@ -27,8 +27,24 @@ func LookupAggregate(name string, args []value.Type) (*Aggregate, error) {
 		return nil, err
 	}
 	a := &Aggregate{Name: name, Args: m.args, Result: m.results[0], Ordered: m.body.ordered, body: m.body, style: value.Plain}
-	a.New = a.start
+	a.New, a.Infallible = a.start, a.takesAnyInputs()
 	return a, checkOperands(name, m.args)
+}
+
+// takesAnyInputs lists the aggregates that raise no error of their own.
+func (a *Aggregate) takesAnyInputs() bool {
+	switch a.Name {
+	case "count", "min", "max", "any_value", "bool_and", "bool_or", "every", "bit_and", "bit_or", "bit_xor", "string_agg", "json_agg":
+		return true
+	case "sum", "avg":
+		return a.Args[0].Kind() == value.KindInt
+	case "array_agg":
+		return !a.Args[0].Array
+	case "jsonb_agg": // Not every json value is one of jsonb.
+		return a.Args[0].Base != value.BaseJSON && a.Args[0].Base != value.BaseRecord && !a.Args[0].Composite
+	default:
+		return false
+	}
 }
 
 func (a *Aggregate) start(distinct bool, order []value.Order) Accumulator {

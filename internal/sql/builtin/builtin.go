@@ -41,6 +41,8 @@ type SetFunc struct {
 	Args    []value.Type
 	Columns []string
 	Results []value.Type
+	// Infallible is set if nothing but a limit can end it.
+	Infallible bool
 	// Eval calls yield with each row's values, which are valid during the call, until it fails.
 	Eval func(args []value.Value, yield func([]value.Value) error) error
 
@@ -57,6 +59,8 @@ type Aggregate struct {
 	// Ordered aggregates show the order of their inputs. They sort by the arguments where the
 	// order that New is given leaves a choice.
 	Ordered bool
+	// Infallible is set if nothing but a limit can end it.
+	Infallible bool
 	// New starts a group. With an order, each input is the arguments followed by the further
 	// values that the order's columns point to.
 	New func(distinct bool, order []value.Order) Accumulator

@@ -15,7 +15,7 @@ var errNotPulled = errors.New("no more rows are wanted")
 // It takes the arguments of both.
 func Lockstep(left, right *SetFunc) *SetFunc {
 	both := &SetFunc{
-		Name: fmt.Sprintf("(%s%v beside %s%v)", left.Name, left.Args, right.Name, right.Args),
+		Name: fmt.Sprintf("(%s%v beside %s%v)", left.Name, left.Args, right.Name, right.Args), Infallible: left.Infallible && right.Infallible,
 		Args: slices.Concat(left.Args, right.Args), Columns: slices.Concat(left.Columns, right.Columns), Results: slices.Concat(left.Results, right.Results),
 	}
 	both.Eval = func(args []value.Value, yield func([]value.Value) error) error {

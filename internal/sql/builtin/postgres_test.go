@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -20,7 +21,7 @@ func TestAgainstPostgres(t *testing.T) {
 		"input": compareInput, "binary": compareBinary, "order": compareOrder, "casts": compareCasts, "modifiers": compareModifiers,
 		"resolution": compareResolution, "functions": compareFunctions,
 		"set functions": compareSetFuncs, "aggregates": compareAggregates, "windows": compareWindows,
-		"patterns": comparePatterns,
+		"patterns": comparePatterns, "glued numbers": compareGluedNumbers, "short stems": compareShortStems,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -48,11 +49,47 @@ func compareInput(o *oracle) {
 			at := o.random.IntN(len(text) + 1)
 			text = slices.Replace(text, at, min(at+o.random.IntN(2), len(text)), pick(o, [][]rune{nil, {pick(o, []rune(` 019-+.,:_e"\{}[]`))}})...)
 			v, err := value.Parse(t, string(text))
-			if category := categoryOf(t); err != nil && (category == categoryDatetime || category == categoryTimespan || t.Array || category == categoryNumber) {
-				o.refused++ // PostgreSQL's rules for odd dates and bounds go further, and of two faults it may name the other.
+			if category := categoryOf(t); err != nil && (category == categoryDatetime || category == categoryTimespan || t.Array) {
+				o.refused++ // PostgreSQL's rules for odd dates and bounds go further.
 				continue
 			}
 			o.expect(t.String(), "SELECT "+quote(string(text))+"::"+sqlName(t), answerOf(t, v, err))
+		}
+	}
+}
+
+// compareGluedNumbers makes texts with several faults, of which PostgreSQL reports the first that it meets.
+func compareGluedNumbers(o *oracle) {
+	pieces := strings.Split("0|7|32768|32769|2147483648|2147483649|3000000000|9223372036854775808|99999999999999999999|e|e40|e-50|e999|e-999|e9999999|"+
+		".|.5|-|+|_| |0x|0o|0b|ff|p9999|x|nan|inf|infinity", "|")
+	for _, t := range allTypes {
+		if t.Array || categoryOf(t) != categoryNumber {
+			continue
+		}
+		for range 40 * *draws {
+			var text string
+			for range 1 + o.random.IntN(4) {
+				text += pick(o, pieces)
+			}
+			v, err := value.Parse(t, text)
+			o.expect(t.String(), "SELECT "+quote(text)+"::"+sqlName(t), answerOf(t, v, err))
+		}
+	}
+}
+
+// compareShortStems tries the words for which releases of Snowball differ: a vowel, a double letter and a suffix.
+func compareShortStems(o *oracle) {
+	text := value.Of(value.BaseText)
+	f, err := Function("to_tsvector", []value.Type{text})
+	testkit.Check(o, err)
+	for _, vowel := range "aeiou" {
+		for _, letter := range "bdfglmnprst" {
+			var words string
+			for suffix := range strings.FieldsSeq("ed edly ing ingly ings eds ess esses ul ully ulness ent ents ely y ly er") {
+				words += string([]rune{vowel, letter, letter}) + suffix + " "
+			}
+			v, err := f.Eval([]value.Value{value.Text(words)})
+			o.expect("stems", "SELECT to_tsvector('english', "+quote(words)+")", answerOf(f.Result, v, err))
 		}
 	}
 }

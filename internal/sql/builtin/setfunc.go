@@ -42,7 +42,8 @@ func defineSetFuncs(r *registry) {
 		r.setFuncs.add(fmt.Sprintf("generate_series(%s, %[1]s, interval) %[1]s", t),
 			SetFunc{Columns: []string{"generate_series"}, Eval: timeSeries(value.Plain), styled: timeSeries, depends: inZone})
 	}
-	r.rows("unnest(element[]) element", func(a []value.Value, yield yieldFunc) error { return unnest(a[0], yield) })
+	elements := strictRows(func(a []value.Value, yield yieldFunc) error { return unnest(a[0], yield) })
+	r.setFuncs.add("unnest(element[]) element", SetFunc{Columns: []string{"unnest"}, Infallible: true, Eval: elements})
 	r.rows("generate_subscripts(element[], int4) int4", func(a []value.Value, yield yieldFunc) error {
 		dimensions, n := a[0].Dimensions(), int(a[1].Int())
 		if n < 1 || n > len(dimensions) {
@@ -118,7 +119,7 @@ func unnest(array value.Value, yield yieldFunc) error {
 
 // unnestSeveral reads arrays side by side, and pads the shorter ones with NULL.
 func unnestSeveral(arrays []value.Type) (*SetFunc, error) {
-	f := &SetFunc{Name: "unnest", Eval: func(args []value.Value, yield yieldFunc) error {
+	f := &SetFunc{Name: "unnest", Infallible: true, Eval: func(args []value.Value, yield yieldFunc) error {
 		if err := value.CheckList(args); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package builtin
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -14,6 +15,8 @@ type Window struct {
 	Name   string
 	Args   []value.Type
 	Result value.Type
+	// Infallible is set if nothing but a limit, or an argument, can end it.
+	Infallible bool
 	// Eval gives a result for each row of a sorted partition. inputs[i] holds the arguments of row
 	// i, and peers[i] reports whether row i ties with the row before it. An argument may be a
 	// value.Failed, which is raised or becomes a result only if the function looks at it.
@@ -86,6 +89,8 @@ func (p *partition) each(body windowBody) (results []value.Value, err error) {
 	return results, nil
 }
 
+var infallibleWindows = []string{"row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "lag", "lead", "first_value", "last_value"}
+
 // LookupWindow is Function for a function that needs OVER.
 func LookupWindow(name string, args []value.Type, frame Frame) (*Window, error) {
 	m, err := builtins().windows.resolve(name, args)
@@ -93,7 +98,7 @@ func LookupWindow(name string, args []value.Type, frame Frame) (*Window, error) 
 		return nil, err
 	}
 	return &Window{
-		Name: fmt.Sprintf("%s over %v", name, frame), Args: m.args, Result: m.results[0],
+		Name: fmt.Sprintf("%s over %v", name, frame), Args: m.args, Result: m.results[0], Infallible: slices.Contains(infallibleWindows, name),
 		Eval: func(inputs [][]value.Value, peers []bool, charge func(work, kept int) error) ([]value.Value, error) {
 			return newPartition(frame, inputs, peers, charge).each(m.body)
 		},
@@ -104,7 +109,7 @@ func LookupWindow(name string, args []value.Type, frame Frame) (*Window, error) 
 // condition.
 func (a *Aggregate) Over(frame Frame, filtered bool) *Window {
 	return &Window{
-		Name: fmt.Sprintf("%s over %v %t", a.Name, frame, filtered), Args: a.Args, Result: a.Result,
+		Name: fmt.Sprintf("%s over %v %t", a.Name, frame, filtered), Args: a.Args, Result: a.Result, Infallible: a.Infallible,
 		Eval: func(inputs [][]value.Value, peers []bool, charge func(work, kept int) error) ([]value.Value, error) {
 			width := len(a.Args)
 			s := slidingFrame{accumulator: a.New(false, []value.Order{{Column: width}}), width: width, filtered: filtered, lists: a.Ordered}

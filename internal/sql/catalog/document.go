@@ -18,6 +18,7 @@ func Decode(document []byte) (*Catalog, error) {
 	if c.Upgrade(); c.Version != Version {
 		return nil, fmt.Errorf("%w: it has format %d, and this release reads format %d: run fanlight setup again", ErrFormat, c.Version, Version)
 	}
+	c.disownAltered()
 	return &c, nil
 }
 

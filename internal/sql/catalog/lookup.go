@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -79,10 +80,14 @@ func (c *Catalog) DomainOf(written string) (domain *Domain, array bool) {
 	return domain, array
 }
 
-// Overloads lists the functions with one name.
+// Overloads lists the functions with one name. Each has a copy of the fields of its ResultRow, so that counts as looked up too.
 func (c *Catalog) Overloads(schema, name string) []*Function {
 	c.consult(name)
-	return filter(c.Functions, func(f *Function) bool { return f.Is(schema, name) })
+	found := filter(c.Functions, func(f *Function) bool { return f.Is(schema, name) })
+	for _, f := range found {
+		c.consultRowType(f.ResultRow)
+	}
+	return found
 }
 
 // Function finds the function that a reference points to, or returns nil if its body is not described.
@@ -127,7 +132,7 @@ func (c *Catalog) OrderOf(typ string) *Order {
 	if c.consult(typ); !slices.Contains(FixedOrders, typ) {
 		c.consult(AnyOrder)
 	}
-	return find(c.Orders, func(o *Order) bool { return o.Name == typ })
+	return cmp.Or(c.alteredOrder(typ), find(c.Orders, func(o *Order) bool { return o.Name == typ }))
 }
 
 // CollationNamed finds one of Collations, or returns nil.

@@ -101,8 +101,11 @@ type Signature struct {
 	Labels   []string `json:"labels,omitempty"`
 	Defaults int      `json:"defaults,omitempty"`
 	Variadic bool     `json:"variadic,omitempty"`
-	// Origin is the name of its extension, or BuiltIn, or else empty.
+	// Origin is the name of its extension, or BuiltIn, or else empty. Planning asks OriginOf.
 	Origin string `json:"origin,omitempty"`
+	// Altered is set in its place for an extension's function that is not as it was shipped.
+	Altered    bool        `json:"altered,omitempty"`
+	Membership *Membership `json:"membership,omitempty"`
 	// Restricted is set if only Grants say who may call it. Otherwise everyone may.
 	Restricted bool `json:"restricted,omitempty"`
 }
@@ -118,8 +121,9 @@ type Operator struct {
 	// Args names types as package resolve does. A prefix operator has one.
 	Args  []string  `json:"args,omitempty"`
 	Calls Reference `json:"calls,omitzero"`
-	// Origin is the name of its extension, if it has one.
-	Origin string `json:"origin,omitempty"`
+	// Origin is the name of its extension, if it has one. Planning asks OriginOfOperator.
+	Origin     string      `json:"origin,omitempty"`
+	Membership *Membership `json:"membership,omitempty"`
 }
 
 // Reference points to a function.

@@ -112,6 +112,16 @@ func (c *Catalog) consultQualified(qualified string) {
 	}
 }
 
+// consultRowType records a use of all fields of the table, view or composite type "schema.name".
+func (c *Catalog) consultRowType(qualified string) {
+	for i := range len(qualified) {
+		if qualified[i] == '.' {
+			c.consultRelation(qualified[:i], qualified[i+1:])
+			c.NoteWholeRow(qualified[i+1:])
+		}
+	}
+}
+
 func (c *Catalog) consultRole(role string) {
 	if c.reads != nil {
 		c.reads.roles[role] = true

@@ -59,7 +59,10 @@ func isFieldWithNames(name string) bool {
 }
 
 // unrecorded lists the methods that planning has no use for.
-var unrecorded = []string{"Copying", "AnyCopying", "CopyingAmong", "Partitionings", "WithAncestors", "FitBacklog", "Marking", "Drifting", "withoutIndexes", "Upgrade", "AssumingDefaults"}
+var unrecorded = []string{
+	"Copying", "AnyCopying", "CopyingAmong", "Partitionings", "WithAncestors", "FitBacklog", "Marking", "Drifting", "withoutIndexes", "Upgrade", "AssumingDefaults",
+	"members", "disownAltered", "ShippedLines",
+}
 
 func TestEveryLookUpIsRecorded(t *testing.T) {
 	lookUps := 0

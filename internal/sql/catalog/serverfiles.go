@@ -18,12 +18,14 @@ type ServerFiles struct {
 
 // DoubtOfServerSettings gives all whose answer another configuration of the server could change.
 func DoubtOfServerSettings(of *Catalog) *Doubt {
-	// Nothing but an error can come from a table that is not followed.
 	count := make(map[string]int, len(of.Tables))
 	for _, table := range of.Tables {
-		if table.Unsupported == "" {
+		if table.ID != BacklogID {
 			count[table.Name]++
 		}
+	}
+	for _, relation := range of.Relations {
+		count[relation.Name]++
 	}
 	for _, view := range of.Views {
 		count[view.Name]++

@@ -6,7 +6,7 @@ func TestADoubtOfTheServersSettingsSparesARelationWithoutNamesakes(t *testing.T)
 	notes := func(schema, unsupported string) *Table {
 		return &Table{Object: Object{Schema: schema, Name: "notes"}, Unsupported: unsupported}
 	}
-	alone := &Catalog{Tables: []*Table{notes("public", ""), notes("private", "no client may read it")}}
+	alone := &Catalog{Tables: []*Table{notes("public", "")}}
 	view, reads := alone.Recording()
 	view.NoteServersPath("notes")
 	view.TableNamed("public", "notes")
@@ -19,6 +19,7 @@ func TestADoubtOfTheServersSettingsSparesARelationWithoutNamesakes(t *testing.T)
 		"alone":                    {reload, false},
 		"with the zones":           {reload.Join(DoubtOfZones()), false},
 		"a later namesake":         {DoubtOfZones().Join(DoubtOfServerSettings(&Catalog{Tables: []*Table{notes("public", ""), notes("decoy", "")}})), true},
+		"one that is not followed": {DoubtOfServerSettings(&Catalog{Tables: []*Table{notes("public", ""), notes("cached", "it is materialized")}}), true},
 		"a namesake that has gone": {beside(Part{Schema: "decoy"}), true},
 		"beside a new column":      {beside(Part{Schema: "public", Column: "extra"}), false},
 		"with a doubt of everyone": {reload.Join(&Doubt{Reason: ReasonSettings, Everyone: true}), true},

@@ -1,6 +1,11 @@
 package catalog
 
-import "github.com/fanlight/fanlight/internal/base/lsn"
+import (
+	"maps"
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+)
 
 // Stamp says which state of PostgreSQL's own catalogs a Catalog describes. Any reader of the log can
 // compare it with the database, and so knows what has changed since, or has changed and changed back.
@@ -30,6 +35,45 @@ type Stamp struct {
 	Reloading bool `json:"reloading,omitempty"`
 	// Changed is a position after every change that was found.
 	Changed lsn.Position `json:"changed,omitempty"`
+	// Ahead is what the stream had not reached when the stamp was taken.
+	Ahead *Ahead `json:"ahead,omitempty"`
+	// Edition is that of the reader which took the stamp. One of an earlier release drops it, with all else that it does not know.
+	Edition int `json:"edition,omitempty"`
+}
+
+// Ahead lists the parts of a stamp that hold only if the log up to a position is not lost.
+type Ahead struct {
+	Until lsn.Position `json:"until"`
+	// Versions has keys of the stamp's.
+	Versions []string `json:"versions,omitempty"`
+	// Tables lists those whose stored rows were judged by what lies there.
+	Tables []TableID `json:"tables,omitempty"`
+}
+
+// Extended gives a copy that lasts until a later position. It is empty if the stream has passed all of this one, which may be nil.
+func (a *Ahead) Extended(passed, until lsn.Position) *Ahead {
+	if a == nil || passed >= a.Until {
+		return &Ahead{Until: until}
+	}
+	return &Ahead{Until: until, Versions: slices.Clone(a.Versions), Tables: slices.Clone(a.Tables)}
+}
+
+// On gives what a stamp proves on a server whose log is the stream's up to head, and what it may have lost there.
+// Another server, or another run of the same, gives out again the transaction IDs and OIDs of a log that it has lost.
+func (s *Stamp) On(server Server, head lsn.Position) (proven *Stamp, lost *Ahead) {
+	if s.Server == server {
+		return s, nil
+	}
+	proven = new(*s)
+	proven.Buried, proven.Ahead = nil, nil
+	if s.Ahead == nil || head >= s.Ahead.Until {
+		return proven, nil
+	}
+	proven.Versions, proven.Known, proven.Namesakes = maps.Clone(s.Versions), nil, nil
+	for _, key := range s.Ahead.Versions {
+		proven.Versions[key] = ^s.Versions[key] // It differs even if the server has the same.
+	}
+	return proven, s.Ahead
 }
 
 // Server is one run of one PostgreSQL server. Its times say nothing about another's.

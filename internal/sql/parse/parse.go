@@ -15,28 +15,33 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
-// The longest text that Statements and Script take.
+// The longest text that Statements, Query and Script take.
 const (
 	MaxBytes       = 64 << 10
+	MaxQueryBytes  = 1 << 20
 	MaxScriptBytes = 64 << 20
 )
 
-// Statements parses a subscriber's SQL.
-func Statements(sql string) ([]*pg.RawStmt, error) { return statements(sql, MaxBytes) }
+// Statements parses a short text.
+func Statements(sql string) ([]*pg.RawStmt, error) { return statements(sql, MaxBytes, MaxBytes) }
+
+// Query parses a subscriber's SQL. The operator's limit on its length is for the caller to check.
+func Query(sql string) ([]*pg.RawStmt, error) { return statements(sql, MaxQueryBytes, MaxQueryBytes) }
 
 // Script parses SQL from a database's own clients or its catalog, which may be long.
-func Script(sql string) ([]*pg.RawStmt, error) { return statements(sql, MaxScriptBytes) }
+func Script(sql string) ([]*pg.RawStmt, error) { return statements(sql, MaxScriptBytes, MaxBytes) }
 
-func statements(sql string, maxBytes int) ([]*pg.RawStmt, error) {
+// statements has stack for a level for each token, up to maxLevels. That must be maxBytes for a text that may be hostile.
+func statements(sql string, maxBytes, maxLevels int) ([]*pg.RawStmt, error) {
 	tokens, err := guard(sql, maxBytes)
 	if err != nil {
 		return nil, err
 	}
-	return guarded(sql, tokens)
+	return guarded(sql, min(tokens, maxLevels))
 }
 
 func guarded(sql string, tokens int) ([]*pg.RawStmt, error) {
-	tree, err := withStackFor(tokens, func() (*pg.ParseResult, error) { return pg.Parse(sql) })
+	tree, err := withStackFor(tokens, func() (*pg.ParseResult, error) { return pg.Parse(blankComments(sql)) })
 	if err != nil {
 		return nil, syntaxError(err)
 	}

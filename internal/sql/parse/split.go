@@ -19,20 +19,9 @@ type Piece struct {
 // other. If a token cannot be read, as with a quote that is never closed, the last piece is all
 // the rest, and parsing it gives that error.
 func Split(script string) ([]Piece, error) {
-	if err := guardScanner(script, MaxScriptBytes); err != nil {
+	tokens, err := scanScript(script)
+	if err != nil {
 		return nil, err
-	}
-	readable := len(script)
-	scanned, err := pg.Scan(script)
-	for err != nil {
-		failure, ok := errors.AsType[*parser.Error](err)
-		if !ok || failure.Cursorpos < 1 {
-			return nil, syntaxError(err)
-		}
-		// The position counts characters from 1. If it lies inside a token, the next scan finds its start.
-		before := []rune(script[:readable])
-		readable = len(string(before[:min(failure.Cursorpos, len(before))-1]))
-		scanned, err = pg.Scan(script[:readable])
 	}
 	var pieces []Piece
 	start, end := -1, 0
@@ -41,10 +30,6 @@ func Split(script string) ([]Piece, error) {
 			pieces = append(pieces, Piece{Offset: start, SQL: script[start:end]})
 		}
 		start = -1
-	}
-	tokens := scanned.GetTokens()
-	if readable < len(script) {
-		tokens = append(tokens, &pg.ScanToken{Start: int32(readable)})
 	}
 	for i, token := range tokens {
 		switch token.GetToken() {
@@ -64,4 +49,28 @@ func Split(script string) ([]Piece, error) {
 	}
 	finish()
 	return pieces, nil
+}
+
+// scanScript gives one last token for all from the first that cannot be read.
+func scanScript(script string) ([]*pg.ScanToken, error) {
+	if err := guardScanner(script, MaxScriptBytes); err != nil {
+		return nil, err
+	}
+	readable := len(script)
+	scanned, err := pg.Scan(script)
+	for err != nil {
+		failure, ok := errors.AsType[*parser.Error](err)
+		if !ok || failure.Cursorpos < 1 {
+			return nil, syntaxError(err)
+		}
+		// The position counts characters from 1. If it lies inside a token, the next scan finds its start.
+		before := []rune(script[:readable])
+		readable = len(string(before[:min(failure.Cursorpos, len(before))-1]))
+		scanned, err = pg.Scan(script[:readable])
+	}
+	tokens := scanned.GetTokens()
+	if readable < len(script) {
+		tokens = append(tokens, &pg.ScanToken{Start: int32(readable)})
+	}
+	return tokens, nil
 }

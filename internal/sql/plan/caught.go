@@ -17,10 +17,10 @@ type Attempt struct{ Caught *Caught }
 
 func (*Attempt) isNode() {}
 
-// Catchable is false for the errors that are Fanlight's own: its refusals, limits and faults. PostgreSQL
+// catchable is false for the errors that are Fanlight's own: its refusals, limits and faults. PostgreSQL
 // would not have raised them, and a loop that caught a limit would have none.
-func Catchable(code sqlerr.Code) bool {
-	return !slices.Contains([]sqlerr.Code{"0A", "53", "54", "57", "58", "XX"}, code[:2])
+func catchable(e *sqlerr.Error) bool {
+	return e.Raised || !slices.Contains([]sqlerr.Code{"0A", "53", "54", "57", "58", "XX"}, e.Code[:2])
 }
 
 // Eval implements Expr.
@@ -30,7 +30,7 @@ func (e *Caught) Eval(env *Env) (value.Value, error) {
 		return value.Null, nil
 	}
 	failure := sqlerr.From(err)
-	if !Catchable(failure.Code) {
+	if !catchable(failure) {
 		return value.Null, err
 	}
 	return value.Text(string(failure.Code) + failure.Message), nil

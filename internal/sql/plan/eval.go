@@ -28,11 +28,11 @@ func OfPolicy(err error) error {
 	if !MayQuote(err) {
 		return err
 	}
-	failure := sqlerr.From(err)
-	if isDataException(failure.Code) {
-		return sqlerr.New(failure.Code, "a row security policy failed on an invalid value, in a row or in the claims")
+	told := *sqlerr.From(err)
+	if told.Message = value.WithoutLiterals(told.Message); isDataException(told.Code) {
+		told.Message = "a row security policy failed on an invalid value, in a row or in the claims"
 	}
-	return sqlerr.New(failure.Code, "%s", value.WithoutLiterals(failure.Message))
+	return &told
 }
 
 // MayQuote reports whether an error's message may hold a value.

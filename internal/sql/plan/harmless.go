@@ -27,6 +27,8 @@ const (
 	Among = "among"
 	// IsDistinct is the name of the function behind IS DISTINCT FROM.
 	IsDistinct = "is distinct"
+	// Sealed is the name of the function that keeps the planner from taking its argument apart.
+	Sealed = "sealed"
 )
 
 // Leaf says what a part of an expression is to Leaves.Harmless.
@@ -164,7 +166,7 @@ func IsSearch(f *builtin.Func) bool {
 	return len(f.Args) == 2 && slices.Contains([]string{"~~", "!~~", "~~*", "!~~*", "starts_with", "^@"}, nameOf(f))
 }
 
-var cheap = strings.Fields("sort stored lower upper btrim length -> ->> #> #>> cast date date_trunc abs + - * / enum raise")
+var cheap = strings.Fields("sort stored lower upper btrim length -> ->> #> #>> cast date date_trunc abs + - * / enum raise " + Sealed)
 
 // IsCheap matches the functions whose time and result are at most in proportion to their arguments.
 func IsCheap(f *builtin.Func) bool { return slices.Contains(cheap, nameOf(f)) && !costly(f) }

@@ -277,6 +277,8 @@ type WindowCall struct {
 	// Eval gives a result for each row of a sorted part. inputs[i] holds the Args of row i, and
 	// peers[i] reports whether row i ties with the row before it.
 	Eval builtin.WindowFunc
+	// Infallible is that of the builtin.Window.
+	Infallible bool
 }
 
 // Limit yields a slice of its input, sorted by Order with value.CompareTotal.

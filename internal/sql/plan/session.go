@@ -57,15 +57,21 @@ const (
 // Bind parses a subscriber's parameters, where nil is NULL, and computes the arguments of Root.
 // It calls pause, unless that is nil, now and then during long work.
 func (q *Query) Bind(params []*string, role, claims string, pause func()) ([]value.Value, error) {
-	user, err := q.Subscriber(params, role, claims, value.Null)
-	if err != nil {
+	env := &Env{Meter: Meter{MaxTime: maxBindTime, MaxBytes: maxBindBytes, Pause: pause}}
+	var err error
+	if env.Session, err = q.subscriber(params, role, claims, value.Null, &env.Meter); err != nil {
 		return nil, err
 	}
-	return q.arguments(&Env{Session: user, Meter: Meter{MaxTime: maxBindTime, MaxBytes: maxBindBytes, Pause: pause}})
+	return q.arguments(env)
 }
 
 // Subscriber parses a subscriber's parameters into a Session in which now() is now.
 func (q *Query) Subscriber(params []*string, role, claims string, now value.Value) (Session, error) {
+	return q.subscriber(params, role, claims, now, &Meter{MaxBytes: maxBindBytes})
+}
+
+// subscriber counts each parameter as it is parsed, since a short text can make a large value.
+func (q *Query) subscriber(params []*string, role, claims string, now value.Value, meter *Meter) (Session, error) {
 	if len(params) != len(q.Params) {
 		return nil, sqlerr.New(sqlerr.ProtocolViolation, "the query takes %d parameters, and %d were given", len(q.Params), len(params))
 	}
@@ -76,6 +82,9 @@ func (q *Query) Subscriber(params []*string, role, claims string, now value.Valu
 		}
 		var err error
 		if user.params[i], err = q.ParamStyle.Parse(q.Params[i], *text); err != nil {
+			return nil, err
+		}
+		if err = meter.hold(user.params[i].Size()); err != nil {
 			return nil, err
 		}
 	}

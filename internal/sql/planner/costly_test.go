@@ -27,3 +27,13 @@ func TestChainOfNamedWindows(t *testing.T) {
 		t.Errorf("a chain of four times the length takes %.0f allocations, and the short one %.0f", long, short)
 	}
 }
+
+func TestNestedRecursionsSpendThePlansSteps(t *testing.T) {
+	sql := "SELECT 1 WHERE 1 IN (" + strings.Repeat("1,", 2000) + "1)"
+	for i := range 60 {
+		sql = fmt.Sprintf("WITH RECURSIVE r%d AS (SELECT 1 UNION SELECT 1 FROM r%[1]d WHERE EXISTS (%s)) SELECT 1", i, sql)
+	}
+	if _, err := planner.Live(sample(t), "authenticated", sql); err == nil || !strings.Contains(err.Error(), "too complex") {
+		t.Errorf("got %v, want a refusal", err)
+	}
+}

@@ -212,25 +212,28 @@ func parseNumeric(text string) (Value, error) {
 		c, _ := new(big.Int).SetString(digits, base)
 		return numericOfDigits(negative, c.String(), 0)
 	}
-	exponent := int64(0)
-	if e := strings.IndexAny(body, "eE"); e >= 0 {
-		magnitude, down := cutSign(body[e+1:])
-		digits, ok := plainDigits(magnitude, 10)
-		if !ok {
-			return Null, invalidText("numeric", text)
-		}
-		if exponent, _ = strconv.ParseInt(digits, 10, 64); exponent > math.MaxInt32/2 {
-			return Null, ErrNumericOverflow
-		}
-		if body = body[:e]; down {
-			exponent = -exponent
-		}
-	}
-	before, after, _ := strings.Cut(body, ".")
+	e := strings.IndexAny(body+"e", "eE")
+	before, after, _ := strings.Cut(body[:e], ".")
 	whole, wholeOK := plainDigits(before, 10)
 	fraction, fractionOK := plainDigits(after, 10)
 	if !wholeOK && before != "" || !fractionOK && after != "" || !wholeOK && !fractionOK {
 		return Null, invalidText("numeric", text)
+	}
+	exponent := int64(0)
+	if e < len(body) {
+		magnitude, down := cutSign(body[e+1:])
+		digits, ok := plainDigits(magnitude, 10)
+		if !ok {
+			digits, _ = plainDigits(leadingDigits.FindString(magnitude), 10)
+		}
+		switch exponent, _ = strconv.ParseInt(digits, 10, 64); {
+		case exponent > math.MaxInt32/2:
+			return Null, ErrNumericOverflow
+		case !ok:
+			return Null, invalidText("numeric", text)
+		case down:
+			exponent = -exponent
+		}
 	}
 	return numericOfDigits(negative, whole+fraction, len(fraction)-int(exponent))
 }

@@ -2,7 +2,6 @@ package value
 
 import (
 	"encoding/hex"
-	"errors"
 	"math"
 	"strconv"
 	"strings"
@@ -44,6 +43,9 @@ func CheckText(s string) error {
 func (s *Style) parseScalar(t Type, text string) (Value, error) {
 	// Digits could not be grouped, or have another base.
 	if !s.Since(16) && BoundsOf(t.Base) == "" && t.Base != BaseOpaque && Reading(t)&Release16 != 0 && strings.ContainsAny(text, "_xXoObB") {
+		if _, err := s.parseScalar(t, text[:strings.IndexAny(text, "_xXoObB")]); err != nil && sqlerr.From(err).Code == sqlerr.NumericValueOutOfRange {
+			return Null, err
+		}
 		return Null, invalidText(t.String(), text)
 	}
 	switch t.Kind() {
@@ -152,79 +154,6 @@ func parseBool(text string) (Value, error) {
 		return False, nil
 	}
 	return Null, invalidText("boolean", text)
-}
-
-// plainDigits checks a run of digits in a base, and drops the underscores that may stand between them.
-func plainDigits(s string, base int) (digits string, ok bool) {
-	grouped := false
-	for i := range len(s) {
-		switch c := s[i]; {
-		case isDigit(c) && int(c-'0') < base, base == 16 && 'a' <= c|0x20 && c|0x20 <= 'f':
-		case c == '_' && i > 0 && i < len(s)-1 && s[i-1] != '_':
-			grouped = true
-		default:
-			return "", false
-		}
-	}
-	if grouped {
-		s = strings.ReplaceAll(s, "_", "")
-	}
-	return s, s != ""
-}
-
-// integerDigits reads an unsigned integer, which may have the prefix 0x, 0o or 0b.
-func integerDigits(s string) (digits string, base int, ok bool) {
-	base = 10
-	if len(s) > 2 && s[0] == '0' {
-		if i := strings.IndexByte("xob", s[1]|0x20); i >= 0 {
-			base, s = [...]int{16, 8, 2}[i], strings.TrimPrefix(s[2:], "_")
-		}
-	}
-	digits, ok = plainDigits(s, base)
-	return digits, base, ok
-}
-
-func parseInt(t Type, text string, width int) (Value, error) {
-	if n, scale, ok := parseShortDecimal(text); ok && scale == 0 && n>>(width-1) == n>>63 {
-		return Int(n), nil
-	}
-	body, negative := cutSign(trimSpace(text))
-	digits, base, ok := integerDigits(body)
-	if !ok {
-		return Null, invalidText(t.String(), text)
-	}
-	magnitude, err := strconv.ParseUint(digits, base, 64)
-	switch limit := uint64(1) << (width - 1); {
-	case err != nil, magnitude > limit, magnitude == limit && !negative:
-		return Null, sqlerr.New(sqlerr.NumericValueOutOfRange, "value %s is out of range for type %s", Excerpt(text), t)
-	case negative:
-		return Int(-int64(magnitude)), nil
-	default:
-		return Int(int64(magnitude)), nil
-	}
-}
-
-func parseFloat(t Type, text string, width int) (Value, error) {
-	s := trimSpace(text)
-	exponents := "eE"
-	if body, _ := cutSign(s); strings.EqualFold(body, "nan") {
-		s = body
-	} else if strings.HasPrefix(body, "0x") || strings.HasPrefix(body, "0X") {
-		if exponents = "pP"; !strings.ContainsAny(body, exponents) { // C needs none, and Go does.
-			s += "p0"
-		}
-	}
-	f, err := strconv.ParseFloat(s, width)
-	if errors.Is(err, strconv.ErrSyntax) || strings.Contains(s, "_") {
-		return Null, invalidText(t.String(), text)
-	}
-	if err != nil || f == 0 && strings.ContainsAny(s[:strings.IndexAny(s+exponents, exponents)], "123456789abcdefABCDEF") {
-		return Null, sqlerr.New(sqlerr.NumericValueOutOfRange, "%s is out of range for type %s", Excerpt(text), t)
-	}
-	if width == 32 {
-		return Float4(float32(f)), nil
-	}
-	return Float8(f), nil
 }
 
 func parseBytea(text string) (Value, error) {

@@ -125,11 +125,18 @@ func (v Value) Clone() Value {
 	return v
 }
 
+// raisedMark ends no message, since no text has a NUL.
+const raisedMark = "\x00"
+
 // Failed defers an error. A constant that is computed ahead of time must not fail a query that
 // would never have evaluated it.
 func Failed(err error) Value {
 	e := sqlerr.From(err)
-	return Value{kind: KindFailed, s: string(e.Code) + e.Message}
+	v := Value{kind: KindFailed, s: string(e.Code) + e.Message}
+	if e.Raised { // The text is all that a row keeps of it.
+		v.s += raisedMark
+	}
+	return v
 }
 
 // Err is the error that Failed deferred, or nil for any other value.
@@ -137,7 +144,8 @@ func (v Value) Err() error {
 	if v.kind != KindFailed {
 		return nil
 	}
-	return &sqlerr.Error{Code: sqlerr.Code(v.s[:5]), Message: v.s[5:]}
+	message, raised := strings.CutSuffix(v.s[5:], raisedMark)
+	return &sqlerr.Error{Code: sqlerr.Code(v.s[:5]), Message: message, Raised: raised}
 }
 
 // Kind is the value's representation.

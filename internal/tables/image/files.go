@@ -100,9 +100,13 @@ func (f *files) noteRead(err error) error {
 }
 
 func (f *files) removeStaged(prefix string) error {
+	return f.removeAll(func(name string) bool { return strings.HasPrefix(name, prefix) })
+}
+
+func (f *files) removeAll(unwanted func(name string) bool) error {
 	names, err := f.List("")
 	for _, name := range names {
-		if err == nil && strings.HasPrefix(name, prefix) {
+		if err == nil && unwanted(name) {
 			err = f.dir.Remove(f.onDisk(name))
 		}
 	}

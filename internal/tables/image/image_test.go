@@ -7,12 +7,14 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/base/vfs"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 const prefix = "image-"
@@ -319,4 +321,40 @@ func TestDamageIsNotSent(t *testing.T) {
 	if err := source.Send(io.Discard); !errors.Is(err, ErrDamaged) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestAnImageOpensOnADiskThatAMergeHasFilled(t *testing.T) {
+	t.Parallel()
+	r, disk := newRun(3), vfs.NewMemory()
+	create(t, disk)
+	check(t, r.use(disk, 6))
+	want, err := reopenAndRead(disk)
+	check(t, err)
+	unfinished, err := disk.Create(prefix + "009999" + sortedSuffix)
+	check(t, err)
+	_, err = unfinished.WriteAt(make([]byte, 1<<20), 0)
+	check(t, errors.Join(err, unfinished.Close()))
+	used := 0
+	for _, content := range contents(t, disk) {
+		used += len(content)
+	}
+	disk.SetCapacity(int64(used))
+	if got, err := reopenAndRead(disk); err != nil || !maps.Equal(got, want) {
+		t.Errorf("got %d entries of %d, and %v", len(got), len(want), err)
+	}
+}
+
+func TestWritingALargeValueTakesLittleMemory(t *testing.T) {
+	in, err := Pebble{}.Create(vfs.NewMemory(), prefix)
+	check(t, err)
+	defer in.Close()
+	large := make([]byte, 8<<20)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	check(t, in.Write(func(w Writer) error { return w.Set([]byte("key"), large) }))
+	runtime.ReadMemStats(&after)
+	if copies := int(after.TotalAlloc-before.TotalAlloc) / len(large); copies > 1 {
+		err = fmt.Errorf("it took %d times the value's size", copies)
+	}
+	testkit.KnownBug(t, "known-46", err)
 }

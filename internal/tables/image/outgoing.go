@@ -1,7 +1,6 @@
 package image
 
 import (
-	"errors"
 	"io/fs"
 	"strings"
 	"sync"
@@ -13,11 +12,25 @@ import (
 const outgoingPrefix = "outgoing-"
 
 // outgoing adds those directories to files. They are in memory, so a crash leaves nothing of them. A link to a
-// sorted file is an empty file there, and holds the real one open, which a merge may then remove.
+// sorted file is an empty file there, and puts off the real one's removal. It takes no descriptor.
 type outgoing struct {
 	*files
 	memory *pebblefs.MemFS
-	links  sync.Map // of pebblefs.File, by path
+
+	mu sync.Mutex
+	// links has the real file of each path, and loans has those files.
+	links map[string]string
+	loans map[string]loan
+}
+
+type loan struct {
+	links int
+	// removed is set once a merge is done with the file.
+	removed bool
+}
+
+func newOutgoing(f *files) *outgoing {
+	return &outgoing{files: f, memory: pebblefs.NewMem(), links: map[string]string{}, loans: map[string]loan{}}
 }
 
 func (o *outgoing) holder(name string) pebblefs.FS {
@@ -46,27 +59,59 @@ func (o *outgoing) Link(from, to string) error {
 	if err != nil {
 		return err
 	}
-	opened, err := o.Open(from)
-	if err == nil {
-		o.links.Store(to, opened)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	l := o.loans[from]
+	l.links++
+	o.links[to], o.loans[from] = from, l
+	return empty.Close()
+}
+
+func (o *outgoing) Remove(name string) error {
+	o.mu.Lock()
+	l, lent := o.loans[name]
+	if lent {
+		o.loans[name] = loan{l.links, true}
 	}
-	return errors.Join(err, empty.Close())
+	o.mu.Unlock()
+	if lent {
+		return nil
+	}
+	return o.files.Remove(name)
+}
+
+func (o *outgoing) unlink(name string) {
+	o.mu.Lock()
+	from, found := o.links[name]
+	delete(o.links, name)
+	l := o.loans[from]
+	if l.links--; l.links > 0 {
+		o.loans[from] = l
+	} else {
+		delete(o.loans, from)
+	}
+	o.mu.Unlock()
+	if found && l.links == 0 && l.removed {
+		_ = o.files.Remove(from) // It reports through err.
+	}
 }
 
 // take opens a file of an outgoing directory, once.
 func (o *outgoing) take(name string) (pebblefs.File, error) {
-	if opened, found := o.links.LoadAndDelete(name); found {
-		return opened.(pebblefs.File), nil
+	o.mu.Lock()
+	from, found := o.links[name]
+	o.mu.Unlock()
+	if !found {
+		return o.memory.Open(name)
 	}
-	return o.memory.Open(name)
+	defer o.unlink(name)
+	return o.Open(from)
 }
 
 func (o *outgoing) RemoveAll(dir string) error {
 	names, _ := o.memory.List(dir) // If there is none, it has no links.
 	for _, name := range names {
-		if opened, err := o.take(dir + "/" + name); err == nil {
-			opened.Close()
-		}
+		o.unlink(dir + "/" + name)
 	}
 	return o.holder(dir).RemoveAll(dir)
 }

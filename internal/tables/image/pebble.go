@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	pebblefs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fanlight/fanlight/internal/base/vfs"
 )
@@ -44,7 +44,35 @@ func (p Pebble) Create(dir vfs.Dir, prefix string) (Image, error) {
 
 // Open implements Format.
 func (p Pebble) Open(dir vfs.Dir, prefix string) (Image, error) {
-	return openPebble(dir, prefix, &pebble.Options{ErrorIfNotExists: true, CacheSize: p.CacheBytes})
+	open := func() (Image, error) {
+		return openPebble(dir, prefix, &pebble.Options{ErrorIfNotExists: true, CacheSize: p.CacheBytes})
+	}
+	opened, err := open()
+	if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && removeUnfinished(dir, prefix) == nil {
+		return open()
+	}
+	return opened, err
+}
+
+// removeUnfinished removes the sorted files that are no part of an image, such as those of a merge that has filled the
+// disk. Pebble does that too, but only after it has written a manifest.
+func removeUnfinished(dir vfs.Dir, prefix string) error {
+	d := &database{files: newFiles(dir, prefix), options: &pebble.Options{ReadOnly: true}}
+	d.configure()
+	defer d.options.Cache.Unref()
+	db, err := pebble.Open("", d.options)
+	if err != nil {
+		return err
+	}
+	levels, err := db.SSTables()
+	if err := errors.Join(err, db.Close(), d.Err()); err != nil {
+		return err
+	}
+	inUse := map[string]bool{}
+	for _, table := range slices.Concat(levels...) {
+		inUse[table.BackingSSTNum.String()+sortedSuffix] = true
+	}
+	return d.files.removeAll(func(name string) bool { return strings.HasSuffix(name, sortedSuffix) && !inUse[name] })
 }
 
 // database gets all its entries as sorted files, so Pebble's own log and memory table stay empty.
@@ -93,7 +121,7 @@ func openPebble(dir vfs.Dir, prefix string, options *pebble.Options) (Image, err
 
 func (d *database) configure() {
 	o := d.options
-	d.outgoing = &outgoing{files: d.files, memory: pebblefs.NewMem()}
+	d.outgoing = newOutgoing(d.files)
 	o.FS, o.Logger = d.outgoing, logger{d.files}
 	o.FormatMajorVersion = pebble.FormatTableFormatV6 // Raise the replica's format with it.
 	o.DisableWAL, o.MemTableSize, o.CacheSize = true, 256<<10, max(o.CacheSize, minCacheBytes)
@@ -279,9 +307,35 @@ func (d *database) stage(fill func(Writer) error, ingest func(names []string) er
 	})
 }
 
+// inPieces cuts spans after every few files of the lowest level. Other merges get their turns between those.
+func (d *database) inPieces(spans []Span) (pieces []Span, err error) {
+	const pieceFiles = 8
+	if len(spans) == 0 {
+		return nil, nil
+	}
+	levels, err := d.db.SSTables()
+	if err != nil {
+		return nil, err
+	}
+	lowest := levels[len(levels)-1]
+	for _, span := range spans {
+		for i := pieceFiles; i < len(lowest); i += pieceFiles {
+			if cut := string(lowest[i].Smallest.UserKey); span.From < cut && cut < span.To {
+				pieces, span.From = append(pieces, Span{span.From, cut}), cut
+			}
+		}
+		pieces = append(pieces, span)
+	}
+	return pieces, nil
+}
+
 func (d *database) Reclaim(spans []Span) error {
 	return d.use(func() error {
-		for _, span := range spans {
+		pieces, err := d.inPieces(spans)
+		if err != nil {
+			return d.files.explain(err)
+		}
+		for _, span := range pieces {
 			// After a failure Pebble retries its own merges for ever, so this one may never get its turn.
 			if err := d.db.Compact(d.files.working, []byte(span.From), []byte(span.To), false); err != nil {
 				return d.files.explain(err)

@@ -99,7 +99,7 @@ func (all *Tables) reshaped(before *Tables, stored []catalog.TableID, isEmpty fu
 	tables := slices.DeleteFunc(slices.Clone(stored), func(id catalog.TableID) bool { return all.byID[id] != nil })
 	for id, old := range before.byID {
 		now := all.byID[id]
-		if now == nil || !now.identifiesLike(old) || slices.ContainsFunc(old.leaves, lost) || slices.ContainsFunc(now.leaves, bringsRows) {
+		if now == nil || !now.isShapedLike(old) || slices.ContainsFunc(old.leaves, lost) || slices.ContainsFunc(now.leaves, bringsRows) {
 			tables = append(tables, id)
 		}
 	}
@@ -112,8 +112,13 @@ func (all *Tables) reshaped(before *Tables, stored []catalog.TableID, isEmpty fu
 	return slices.Compact(tables)
 }
 
-// identifiesLike reports whether the same columns tell rows apart.
-func (t *Table) identifiesLike(old *Table) bool {
+// isShapedLike reports whether the same columns tell rows apart, and none has another type. There may be no leaf to show that.
+func (t *Table) isShapedLike(old *Table) bool {
 	a, b := t.definition, old.definition
+	for i, column := range a.Columns[:min(len(a.Columns), len(b.Columns))] {
+		if !column.Dropped && column.Type != b.Columns[i].Type {
+			return false
+		}
+	}
 	return slices.Equal(a.Key, b.Key) && (len(a.Key) > 0 || len(a.Columns) == len(b.Columns))
 }

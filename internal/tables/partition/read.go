@@ -1,7 +1,9 @@
 package partition
 
 import (
+	"cmp"
 	"container/heap"
+	"iter"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/sql/access"
@@ -9,12 +11,8 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-const (
-	// The leaves of an ordered read first give firstRows between them. Each further batch of one is batchGrowth times its last.
-	firstRows, batchGrowth = 64, 4
-	// seeksPerRow searches of an index count as one row.
-	seeksPerRow = 4
-)
+// seeksPerRow searches of an index count as one row.
+const seeksPerRow = 4
 
 // Read answers a request for the table from a reader of its leaves.
 func (t *Table) Read(stored access.Reader, request *access.Request, yield func(value.Row) bool) error {
@@ -66,60 +64,79 @@ func (t *Table) Sample(request *access.Request) catalog.TableID {
 	return t.definition.ID
 }
 
-// merge is an ordered read of several leaves. A reader cannot be paused, so each leaf is read in growing batches.
+// merge is an ordered read of several leaves. Each has a coroutine, which waits with its next row. But see batches.go.
 type merge struct {
 	stored  access.Reader
 	request access.Request
 	// byExtent is set if the order starts with the partition key. A leaf is then opened only when its values are reached.
 	byExtent bool
 	// cursors is a heap of those that have rows.
-	cursors []*cursor
+	cursors  []*cursor
+	borrowed int
+	// batches is set if the leaves cannot all stay open.
+	batches *batches
 }
 
-// cursor is a leaf's present batch.
+// cursor is the read of one leaf.
 type cursor struct {
-	leaf part
-	rows []value.Row
-	size int
-	// after is where the next batch starts, unless the leaf has ended.
-	after []value.Value
-	ended bool
+	row  value.Row
+	next func() (value.Row, bool)
+	stop func()
+	// err is set once the read has ended.
+	err error
 }
 
-func (m *merge) run(unopened []part, yield func(value.Row) bool) error {
-	size := max(1, firstRows/len(unopened))
+func (m *merge) run(unopened []part, yield func(value.Row) bool) (err error) {
+	defer func() {
+		for _, c := range m.cursors {
+			c.stop()
+			err = cmp.Or(err, c.err)
+		}
+		err = cmp.Or(err, m.batches.close())
+	}()
+	m.batches = m.batchesFor(unopened)
 	if m.byExtent {
 		slices.SortFunc(unopened, func(a, b part) int { return m.compareStarts(m.start(a), m.start(b)) })
 	}
 	for {
 		for ; len(unopened) > 0 && m.needs(unopened[0]); unopened = unopened[1:] {
-			c := &cursor{leaf: unopened[0], size: size, after: m.request.After}
-			if err := m.fill(c); err != nil {
+			if err := m.open(unopened[0], len(unopened)-1); err != nil {
 				return err
 			}
-			if len(c.rows) > 0 {
-				heap.Push(m, c)
-			}
 		}
-		if len(m.cursors) == 0 || !yield(m.cursors[0].rows[0]) {
+		if len(m.cursors) == 0 || !yield(m.cursors[0].row) {
 			return nil
 		}
-		c := m.cursors[0]
-		c.rows = c.rows[1:]
-		if len(c.rows) == 0 && !c.ended {
-			if len(m.cursors)+len(unopened) == 1 {
-				return m.readOn(c, yield)
-			}
-			if err := m.fill(c); err != nil {
-				return err
-			}
-		}
-		if len(c.rows) == 0 {
-			heap.Pop(m)
-		} else {
+		if c := m.cursors[0]; c.advance() {
 			heap.Fix(m, 0)
+		} else if heap.Pop(m); c.err != nil {
+			return c.err
 		}
 	}
+}
+
+// open starts to read a leaf, which so many others follow.
+func (m *merge) open(l part, following int) error {
+	c, request := new(cursor), m.request
+	request.Expected, request.Beside = nil, len(m.cursors)
+	if m.start(l).IsNull() {
+		request.Beside += following
+	}
+	if m.batches == nil {
+		request.Borrowed = &m.borrowed
+		c.next, c.stop = iter.Pull(func(yield func(value.Row) bool) { c.err = l.read(m.stored, request, yield) })
+	} else {
+		c.next, c.stop = m.batches.of(l, &c.err), func() {}
+	}
+	if c.advance() {
+		heap.Push(m, c)
+	}
+	return c.err
+}
+
+func (c *cursor) advance() (found bool) {
+	c.row, found = c.next()
+	return found
 }
 
 // start gives a value of the order's first key that no row of a leaf precedes, or NULL if none is known.
@@ -140,34 +157,7 @@ func (m *merge) compareStarts(a, b value.Value) int {
 // needs reports whether a leaf may have the next row.
 func (m *merge) needs(l part) bool {
 	start, key := m.start(l), m.request.Order[0]
-	return start.IsNull() || len(m.cursors) == 0 || key.Compare(start, m.cursors[0].rows[0].Value(key.Column)) <= 0
-}
-
-func (m *merge) readOn(c *cursor, yield func(value.Row) bool) error {
-	request := m.request
-	request.After, request.Expected = c.after, nil
-	return c.leaf.read(m.stored, request, yield)
-}
-
-// fill reads the next batch. That never ends amid ties, since the one after it could not start there.
-func (m *merge) fill(c *cursor) error {
-	order := m.request.Order
-	c.ended = true
-	err := m.readOn(c, func(row value.Row) bool {
-		if len(c.rows) >= c.size && value.CompareRows(order, c.rows[len(c.rows)-1], row) != 0 {
-			c.ended = false
-			return false
-		}
-		c.rows = append(c.rows, row)
-		return true
-	})
-	if !c.ended {
-		c.size, c.after = c.size*batchGrowth, make([]value.Value, len(order))
-		for i, key := range order {
-			c.after[i] = c.rows[len(c.rows)-1].Value(key.Column)
-		}
-	}
-	return err
+	return start.IsNull() || len(m.cursors) == 0 || key.Compare(start, m.cursors[0].row.Value(key.Column)) <= 0
 }
 
 // These implement heap.Interface.
@@ -177,7 +167,7 @@ func (m *merge) Swap(i, j int) { m.cursors[i], m.cursors[j] = m.cursors[j], m.cu
 func (m *merge) Push(c any)    { m.cursors = append(m.cursors, c.(*cursor)) }
 
 func (m *merge) Less(i, j int) bool {
-	return value.CompareRows(m.request.Order, m.cursors[i].rows[0], m.cursors[j].rows[0]) < 0
+	return value.CompareRows(m.request.Order, m.cursors[i].row, m.cursors[j].row) < 0
 }
 
 func (m *merge) Pop() any {

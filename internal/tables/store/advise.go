@@ -118,7 +118,7 @@ func (s *Store) demandIndex(v *view, r *access.Range, request *access.Request) <
 			return b.done
 		}
 	}
-	if columns := v.wanted(r, order); columns != nil {
+	if columns := v.wanted(r, order); columns != nil && s.seconds.Load() >= v.refused[fmt.Sprint(columns)] {
 		return s.startBuild(v, columns, request.Derived)
 	}
 	return nil

@@ -19,6 +19,16 @@ import (
 func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 	s.writer.Lock()
 	defer s.writer.Unlock()
+	commit, err := s.apply(e)
+	if errors.Is(err, errClashOnDisk) {
+		s.tx.rewriting.givenUp = true
+		commit, err = s.apply(e)
+		s.tx.rewriting.givenUp = false
+	}
+	return commit, err
+}
+
+func (s *Store) apply(e *entry.Entry) (entry.Commit, error) {
 	before, tx := s.schema.Load(), &s.tx
 	tx.begin(before, e.Position)
 	defer tx.end()
@@ -26,9 +36,17 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 		defer func() { tx.stage = stage{} }()
 	}
 	if err := s.prepare(e); err != nil {
+		tx.endRewriting(before)
 		return entry.Commit{}, fmt.Errorf("applying the commit at %s: %w", e.Position, errors.Join(err, s.takeBack()))
 	}
 	commit := entry.Commit{Position: e.Position, CommitMicros: e.CommitMicros, Catalog: tx.schema.catalog}
+	commit.UnlistedBytes = tx.supersededBytes + int(tx.arrivedBytes) // So far, those are of slices.
+	if len(tx.rewriting.made) > 0 {
+		// The history keeps the old tables on the disk, and must not hold many.
+		s.history.bytes += s.history.maxBytes / 2
+		commit.UnlistedBytes += int(s.history.maxBytes / 2)
+	}
+	tx.endRewriting(tx.schema)
 	commit.Changes = tx.roomForChanges()
 	if commit.NowMicros = s.NowMicros(); movesClock(e, commit.NowMicros) {
 		commit.NowMicros = e.CommitMicros
@@ -37,7 +55,7 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 		// All that is derived from the time takes it to go forward.
 		commit.Reshaped = reshaped(before, tx.schema, func(id catalog.TableID) bool { return setBack || slices.Contains(tx.sliced, id) })
 	}
-	if tx.schema.catalog != before.catalog && tx.schema.lacksTableOf(before) {
+	if tx.schema != before && tx.schema.lacksTableOf(before) {
 		s.removal.Store(uint64(e.Position))
 	}
 	s.followDrafts()
@@ -45,7 +63,10 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 		d := &tx.drafts[i]
 		v := s.write(d)
 		if _, found := slices.BinarySearch(commit.Reshaped, d.table); !found && v.definition.Queried() {
+			v.hideSerials(d.changes)
 			commit.Changes = d.appendChanges(commit.Changes)
+		} else {
+			commit.UnlistedBytes += d.supersededBytes() + int(d.arrivedBytes(v))
 		}
 	}
 	tx.schema.partitioned().Complete(&commit, before.partitioned(), tx.schema.isEmpty)
@@ -56,7 +77,7 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 	commit.Changes = slices.Clip(commit.Changes)
 	s.nowMicros.Store(commit.NowMicros)
 	s.head.Store(uint64(e.Position))
-	s.vacuum(e, max(tx.ops, tx.supersededBytes/opBytes))
+	s.vacuum(e, max(tx.ops, (tx.supersededBytes+int(tx.arrivedBytes))/opBytes))
 	commit.ElapsedMicros, commit.Floor = s.history.elapsed, s.history.floor
 	return commit, nil
 }
@@ -88,7 +109,7 @@ func (s *Store) write(d *draft) *view {
 		v.pastTallies = append(v.pastTallies, pastTally{tx.position, v.tally})
 	}
 	if v.partial.Load() != nil || s.residence.crowded && v.divisible() {
-		tx.insertedBytes += d.insertedBytes(v)
+		tx.arrivedBytes += d.arrivedBytes(v)
 	}
 	v.tally = d.tally
 	return v
@@ -101,7 +122,8 @@ func (s *Store) publish(since lsn.Position) {
 		tx.schema.older.Store(tx.before)
 		s.schema.Store(tx.schema)
 		for _, old := range tx.before.views {
-			if old.partial.Load() != nil && !s.isCurrent(old) {
+			if !s.isCurrent(old) {
+				old.gone = true
 				for _, ix := range old.indexList() {
 					ix.disk.settle()
 				}
@@ -122,8 +144,9 @@ type transaction struct {
 	sliced               []catalog.TableID
 	ops, supersededBytes int
 	sharedBytes          int   // the part of supersededBytes that takes no memory
-	insertedBytes        int64 // of rows that may leave memory once the history has passed them
+	arrivedBytes         int64 // of rows that may leave memory once the history has passed them
 	fetching             fetching
+	rewriting            rewriting
 	drafts               []draft
 	scratch              batch
 	sides                []uint32              // the change that each row of each op belongs to
@@ -138,6 +161,10 @@ type transaction struct {
 type draft struct {
 	table catalog.TableID
 	ops   []*entry.Op
+	// pending has those before ops, if the table is to be rewritten.
+	pending pendingOps
+	// outgrown has it rewritten even without ops.
+	outgrown bool
 	// bytes is about the memory that the ops will take.
 	bytes int
 	// changes is zero beyond its length, as netting grows into that memory without clearing it.
@@ -148,13 +175,14 @@ type draft struct {
 
 func (tx *transaction) begin(before *schema, position lsn.Position) {
 	tx.before, tx.base, tx.schema, tx.position = before, before, before, position
-	tx.sliced, tx.ops, tx.supersededBytes, tx.sharedBytes, tx.insertedBytes = nil, 0, 0, 0, 0
+	tx.sliced, tx.ops, tx.supersededBytes, tx.sharedBytes, tx.arrivedBytes = nil, 0, 0, 0, 0
 }
 
 func (tx *transaction) end() {
 	for i := range tx.drafts {
 		d := &tx.drafts[i]
 		d.ops, d.changes, d.bytes = recycle(d.ops), recycle(d.changes), 0
+		d.pending, d.outgrown = pendingOps{}, false
 	}
 	if cap(tx.scratch.entries) > 2*recycledItems || cap(tx.scratch.text) > recycledItems*longKeyBytes {
 		tx.scratch = batch{}
@@ -184,6 +212,8 @@ func (s *Store) prepare(e *entry.Entry) error {
 		return fmt.Errorf("the tables are already at %s", head)
 	}
 	tx, staged := &s.tx, e.Parts
+	tx.draftOutgrown()
+	tx.rewriting.tables = append(tx.rewriting.tables, s.overflowing(e)...)
 	for ops, err := range e.Runs() {
 		if e.Packed() && err == nil {
 			staged, err = nil, s.makeRoom()
@@ -209,7 +239,14 @@ func (s *Store) prepare(e *entry.Entry) error {
 }
 
 // settle gives a draft its changes and its tally. Its ops are those of the staged parts, if there are any.
-func (tx *transaction) settle(d *draft, staged []*entry.Part) error {
+func (tx *transaction) settle(d *draft, staged []*entry.Part) (err error) {
+	if tx.rewrites(d) {
+		if len(d.ops) > 0 || d.pending.number != 0 || d.outgrown {
+			err = tx.rewrite(d)
+		}
+		d.tally = tx.schema.views[d.table].tally
+		return err
+	}
 	if tx.schema != tx.before || !tx.stage.net(tx.schema, d, staged) {
 		if err := tx.net(d); err != nil {
 			return err
@@ -229,7 +266,7 @@ func (tx *transaction) add(op *entry.Op) error {
 	d := tx.draft(op.Table)
 	if op.Kind == entry.Truncate {
 		tx.replace(v.emptied())
-		d.ops, d.bytes = nil, 0
+		d.ops, d.bytes, d.pending = nil, 0, pendingOps{}
 		return nil
 	}
 	if err := v.check(op); err != nil {
@@ -290,7 +327,7 @@ func (tx *transaction) setCatalog(c *catalog.Catalog) error {
 		}
 		v, err := newView(definition, old)
 		if err == nil && old != nil && v.table != old.table {
-			err = tx.reinsert(tx.draft(definition.ID))
+			err = tx.rekey(v, tx.draft(definition.ID))
 		}
 		if err != nil {
 			return err
@@ -316,6 +353,7 @@ func (tx *transaction) insertAll(d *draft) error {
 	d.ops = nil
 	insert := func(row value.Row) { d.ops = append(d.ops, &entry.Op{Kind: entry.Insert, New: row}) }
 	replaced := map[value.Row]int{}
+	tx.schema.views[d.table].hideSerials(d.changes)
 	for _, c := range d.changes {
 		if replaced[c.old]++; c.new != "" {
 			insert(c.new)
@@ -369,13 +407,15 @@ func (d *draft) supersededBytes() (bytes int) {
 	return bytes
 }
 
-func (d *draft) insertedBytes(v *view) (bytes int64) {
+// arrivedBytes is the memory of the rows that are new, or that came from the disk and had not changed since.
+func (d *draft) arrivedBytes(v *view) int64 {
+	partial, rows, bytes := v.partial.Load() != nil, 0, 0
 	for i := range d.changes {
-		if c := &d.changes[i]; c.old == "" {
-			bytes += v.memoryFor(1, len(c.new))
+		if c := &d.changes[i]; c.old == "" || partial && v.versions.at(c.oldVersion).begin() == 0 {
+			rows, bytes = rows+1, bytes+len(c.new)
 		}
 	}
-	return bytes
+	return v.memoryFor(rows, bytes+rows*transitBytes)
 }
 
 func (d *draft) appendChanges(dst []entry.TableChange) []entry.TableChange {

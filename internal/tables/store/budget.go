@@ -10,7 +10,7 @@ import (
 // Any user can bring an automatic index about, and its keys hold whole values. So each is weighed as it
 // is built and as it grows, and is given up when it passes the budget. Reads are right without it.
 const (
-	// Automatic indexes may take budgetBytes and half of the rows' bytes. As each one slows writes,
+	// Automatic indexes may take budgetBytes, or less on a node with little memory, and half of the rows' bytes. As each one slows writes,
 	// a table has at most maxAutomatic.
 	budgetBytes  = 256 << 20
 	maxAutomatic = 12
@@ -80,7 +80,7 @@ func (s *Store) room() int64 {
 
 // hasRoom reports whether a new automatic index may fit, by a sample of its keys. The writer's lock is held.
 func (s *Store) hasRoom(v *view, ix *index) bool {
-	return ix.rowBytes*int64(v.residentRows) <= s.room() && len(v.automatic()) < maxAutomatic && v.allowsDerived(ix)
+	return keyWeight(int(ix.rowBytes)-entryBytes)*int64(v.residentRows) <= s.room() && len(v.automatic()) < maxAutomatic && v.allowsDerived(ix)
 }
 
 // outgrows counts edits to an index, and reports whether it must go in place of taking them.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -72,6 +73,9 @@ func (t *table) indexOn(columns []value.Order) *index {
 func (t *table) hasIndex(columns []value.Order) bool { return t.indexOn(columns) != nil }
 
 func (t *table) addIndex(ix *index) {
+	if t.gone {
+		ix.disk.settle()
+	}
 	if !t.hasIndex(ix.columns) {
 		indexes := append(slices.Clone(t.indexList()), ix)
 		t.indexes.Store(&indexes)
@@ -173,7 +177,7 @@ func (s *Store) admit(b *build, asked *view) (*view, *Pin, lsn.Position) {
 				return nil, nil, 0
 			}
 		}
-		b.room = s.room()
+		b.room, b.index.longKeyRoom = s.room(), 2*s.indexBytes
 	}
 	v.building, b.installed = b, nil
 	return v, s.pinHorizon(), s.Head()
@@ -204,7 +208,7 @@ func (ix *index) measure(v *view, at lsn.Position) {
 	var keys []byte
 	rows := 0
 	for slot := range v.primary.slots(at) {
-		keys, rows = ix.appendColumns(keys, v, v.row(slot, at)), rows+1
+		keys, rows = ix.appendColumns(keys, v, v.stored(v.version(slot, at))), rows+1
 		if rows == sampleRows {
 			break
 		}
@@ -231,7 +235,7 @@ func (t *table) lives(horizon, at lsn.Position) []life {
 
 // fill gives an empty index the entries for every position from horizon to at, unless they weigh more than room.
 func (ix *index) fill(v *view, lives []life, horizon, at lsn.Position, room int64) (fits bool) {
-	left := newAllowance(room)
+	left := newAllowance(min(room, cmp.Or(ix.longKeyRoom, room)))
 	entries := gather(len(lives), lives, &batch{}, func(lives []life, b *batch, i int) {
 		if first := len(b.entries); !left.spent() {
 			ix.addHistory(b, v, lives[i], horizon, at)

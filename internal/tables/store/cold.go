@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// A stream's pages double from firstPageRows to maxPageRows, as long as they have about pageBytes at most.
-	firstPageRows, maxPageRows, pageBytes = 64, 1024, 1 << 20
+	// A stream's pages double from firstPageRows to maxPageRows.
+	firstPageRows, maxPageRows = 64, 1024
+	// A page ends at its share of allPageBytes, within these bounds. It always has room for one row.
+	allPageBytes, minPageBytes, maxPageBytes = 8 << 20, 2 << 10, 1 << 20
 	// keptRows is how many rows one read may bring into memory. A scan would push out what others need.
 	keptRows = 256
 )
@@ -44,7 +46,7 @@ func (r *reading) startCold(s *stream) {
 }
 
 func (r *reading) isPoint(s *stream) bool {
-	return s.path.index == r.view.primary && s.path.pinned == len(s.path.index.columns)
+	return s.path.index == r.view.primary && !s.path.index.keyless && s.path.pinned == len(s.path.index.columns)
 }
 
 func (w *coldWalk) end(backward bool) string {
@@ -54,13 +56,13 @@ func (w *coldWalk) end(backward bool) string {
 	return w.high
 }
 
-// nextCold is called when the cursor has ended. It starts the cursor on what follows, and may give a row that comes first.
+// nextCold is called when the cursor has ended. It starts the cursor on what follows, and may give a stored row that comes first.
 func (r *reading) nextCold(s *stream) (row value.Row, more bool) {
 	w := &s.cold
 	before, after := w.edge, w.edge
 	if len(w.rows) > 0 {
 		first := &w.rows[0]
-		row, before, after, w.rows = r.view.fit(first.row), first.indexKey(), first.successor, w.rows[1:]
+		row, before, after, w.rows = first.row, first.indexKey(), first.successor, w.rows[1:]
 	}
 	if s.path.backward {
 		w.high = before
@@ -117,24 +119,36 @@ func (r *reading) seek(s *stream) {
 // awaitPage gives nil if the read has failed.
 func (r *reading) awaitPage(s *stream) *page {
 	s.cursor.Close()
-	w, store := &s.cold, r.snapshot.store
-	fitting := pageBytes * r.view.rows.Load() / max(r.view.rowBytes.Load(), 1)
+	w := &s.cold
 	p := &page{
-		view: r.view, index: s.path.index, at: r.snapshot.position, backward: s.path.backward,
-		maxRows: max(1, min(w.pageRows, int(fitting))), keep: r.mayKeep > 0, cover: !r.isPoint(s),
+		index: s.path.index, backward: s.path.backward, maxRows: w.pageRows, keep: r.mayKeep > 0, cover: !r.isPoint(s),
 		low: strings.Clone(w.low), high: strings.Clone(w.high),
 	}
-	w.pageRows = min(2*w.pageRows, maxPageRows)
-	if r.request.Wait == nil {
-		r.err = store.readPage(p)
-	} else {
-		r.err = store.readPageAside(p, r.request.Wait)
-	}
-	if r.err != nil {
+	if !r.await(s, p) {
 		return nil
 	}
+	w.pageRows = min(2*w.pageRows, maxPageRows)
 	r.mayKeep -= max(len(p.entries), 1)
 	return p
+}
+
+func (r *reading) pageShare() int { return min(max(r.share(allPageBytes), minPageBytes), maxPageBytes) }
+
+// await has a page read for a stream, and reports whether the read goes on.
+func (r *reading) await(s *stream, p *page) bool {
+	p.view, p.at, p.maxBytes = r.view, r.snapshot.position, r.pageShare()
+	// Rows that prove not to fit have been looked up in vain, so it asks for no more than are likely to.
+	likely := max(1, p.maxBytes/max(r.view.meanRowBytes(), 1))
+	p.maxRows, p.entries = min(p.maxRows, likely), p.entries[:min(len(p.entries), likely)]
+	if r.request.Wait == nil {
+		r.err = r.snapshot.store.readPage(p)
+	} else {
+		r.err = r.snapshot.store.readPageAside(p, r.request.Wait)
+	}
+	if r.err == nil {
+		r.hold(&s.pageBytes, p.bytes)
+	}
+	return r.err == nil
 }
 
 // readPageAside has its own pin, since the caller may give up and release the one that covers the position.

@@ -58,7 +58,7 @@ func (ix *index) derive(derived *access.Derived) {
 
 // compute gives one of the index's derived columns for a stored row.
 func (ix *index) compute(v *view, row value.Row, column int) value.Value {
-	return ix.formulas[slices.IndexFunc(ix.formulas, func(f *access.Formula) bool { return f.ID == column })].Value(v.fit(row))
+	return ix.formulas[slices.IndexFunc(ix.formulas, func(f *access.Formula) bool { return f.ID == column })].Value(v.shown(row))
 }
 
 // allowsDerived reports whether the table may get an index as far as its derived columns go.
@@ -67,8 +67,10 @@ func (v *view) allowsDerived(ix *index) bool {
 	return ix.formulas == nil || len(others) < maxDerivedIndexes && ix.rowBytes <= maxDerivedBytes
 }
 
-// canKeep reports whether every column that an index is made from still exists.
+// canKeep reports whether every column that an index is made from still exists, with the type that its formulas take.
 func (v *view) canKeep(ix *index) bool {
 	own := slices.DeleteFunc(slices.Clone(ix.columns), func(key value.Order) bool { return key.Column < 0 })
-	return v.supports(&index{columns: own, hashed: ix.hashed}) && !slices.ContainsFunc(ix.reads, v.lacks)
+	return v.supports(&index{columns: own, hashed: ix.hashed}) && !slices.ContainsFunc(ix.reads, func(column int) bool {
+		return v.lacks(column) || v.definition.Columns[column].Type != ix.view.definition.Columns[column].Type
+	})
 }

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,12 +35,18 @@ type disk struct {
 	// fetchingAhead lets one of those read at a time.
 	fetchingAhead sync.Mutex
 
+	// saving is set during a Save.
+	saving atomic.Bool
+
 	reads, readNanos atomic.Int64
+	numbers          numbering
 
 	// These belong to Save and Tend. A number that was readable lingers after its table or index is gone, until no reader
 	// is left at the position given.
 	readable  map[tableNumber]bool
 	lingering map[tableNumber]lsn.Position
+	// unrecorded lists the rewritten tables that no Save has reached.
+	unrecorded []rewritten
 	// spilled describes what a Loader has put in an image that has no record yet.
 	spilled Record
 }
@@ -55,39 +63,54 @@ func (d *disk) read(use func(image.Image) error) error {
 	err := use(*d.image.Load())
 	d.reads.Add(1)
 	d.readNanos.Add(int64(time.Since(began)))
+	return unavailable(err)
+}
+
+// unavailable marks an error as the disk's.
+func unavailable(err error) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", access.ErrUnavailable, err)
 	}
 	return nil
 }
 
-// getRows fills in the row of each key that an image has. It starts goroutines while helpers has room.
-func getRows(from image.Image, number tableNumber, rows []savedRow, helpers chan struct{}) error {
-	prefix := string(number.rowPrefix())
-	get := func(rows []savedRow) error {
-		keys := make([]string, len(rows))
-		for i := range rows {
-			keys[i] = prefix + rows[i].key
-		}
-		return from.Get(keys, func(i int, row []byte) { rows[i].row = value.Row(row) })
-	}
+// getRows fills in the row of each key that an image has, and starts goroutines while helpers has room. It gives
+// as many of the first as it could within about maxBytes, and at least one.
+func getRows(from image.Image, number tableNumber, rows []savedRow, maxBytes int, helpers chan struct{}) ([]savedRow, error) {
 	if len(rows) == 0 {
-		return nil
+		return nil, nil
 	}
-	var fetchers errgroup.Group
-	for hired := hire(helpers, len(rows)/fetcherRows-1); hired > 0; hired-- {
-		own := rows[:len(rows)/(hired+1)]
-		rows = rows[len(own):]
-		fetchers.Go(func() error {
-			defer func() { <-helpers }()
-			return get(own)
+	prefix, skipped := string(number.rowPrefix()), make([]bool, len(rows))
+	var bytes atomic.Int64
+	get := func(start, end int) error {
+		keys := make([]string, end-start)
+		for i := range keys {
+			keys[i] = prefix + rows[start+i].key
+		}
+		return from.Get(keys, func(i int, row []byte) {
+			if i += start; i > 0 && bytes.Load() >= int64(maxBytes) {
+				skipped[i] = true
+			} else {
+				rows[i].row = value.Row(row)
+				bytes.Add(int64(len(row)))
+			}
 		})
 	}
-	err := get(rows)
-	if others := fetchers.Wait(); others != nil {
-		return others
+	var fetchers errgroup.Group
+	pieces := 1 + hire(helpers, len(rows)/fetcherRows-1)
+	for piece := 1; piece < pieces; piece++ {
+		fetchers.Go(func() error {
+			defer func() { <-helpers }()
+			return get(piece*len(rows)/pieces, (piece+1)*len(rows)/pieces)
+		})
 	}
-	return err
+	err := get(0, len(rows)/pieces)
+	err = cmp.Or(fetchers.Wait(), err)
+	if first := slices.Index(skipped, true); first >= 0 {
+		clear(rows[first:])
+		rows = rows[:first]
+	}
+	return rows, err
 }
 
 // hire takes up to so many places, without waiting.

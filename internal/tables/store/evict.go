@@ -21,14 +21,26 @@ func (s *Store) evict() {
 	for _, definition := range s.tx.schema.catalog.Tables {
 		v := s.tx.schema.views[definition.ID]
 		p := v.partial.Load()
+		if p != nil { // The history may have been cut short meanwhile.
+			p.restUntil = min(p.restUntil, s.history.elapsed+s.history.lengthMicros()/maxLaps)
+		}
 		// A build could not tell the order of an eviction and an install at one position.
 		if p != nil && v.building == nil && s.history.elapsed >= p.restUntil {
-			leaving := s.moveHand(v, 1+r.steps*min(v.residentRows, r.partialRows)/max(r.partialRows, 1))
-			s.evictRows(v, leaving)
-			r.deletes = recycle(leaving)
+			s.evictFrom(v, 1+r.steps*min(v.residentRows, r.partialRows)/max(r.partialRows, 1))
 		}
 	}
 	r.steps = 0
+}
+
+// evictFrom moves a table's hand, at most to the end of its lap. It goes in pieces, since memory is short already.
+func (s *Store) evictFrom(v *view, steps int) {
+	const pieceSteps = 16 << 10
+	p := v.partial.Load()
+	for lap := p.lap.Load(); steps > 0 && p.lap.Load() == lap; steps -= pieceSteps {
+		leaving := s.moveHand(v, min(steps, pieceSteps))
+		s.evictRows(v, leaving)
+		s.residence.deletes = recycle(leaving)
+	}
 }
 
 // moveHand looks at some rows, and gives a delete for each that may go. It has removed their covers.
@@ -42,7 +54,7 @@ func (s *Store) moveHand(v *view, steps int) (leaving []change) {
 		slot, found := cursor.Next()
 		if !found {
 			p.endLap(v)
-			p.restUntil = max(s.history.elapsed, p.restUntil+s.history.retainMicros/maxLaps)
+			p.restUntil = max(s.history.elapsed, p.restUntil+s.history.lengthMicros()/maxLaps)
 			return leaving
 		}
 		number := v.slots.at(slot).Load()
@@ -113,5 +125,5 @@ func (s *Store) evictRows(v *view, leaving []change) {
 	s.writeIndexes(v, leaving, s.horizon)
 	freed := v.memoryFor(-rows, -bytes)
 	s.residence.leaving.push(endedKeys{s.tx.position, freed})
-	s.residence.leavingBytes += freed
+	s.residence.leavingBytes.Add(freed)
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -59,17 +60,20 @@ var plainKinds = []value.Kind{
 	value.KindDate, value.KindTime, value.KindTimestamp, value.KindTimestampTZ,
 }
 
-func (f *fetching) read(d *disk) error {
+func (f *fetching) read(d *disk, maxBytes int) error {
 	if len(f.rows) == 0 {
 		return nil
 	}
 	slices.SortFunc(f.rows, func(a, b savedRow) int { return cmp.Compare(a.key, b.key) })
 	f.rows = slices.Compact(f.rows)
-	return d.read(func(from image.Image) error { return getRows(from, f.view.partial.Load().number, f.rows, d.logHelpers) })
+	return d.read(func(from image.Image) (err error) {
+		f.rows, err = getRows(from, f.view.partial.Load().number, f.rows, maxBytes, d.logHelpers)
+		return err
+	})
 }
 
 // Fetch brings the rows that entries will change from the disk into memory. Their reads overlap, and no lock is held meanwhile.
-// Apply needs no Fetch: it reads what is still missing by itself, and reports a failure.
+// It brings only as many as there is room for. Apply needs no Fetch: it reads what is still missing by itself, and reports a failure.
 func (s *Store) Fetch(entries []*entry.Entry) {
 	if s.disk.inUse.Load() {
 		s.fetch(len(entries), func(i int) []entry.Op { return entries[i].Ops })
@@ -113,7 +117,7 @@ func (s *Store) fetch(runs int, run func(i int) []entry.Op) {
 		ops := run(i)
 		for j := range ops {
 			v := current.views[ops[j].Table]
-			if v == nil || v.partial.Load() == nil {
+			if v == nil || v.partial.Load() == nil || v.numbered {
 				continue
 			}
 			at := slices.IndexFunc(tables, func(f *fetching) bool { return f.view == v })
@@ -124,7 +128,9 @@ func (s *Store) fetch(runs int, run func(i int) []entry.Op) {
 		}
 	}
 	for _, f := range tables {
-		if f.read(&s.disk) != nil {
+		room := int(s.residence.fetchableBytes.Load())
+		f.rows = f.rows[:min(len(f.rows), max(room, 0)/(1+f.view.meanRowBytes()))]
+		if f.read(&s.disk, room) != nil {
 			return
 		}
 		for rows := range slices.Chunk(f.rows, installRows) {
@@ -145,7 +151,7 @@ func (s *Store) fetchNow(v *view, ops []*entry.Op) error {
 	for _, op := range ops {
 		f.add(op)
 	}
-	if err := f.read(&s.disk); err != nil {
+	if err := f.read(&s.disk, math.MaxInt); err != nil {
 		return err
 	}
 	s.install(v.table, f.rows)

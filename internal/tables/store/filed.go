@@ -26,6 +26,8 @@ type filedIndex struct {
 	// complete is set once the image has all entries. Only then may a reader use the fields above.
 	complete atomic.Bool
 	covers   covers
+	// bytes adds up the filedWeight of its entries.
+	bytes atomic.Int64
 
 	// settled is closed when the index is complete, or never will be.
 	settled  chan struct{}
@@ -38,6 +40,10 @@ func (f *filedIndex) settle() { f.settling.Do(func() { close(f.settled) }) }
 
 func (s *Store) completeIndex(ix *index) {
 	s.disk.readable[ix.disk.number] = true
+	s.markComplete(ix)
+}
+
+func (s *Store) markComplete(ix *index) {
 	ix.disk.complete.Store(true)
 	ix.usedAt.Store(max(ix.usedAt.Load(), s.seconds.Load()))
 	ix.disk.settle()
@@ -53,9 +59,16 @@ type indexEdit struct{ key, primary string }
 
 // putIndex writes sorted edits, whose memory it does not keep, and gives those of the sample. The primary
 // index has only its sample, since the rows are its entries.
-func (w *rowWriter) putIndex(number tableNumber, isPrimary bool, edits iter.Seq[indexEdit]) (sampled []indexEdit, err error) {
+func (w *rowWriter) putIndex(ix *index, number tableNumber, isPrimary bool, edits iter.Seq[indexEdit]) (sampled []indexEdit, err error) {
 	w.prefix = number.rowPrefix()
+	var bytes int64
+	defer func() { ix.disk.bytes.Add(bytes) }()
 	for edit := range edits {
+		if edit.primary == "" {
+			bytes -= filedWeight(edit.key)
+		} else {
+			bytes += filedWeight(edit.key)
+		}
 		if xxhash.Sum64String(edit.key)%sampleShare == 0 {
 			sampled = append(sampled, indexEdit{strings.Clone(edit.key), strings.Clone(edit.primary)})
 		}
@@ -96,8 +109,10 @@ func (f *filedIndex) resample(edits []indexEdit) {
 func (f *filedIndex) loadSample(from image.Image) error {
 	prefix := string(f.number.samplePrefix())
 	var edits []indexEdit
+	var bytes int64
 	err := from.Scan(image.Span{From: prefix, To: f.number.span().To}, func(key, primary []byte) error {
 		edits = append(edits, indexEdit{string(key[len(prefix):]), string(primary)})
+		bytes += sampleShare * filedWeight(edits[len(edits)-1].key)
 		if len(edits) == recycledItems {
 			f.resample(edits)
 			edits = edits[:0]
@@ -105,5 +120,6 @@ func (f *filedIndex) loadSample(from image.Image) error {
 		return nil
 	})
 	f.resample(edits)
+	f.bytes.CompareAndSwap(0, bytes) // After a restart, only the sample tells.
 	return err
 }

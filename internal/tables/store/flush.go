@@ -2,11 +2,14 @@ package store
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"iter"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/tables/image"
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
 
@@ -33,6 +36,9 @@ func (s Snapshot) planFlush(save *tableSave, p *partial, pace *pace) error {
 	save.changes = make([]rowChange, 0, len(save.keys))
 	for _, key := range save.keys {
 		c := rowChange{key, v.storedAt(key, savedAt), v.storedAt(key, s.position)}
+		if c.old == "" && c.new == "" {
+			save.passingKeys = append(save.passingKeys, key)
+		}
 		if c.old != c.new {
 			save.changes = append(save.changes, c)
 			save.record.Rows += int64(min(len(c.new), 1) - min(len(c.old), 1))
@@ -42,18 +48,57 @@ func (s Snapshot) planFlush(save *tableSave, p *partial, pace *pace) error {
 			return err
 		}
 	}
+	room := new([]indexEdit)
 	for _, ix := range save.headIndexes {
 		if ix.disk.number != 0 {
-			save.indexes = append(save.indexes, &indexSave{index: ix, number: ix.disk.number, edits: ix.editsFor(save.changes)})
+			save.indexes = append(save.indexes, &indexSave{index: ix, number: ix.disk.number, edits: ix.editsFor(save.changes, room)})
 		}
 	}
 	return nil
 }
 
-func (ix *index) editsFor(changes []rowChange) iter.Seq[indexEdit] {
+// ErrKeyTaken says that the log has inserted a row where the image had one, so the two do not belong together.
+var ErrKeyTaken = errors.New("a row was inserted with the key of one on disk")
+
+// checkNewKeys makes sure that the keys which Apply took to be free are so in the image.
+func (save *tableSave) checkNewKeys(in image.Image, pace *pace) error {
+	prefix, keys, taken := string(save.record.Number.rowPrefix()), []string(nil), false
+	probe := func() error {
+		err := in.Get(keys, func(int, []byte) { taken = true })
+		if keys = keys[:0]; taken {
+			return fmt.Errorf("table %s: %w", save.view.definition.Name, ErrKeyTaken)
+		}
+		return cmp.Or(err, pace.report())
+	}
+	for key := range save.newKeys {
+		if keys = append(keys, prefix+key); len(keys) < maxPageRows {
+			continue
+		}
+		if err := probe(); err != nil {
+			return err
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	return probe()
+}
+
+func (save *tableSave) newKeys(yield func(string) bool) {
+	for _, c := range save.changes {
+		if c.old == "" && !yield(c.key) {
+			return
+		}
+	}
+	slices.Values(save.passingKeys)(yield)
+}
+
+// editsFor sorts in a room that it shares with the other indexes, which are written one after another.
+func (ix *index) editsFor(changes []rowChange, room *[]indexEdit) iter.Seq[indexEdit] {
 	return func(yield func(indexEdit) bool) {
 		var keys batch
-		var edits []indexEdit
+		edits := slices.Grow((*room)[:0], len(changes))
+		defer func() { clear(edits); *room = edits }()
 		for _, c := range changes {
 			var before, after string
 			if c.old != "" {
@@ -72,7 +117,7 @@ func (ix *index) editsFor(changes []rowChange) iter.Seq[indexEdit] {
 			if after != "" {
 				edits = append(edits, indexEdit{after, c.key})
 			}
-			keys.renew(longKeyBytes)
+			keys.keepRoom()
 		}
 		slices.SortFunc(edits, func(a, b indexEdit) int { return cmp.Compare(a.key, b.key) })
 		slices.Values(edits)(yield)
@@ -89,7 +134,8 @@ func (s Snapshot) planDivision(save *tableSave, record *Record) {
 	save.record.Rows, save.record.RowBytes = rows, rows*(save.record.RowBytes/max(save.record.Rows, 1))
 	for _, ix := range save.headIndexes {
 		if !ix.isSketch() {
-			save.indexes = append(save.indexes, &indexSave{index: ix, number: record.nextNumber(), edits: v.entriesOf(ix, s.position)})
+			ix.disk.bytes.Store(0) // An earlier division may have come to nothing.
+			save.indexes = append(save.indexes, &indexSave{index: ix, number: record.nextNumber(&s.store.disk.numbers), edits: v.entriesOf(ix, s.position)})
 		}
 	}
 }
@@ -124,9 +170,7 @@ func (s *Store) noteFlushed(save *tableSave, at lsn.Position) {
 	switch p := v.partial.Load(); {
 	case p != nil:
 		p.savedAt.Store(uint64(at))
-		if p.scrub == nil && len(v.dropped) > save.record.Dropped {
-			p.scrub = &scrub{view: v, since: at}
-		}
+		p.planScrub(v, save.record, at)
 	case save.divides && v.unlistedAt <= at && s.isCurrent(v): // Otherwise the next Save clears these indexes.
 		for _, saved := range save.indexes {
 			s.completeIndex(saved.index)
@@ -135,19 +179,29 @@ func (s *Store) noteFlushed(save *tableSave, at lsn.Position) {
 	}
 }
 
-// retire sorts out the numbers of an earlier record that a new one has no use for.
+// retire sorts out the numbers of an earlier record, and of rewritten tables, that a new one has no use for.
 func (s *Store) retire(before Record, record *Record) {
+	for _, r := range s.disk.unrecorded {
+		before.Spare = append(slices.Clip(before.Spare), r.numbers...)
+		if r.at > record.Position {
+			record.Spare = append(record.Spare, r.table.numbers()...)
+		}
+	}
 	inUse := map[tableNumber]bool{}
 	for _, number := range record.numbers() {
 		inUse[number] = true
 	}
+	gone := s.numbersOfGoneTables(before, inUse)
 	for _, number := range before.numbers() {
+		record.LastNumber = max(record.LastNumber, number)
 		if inUse[number] {
 			continue
 		}
 		if s.disk.readable[number] {
 			delete(s.disk.readable, number)
-			s.disk.lingering[number] = s.Head()
+			if s.disk.lingering[number] = s.Head(); gone[number] {
+				s.disk.lingering[number] = record.Position
+			}
 		}
 		if _, lingers := s.disk.lingering[number]; lingers {
 			record.Spare = append(record.Spare, number)
@@ -155,4 +209,22 @@ func (s *Store) retire(before Record, record *Record) {
 			record.Cleared = append(record.Cleared, number)
 		}
 	}
+}
+
+// numbersOfGoneTables gives those that no reader from a new record's position on can need. An index that was dropped
+// by itself may have readers up to the head.
+func (s *Store) numbersOfGoneTables(before Record, inUse map[tableNumber]bool) map[tableNumber]bool {
+	gone := map[tableNumber]bool{}
+	for _, table := range before.Tables {
+		gone[table.Number] = !inUse[table.Number]
+		for _, ix := range table.Indexes {
+			gone[ix.Number] = !inUse[table.Number]
+		}
+	}
+	for _, r := range s.disk.unrecorded {
+		for _, number := range r.table.numbers() {
+			gone[number] = !inUse[r.table.filing.number]
+		}
+	}
+	return gone
 }

@@ -1,13 +1,21 @@
 package store
 
-import "github.com/fanlight/fanlight/internal/sql/value"
+import (
+	"unsafe"
+
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
 
 // candidate is a row that a stream has found.
 type candidate struct {
 	row    value.Row
 	stream *stream
 	slot   uint32
+	// serial is set if the table is numbered.
+	serial int64
 }
+
+const candidateBytes = int(unsafe.Sizeof(candidate{}))
 
 // candidates is a binary heap with the first row of an order on top. container/heap would allocate
 // for every row.

@@ -11,7 +11,7 @@ import (
 )
 
 // index orders a table's rows. No two rows have the same key in it: its columns end in the table's
-// key, and without one the row's slot follows them.
+// key, and without one the row's slot or serial follows them.
 type index struct {
 	tree    *tree.Tree
 	columns []value.Order
@@ -30,6 +30,11 @@ type index struct {
 	budgeted bool
 	rowBytes int64
 	weight   weight
+	// longKeyRoom, if set, is what long keys may weigh during its build.
+	longKeyRoom int64
+
+	// expectedKeyBytes is for the rows that a Loader has yet to index.
+	expectedKeyBytes int
 
 	// view is the one that it was made for, which has all its columns.
 	view *view
@@ -103,7 +108,10 @@ func (ix *index) appendColumns(dst []byte, v *view, row value.Row) []byte {
 // key writes a row's key into the batch's memory.
 func (ix *index) key(b *batch, v *view, row value.Row, slot uint32) string {
 	start := len(b.text)
-	if b.text = ix.appendColumns(b.text, v, row); ix.keyless {
+	b.text = ix.appendColumns(b.text, v, row)
+	if v.numbered {
+		b.text = value.AppendKey(b.text, value.Int(serialOf(row)))
+	} else if ix.keyless {
 		b.text = value.AppendKey(b.text, value.Int(int64(slot)))
 	}
 	for _, column := range ix.exact {
@@ -112,7 +120,7 @@ func (ix *index) key(b *batch, v *view, row value.Row, slot uint32) string {
 	return tree.Borrow(b.text[start:])
 }
 
-// keyOf is key for a divisible table, and a row that was stored under any of its views.
+// keyOf is key for a table that needs no slots in it, and a row that was stored under any of its views.
 func (ix *index) keyOf(b *batch, row value.Row) string { return ix.key(b, ix.view, row, none) }
 
 // edits gives what changes do to the index, unsorted. They may be in the memory of scratch.

@@ -35,21 +35,9 @@ func Load(from image.Image, options Options, progress func(bytes int) error) (*S
 	if l.err != nil {
 		return nil, damaged(l.err)
 	}
-	views := l.schema.ordered()
-	large := oversized(views, options.MaxBytes, func(v *view) int64 {
-		table := record.Tables[v.definition.ID]
-		return v.memoryFor(int(table.Rows), int(table.RowBytes))
-	})
-	large = slices.DeleteFunc(large, func(v *view) bool { return !record.Tables[v.definition.ID].Divisible })
-	for _, v := range views {
-		table := record.Tables[v.definition.ID]
-		err := v.follow(table)
-		if err == nil && !slices.Contains(large, v) {
-			err = l.addSaved(from, v, &pace{progress: progress})
-		}
-		if err != nil {
-			return nil, err
-		}
+	large, err := l.addFitting(from, record, progress)
+	if err != nil {
+		return nil, err
 	}
 	s, err := l.Finish()
 	if err != nil {
@@ -58,7 +46,11 @@ func Load(from image.Image, options Options, progress func(bytes int) error) (*S
 	for _, v := range l.schema.views {
 		v.filing.otherKeys = v.filing.otherKeys || v.exact || v.primary.keyless // Those keys have slots, which are new.
 	}
-	s.hasImage = true
+	strays, err := record.strays(from)
+	if err != nil {
+		return nil, err
+	}
+	s.hasImage, s.disk.numbers.last = true, slices.Max(append(strays, record.LastNumber))
 	s.UseImage(from)
 	for _, v := range large {
 		if err := s.openPartial(from, v, record.Tables[v.definition.ID]); err != nil {
@@ -68,12 +60,59 @@ func Load(from image.Image, options Options, progress func(bytes int) error) (*S
 	if err := s.fileFirstIndexes(from, large, progress); err != nil {
 		return nil, err
 	}
-	for _, number := range record.Spare { // Their readers and builds ended with the last run, and no Save may be due for long.
+	for _, number := range slices.Concat(record.Spare, strays) { // Their readers and builds ended with the last run, and no Save may be due for long.
 		s.disk.lingering[number] = 0
 		s.disk.inUse.Store(true)
 	}
 	s.weigh(l.schema, 0)
 	return s, nil
+}
+
+var errNoRoom = errors.New("the table does not fit in memory")
+
+// addFitting adds the rows of the tables that can be whole, and gives the others. The record knows nothing of a table's
+// keys, and may be wrong about its rows. So a table also stays on the disk once what was read of it is too much.
+func (l *Loader) addFitting(from image.Image, record Record, progress func(bytes int) error) (large []*view, err error) {
+	recorded := func(v *view) int64 {
+		table := record.Tables[v.definition.ID]
+		return v.memoryFor(int(table.Rows), int(table.RowBytes))
+	}
+	mayStay := func(v *view) bool {
+		return l.options.MaxBytes > 0 && v.divisible() && record.Tables[v.definition.ID].Divisible
+	}
+	share := wholeShare{maxBytes: l.options.MaxBytes}
+	for _, v := range inOrderOfClaim(l.schema.ordered(), mayStay, recorded) {
+		table := record.Tables[v.definition.ID]
+		if err := v.follow(table); err != nil {
+			return nil, err
+		}
+		check := func(bytes int64) error {
+			if mayStay(v) && bytes > share.left() {
+				return errNoRoom
+			}
+			return nil
+		}
+		err := check(recorded(v))
+		if err == nil {
+			err = l.addSaved(from, v, table, &pace{progress: func(bytes int) error { return cmp.Or(progress(bytes), check(l.memoryOf(v))) }})
+		}
+		switch err = cmp.Or(err, check(v.memory())); {
+		case err == nil:
+			share.take(v.memory(), mayStay(v))
+		case errors.Is(err, errNoRoom):
+			v.withoutRows().filing.number = table.Number
+			large = append(large, v)
+		default:
+			return nil, err
+		}
+	}
+	return large, nil
+}
+
+func (l *Loader) memoryOf(v *view) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return v.memory()
 }
 
 // fileFirstIndexes is for partial tables that were saved as whole ones.
@@ -103,11 +142,13 @@ func (v *view) follow(table tableRecord) error {
 
 // openPartial leaves all rows of a table on the disk.
 func (s *Store) openPartial(from image.Image, v *view, table tableRecord) error {
+	v.numbered, v.primary.hashed, v.lastSerial, v.filing.otherKeys = v.primary.keyless, table.Hashed, table.LastSerial, false
 	v.rows.Store(table.Rows)
 	v.rowBytes.Store(table.RowBytes)
 	v.tally.unreadable = table.Unreadable
 	v.faults = v.tally.faults(v)
 	s.divide(v, s.Head(), 0)
+	v.partial.Load().planScrub(v, table, s.Head())
 	for _, saved := range table.Indexes {
 		if slices.ContainsFunc(saved.Columns, v.lacksKey) {
 			continue // Its column comes later in the log.
@@ -126,10 +167,10 @@ func (s *Store) openPartial(from image.Image, v *view, table tableRecord) error 
 	return nil
 }
 
-func (l *Loader) addSaved(from image.Image, v *view, pace *pace) error {
+func (l *Loader) addSaved(from image.Image, v *view, table tableRecord, pace *pace) error {
 	var otherKeys atomic.Bool
 	add := func(rows []savedRow) error {
-		other, err := l.addSavedRows(v, rows)
+		other, err := l.addSavedRows(v, table, rows)
 		otherKeys.CompareAndSwap(false, other)
 		return err
 	}
@@ -168,12 +209,15 @@ type savedRow struct {
 }
 
 // addSavedRows reports whether any has another key in the image than it gets in memory.
-func (l *Loader) addSavedRows(v *view, saved []savedRow) (otherKeys bool, err error) {
+func (l *Loader) addSavedRows(v *view, table tableRecord, saved []savedRow) (otherKeys bool, err error) {
 	var scratch batch
 	rows := make([]value.Row, len(saved))
 	for i, s := range saved {
 		if err := value.CheckRow(s.row); err != nil {
 			return false, damaged(err)
+		}
+		if table.Hashed != nil {
+			s.row = s.row.Prefix(max(s.row.Len()-1, 0))
 		}
 		scratch.text = scratch.text[:0]
 		rows[i], otherKeys = s.row, otherKeys || v.primary.key(&scratch, v, s.row, 0) != s.key

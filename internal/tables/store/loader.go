@@ -74,18 +74,36 @@ func (l *Loader) add(table catalog.TableID, rows []value.Row) error {
 		if row.Len() > len(v.missing) {
 			return whileLoading(v, errWideRow)
 		}
-		row = v.fit(row)
-		l.changes = append(l.changes, change{new: row, unreadable: hasUnreadable(row)})
+		l.changes = append(l.changes, change{new: v.scrubbed(row)})
+		if hasUnreadable(row) || slices.ContainsFunc(v.missing[row.Len():], func(m value.Value) bool { return m.Err() != nil }) {
+			v.tally = v.tally.countUnreadable([]change{{new: v.fit(row), unreadable: true}})
+		}
 	}
-	v.tally = v.tally.countUnreadable(l.changes)
-	if t := l.spilledAs(v); t != nil {
+	if t := l.spilling.byView[v]; t != nil {
 		l.spill(t, l.changes)
 		return l.options.Image.Err()
 	}
 	before := v.memory()
 	v.writeVersions(l.changes, l.schema.since, l.schema.since)
+	for _, ix := range v.indexList() {
+		ix.expect(v, l.changes)
+	}
 	l.makeRoom(v.memory() - before)
 	return nil
+}
+
+// expect counts about what the keys of loaded rows will take, once they are indexed.
+func (ix *index) expect(v *view, inserts []change) {
+	for _, key := range ix.columns {
+		missingBytes := len(value.NewRow(v.missing[key.Column]).Cell(0))
+		for i := range inserts {
+			if row := inserts[i].new; key.Column < row.Len() {
+				ix.expectedKeyBytes += len(row.Cell(key.Column))
+			} else {
+				ix.expectedKeyBytes += missingBytes
+			}
+		}
+	}
 }
 
 // Finish indexes the rows, and ends the loader. It fails if they do not fit the catalog.
@@ -121,10 +139,11 @@ func (v *view) indexLoaded(at lsn.Position, passRows int) error {
 	passRows = max(passRows, rows/indexPasses+1)
 	for _, ix := range v.indexList() {
 		clashes := 0
+		ix.expectedKeyBytes = 0
 		for first := 0; first < rows; first += passRows {
 			entries := gather(min(passRows, rows-first), ix, &scratch, func(ix *index, b *batch, i int) {
 				slot := uint32(first + i)
-				b.entries = append(b.entries, tree.Entry{Key: ix.key(b, v, v.row(slot, at), slot), Slot: slot, Begin: at, End: tree.Live})
+				b.entries = append(b.entries, tree.Entry{Key: ix.key(b, v, v.stored(v.version(slot, at)), slot), Slot: slot, Begin: at, End: tree.Live})
 			})
 			if tree.Sort(entries); ix == v.primary {
 				count := len(entries)

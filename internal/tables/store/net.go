@@ -20,7 +20,7 @@ var (
 // net turns a draft's ops into one change for each row that ends up different.
 func (tx *transaction) net(d *draft) (err error) {
 	v := tx.schema.views[d.table]
-	if v.partial.Load() != nil {
+	if v.partial.Load() != nil && !v.numbered {
 		if err := tx.store.fetchNow(v, d.ops); err != nil {
 			return err
 		}
@@ -216,63 +216,4 @@ func hasUnchanged(row value.Row) bool {
 		}
 	}
 	return false
-}
-
-// netKeyless counts how many copies of each row come or go. An update is a delete and an insert.
-func (tx *transaction) netKeyless(v *view, d *draft) error {
-	var rows []value.Row
-	added := map[value.Row]int{}
-	count := func(row value.Row, copies int) {
-		before, seen := added[row]
-		if added[row] = before + copies; !seen {
-			rows = append(rows, row)
-		}
-	}
-	for _, op := range d.ops {
-		var old value.Row
-		if op.Old != "" {
-			var err error
-			if old, err = v.fill(op.Old, ""); err != nil {
-				return err
-			}
-			count(old, -1)
-		}
-		if op.New != "" {
-			row, err := v.fill(op.New, old)
-			if err != nil {
-				return err
-			}
-			count(row, 1)
-		}
-	}
-	for _, row := range rows {
-		copies := added[row]
-		for range copies {
-			d.changes = append(d.changes, change{new: row, unreadable: hasUnreadable(row)})
-		}
-		if copies < 0 && !tx.deleteCopies(v, d, row, -copies) {
-			return errMissingRow
-		}
-	}
-	return nil
-}
-
-// deleteCopies reports whether the table has that many copies of the row.
-func (tx *transaction) deleteCopies(v *view, d *draft, row value.Row, copies int) bool {
-	high := string(append(v.primary.appendColumns(nil, v, row), pastAll))
-	var cursor tree.Cursor
-	defer cursor.Close()
-	cursor.Seek(v.primary.tree, high[:len(high)-1], high, tx.position, false)
-	for copies > 0 {
-		slot, found := cursor.Next()
-		if !found {
-			return false
-		}
-		if stored := v.row(slot, tx.position); stored == row {
-			version := v.slots.at(slot).Load()
-			d.changes = append(d.changes, change{old: stored, slot: slot, oldVersion: version, oldPlace: place(v.versions.at(version).place.Load())})
-			copies--
-		}
-	}
-	return true
 }

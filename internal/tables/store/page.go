@@ -15,11 +15,14 @@ type page struct {
 	index    *index
 	at       lsn.Position
 	backward bool
-	maxRows  int
+	// bytes is what it has taken from the image. It ends with the entry that passes maxBytes.
+	maxRows, maxBytes, bytes int
+	// byKey is set if it has no interval. Its entries then start as the primary keys of rows that exist.
+	byKey bool
 	// keep has its rows installed, if there is room, and cover has its interval covered too.
 	keep, cover bool
 
-	// The interval is cut short if it has more than maxRows.
+	// The interval is cut short if it has more than the page may.
 	low, high string
 	// entries are in the order of the walk. With what the index has in memory, they are all rows of the interval.
 	entries []pageEntry
@@ -46,8 +49,10 @@ func (s *Store) readPage(p *page) error {
 	floor := p.view.partial.Load().floor(pin.Position())
 	s.disk.pageReads <- struct{}{}
 	err := s.disk.read(func(from image.Image) error {
-		if err := p.scan(from); err != nil || p.index == p.view.primary {
-			return err
+		if !p.byKey {
+			if err := p.scan(from); err != nil || p.index == p.view.primary {
+				return err
+			}
 		}
 		return p.fetch(from, floor, s.disk.pageHelpers)
 	})
@@ -74,18 +79,15 @@ func (p *page) scan(from image.Image) error {
 	err := scan(image.Span{From: prefix + p.low, To: prefix + p.high}, func(key, stored []byte) error {
 		e := pageEntry{successor: string(key[len(prefix):]) + "\x00"}
 		switch {
-		case len(p.entries) == p.maxRows && p.backward:
-			p.low = e.successor
-			return errEnough
-		case len(p.entries) == p.maxRows:
-			p.high = e.indexKey()
+		case len(p.entries) == p.maxRows || p.bytes >= p.maxBytes:
+			p.endBefore(&e)
 			return errEnough
 		case isPrimary:
 			e.savedRow = savedRow{e.indexKey(), value.Row(stored)}
 		default:
 			e.key = string(stored)
 		}
-		p.entries = append(p.entries, e)
+		p.entries, p.bytes = append(p.entries, e), p.bytes+len(key)+len(stored)
 		return nil
 	})
 	if errors.Is(err, errEnough) {
@@ -94,7 +96,17 @@ func (p *page) scan(from image.Image) error {
 	return err
 }
 
-// fetch gets the rows that the entries of a secondary index name, unless memory has them.
+func (p *page) endBefore(e *pageEntry) {
+	switch {
+	case p.byKey:
+	case p.backward:
+		p.low = e.successor
+	default:
+		p.high = e.indexKey()
+	}
+}
+
+// fetch gets the rows that the entries name, unless memory has them.
 func (p *page) fetch(from image.Image, floor lsn.Position, helpers chan struct{}) error {
 	absent := make([]savedRow, 0, len(p.entries))
 	for i := range p.entries {
@@ -104,10 +116,17 @@ func (p *page) fetch(from image.Image, floor lsn.Position, helpers chan struct{}
 			absent = append(absent, e.savedRow)
 		}
 	}
-	err := getRows(from, p.view.partial.Load().number, absent, helpers)
+	absent, err := getRows(from, p.view.partial.Load().number, absent, p.maxBytes, helpers)
 	for i := range p.entries {
-		if e := &p.entries[i]; !e.known {
+		switch e := &p.entries[i]; {
+		case e.known:
+		case len(absent) == 0:
+			p.endBefore(e)
+			p.entries = p.entries[:i]
+			return err
+		default:
 			e.row, absent = absent[0].row, absent[1:]
+			p.bytes += len(e.row)
 		}
 	}
 	return err
@@ -126,7 +145,7 @@ func (p *page) preferMemory(floor lsn.Position) {
 	var scratch batch
 	for i := range p.entries {
 		e := &p.entries[i]
-		if e.known && dropped {
+		if e.known && (dropped || p.byKey) {
 			e.row = v.storedAt(e.key, p.at)
 		} else if e.known {
 			e.row = ""

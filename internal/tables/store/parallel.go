@@ -53,6 +53,21 @@ func (b *batch) renew(bytes int) {
 	}
 }
 
+// keepRoom is called between keys. It keeps a large text from growing.
+func (b *batch) keepRoom() {
+	if len(b.text) > maxChunkBytes/2 {
+		b.renew(maxChunkBytes / 8)
+	}
+}
+
+// join copies two texts into the batch's memory, as one.
+func (b *batch) join(first, second string) string {
+	b.renew(len(first) + len(second))
+	start := len(b.text)
+	b.text = append(append(b.text, first...), second...)
+	return tree.Borrow(b.text[start:])
+}
+
 // gather gives the entries that add makes for count items, in order. They may be in the memory of scratch.
 func gather[J any](count int, job J, scratch *batch, add func(job J, b *batch, i int)) []tree.Entry {
 	scratch.entries, scratch.text = scratch.entries[:0], scratch.text[:0]
@@ -76,6 +91,7 @@ func gather[J any](count int, job J, scratch *batch, add func(job J, b *batch, i
 		b := batch{entries: all[each*start : each*start : each*end], text: make([]byte, 0, keyBytes*(end-start))}
 		for i := start; i < end; i++ {
 			add(job, &b, i)
+			b.keepRoom()
 		}
 		if pieces[start/pieceItems] = b.entries; len(b.entries) != each*(end-start) {
 			uneven.Store(true)

@@ -22,6 +22,8 @@ type partial struct {
 	number tableNumber
 	// since is the first position at which rows may be missing from memory.
 	since lsn.Position
+	// first stands in for its part of the record until a Save has it, if its rows went straight to the image.
+	first tableRecord
 	// savedAt is the position of its rows in the image.
 	savedAt atomic.Uint64
 	// marks has one for each slot.
@@ -44,21 +46,24 @@ const (
 	evicted
 )
 
-// divisible reports whether a table can be partial. Its rows need keys that do not depend on other rows. The
-// backlog is read by the writer itself.
+// divisible reports whether a table can be partial. The backlog is read by the writer itself.
 func (v *view) divisible() bool {
-	return !v.primary.keyless && !v.exact && v.definition.ID != catalog.BacklogID
+	return (!v.primary.keyless || v.primary.hashed != nil) && !v.exact && v.definition.ID != catalog.BacklogID
 }
 
 // divide makes a table partial. The image has its rows as of savedAt.
 func (s *Store) divide(v *view, savedAt, since lsn.Position) {
+	s.disk.readable[v.becomePartial(savedAt, since).number] = true
+	s.disk.inUse.Store(true)
+}
+
+func (v *view) becomePartial(savedAt, since lsn.Position) *partial {
 	p := &partial{number: v.filing.number, since: since}
 	p.savedAt.Store(uint64(savedAt))
 	p.addMarks(v.table)
 	v.dropIndexes((*index).isSketch) // They name slots, which rows on disk lack.
 	v.partial.Store(p)
-	s.disk.readable[p.number] = true
-	s.disk.inUse.Store(true)
+	return p
 }
 
 func (p *partial) addMarks(t *table) {
@@ -114,7 +119,9 @@ func (s *Store) install(t *table, rows []savedRow) {
 	}
 	// The versions begin at 0. One that began later could be taken for a freed one that another's far still names.
 	_, bytes, _ := t.placeVersions(changes, 0, s.horizon)
-	s.residence.spareBytes.Add(-t.memoryFor(len(changes), bytes))
+	taken := t.memoryFor(len(changes), bytes)
+	s.residence.spareBytes.Add(-taken)
+	s.residence.fetchableBytes.Add(-taken)
 	for i := range changes {
 		t.partial.Load().touch(changes[i].slot)
 	}
@@ -122,6 +129,7 @@ func (s *Store) install(t *table, rows []savedRow) {
 		b := batch{entries: make([]tree.Entry, len(changes))}
 		for i, c := range changes {
 			b.entries[i] = tree.Entry{Key: ix.keyOf(&b, c.new), Slot: c.slot, Begin: begins[i], End: tree.Live}
+			b.keepRoom()
 		}
 		tree.Sort(b.entries)
 		return b.entries

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/fanlight/fanlight/internal/sql/access"
@@ -16,6 +18,8 @@ const (
 	reportRows = 256
 	// Buffers for up to keptItems are reused by later reads.
 	keptItems = 256
+	// A request's Holding hears of each heldStepBytes.
+	heldStepBytes = 512 << 10
 )
 
 // reading is the state of one Read.
@@ -38,25 +42,31 @@ type reading struct {
 	worstExamined int
 
 	search searching
+	// fitted is set once a stored row has had to be copied to fit the view.
+	fitted bool
 
 	// partial is nil if memory has all rows. Otherwise the read may bring mayKeep more there.
 	partial *partial
 	mayKeep int
-	// seenRows stands in for seen, since rows on disk have no slots.
-	seenRows map[value.Row]struct{}
+	// heldBytes adds up those of the streams, and toldBytes is what Holding has heard of.
+	heldBytes, toldBytes int
+	// borrowed stands in for the request's, and reexamined counts the rows of later passes.
+	borrowed, reexamined int
 
-	streams []stream
-	heap    candidates
-	seen    map[uint32]struct{} // slots that were yielded, where they could come again
-	key     []byte
+	streams  []stream
+	heap     candidates
+	seen     map[rowName]struct{}
+	overlaps overlaps
+	key      []byte
 }
 
-var readings = sync.Pool{New: func() any { return &reading{seen: map[uint32]struct{}{}, seenRows: map[value.Row]struct{}{}} }}
+var readings = sync.Pool{New: func() any { return &reading{seen: map[rowName]struct{}{}} }}
 
 // stream walks one range.
 type stream struct {
 	// wanted is a range of the plan, and asked the same of the request.
 	wanted, asked *access.Range
+	number        int
 	path          path
 	bounds        bounds
 	cursor        tree.Cursor
@@ -65,6 +75,10 @@ type stream struct {
 	// queued counts the stream's rows in the heap, and ahead is the row that follows them.
 	queued int
 	ahead  candidate
+	// ties is set while the stream is amid more tied rows than the heap may hold.
+	ties *ties
+	// These are the most that it has held, in a page and in tied rows.
+	pageBytes, tiedBytes int
 }
 
 func (s Snapshot) read(request *access.Request, wait waiter, yield func(value.Row) bool) error {
@@ -94,6 +108,9 @@ func (s Snapshot) read(request *access.Request, wait waiter, yield func(value.Ro
 	if r.search.lacking != nil {
 		s.store.demandSketches(v, r.search.lacking, r.examined)
 	}
+	if r.toldBytes > 0 {
+		r.err = cmp.Or(r.err, request.Holding(-r.toldBytes))
+	}
 	err := r.err
 	r.release()
 	return err
@@ -120,7 +137,22 @@ func (r *reading) closeStreams() {
 		r.streams[i].cursor.Close()
 		r.streams[i] = stream{bounds: r.streams[i].bounds} // A path would keep a whole index alive.
 	}
-	r.streams, r.heap.items = r.streams[:0], recycle(r.heap.items)
+	r.streams, r.heap.items, r.heldBytes = r.streams[:0], recycle(r.heap.items), 0
+}
+
+// share is one stream's part of the bytes that are for all of a result.
+func (r *reading) share(bytes int) int { return bytes / (1 + r.request.Beside) / len(r.streams) }
+
+// hold raises the most that a stream has held for one purpose.
+func (r *reading) hold(most *int, bytes int) {
+	if bytes <= *most {
+		return
+	}
+	r.heldBytes, *most = r.heldBytes+bytes-*most, bytes
+	more := r.heldBytes - r.toldBytes
+	if r.request.Holding != nil && r.err == nil && more >= heldStepBytes/(1+r.request.Beside) {
+		r.toldBytes, r.err = r.heldBytes, r.request.Holding(more)
+	}
 }
 
 // wasted reports whether a better index might have spared many more rows than were yielded.
@@ -129,12 +161,11 @@ func (r *reading) wasted(more int) bool {
 }
 
 func (r *reading) release() {
-	if cap(r.streams) > keptItems || len(r.seen)+len(r.seenRows) > keptItems {
+	if cap(r.streams) > keptItems || len(r.seen) > keptItems {
 		return
 	}
 	clear(r.seen)
-	clear(r.seenRows)
-	*r = reading{streams: r.streams, heap: candidates{items: r.heap.items}, seen: r.seen, seenRows: r.seenRows, key: r.key}
+	*r = reading{streams: r.streams, heap: candidates{items: r.heap.items}, seen: r.seen, key: r.key}
 	readings.Put(r)
 }
 
@@ -155,7 +186,7 @@ func (r *reading) concatenate() {
 
 // merge keeps the first rows of every stream in a heap. A stream whose index gives only part of the
 // order adds all rows that tie on that part, so the heap does the sorting too, and no more of it
-// than the caller reads.
+// than the caller reads. If those are too many, see ties.go.
 func (r *reading) merge() {
 	r.heap.order = r.request.Order
 	r.streams = slices.Grow(r.streams, len(r.request.Ranges))[:len(r.request.Ranges)]
@@ -177,25 +208,52 @@ func (r *reading) merge() {
 }
 
 func (r *reading) refill(s *stream) {
+	settled := len(r.heap.items)
+	if s.ties == nil {
+		r.queueTies(s)
+	}
+	if s.ties != nil {
+		r.queueSorted(s)
+	}
+	s.queued = len(r.heap.items) - settled
+	r.heap.settle(settled)
+}
+
+// queueTies appends the stream's next row to the heap, with all that its index does not tell from that one.
+func (r *reading) queueTies(s *stream) {
 	first := s.ahead
 	if first.row == "" {
 		if first = r.next(s); first.row == "" {
 			return
 		}
 	}
-	settled := len(r.heap.items)
+	start := len(r.heap.items)
 	r.heap.items = append(r.heap.items, first)
-	if order := r.request.Order; s.path.sorted < len(order) {
-		for s.ahead = r.next(s); s.ahead.row != ""; s.ahead = r.next(s) {
-			if value.CompareRows(order[:s.path.sorted], first.row, s.ahead.row) != 0 {
-				break
-			}
-			r.heap.items = append(r.heap.items, s.ahead)
-		}
+	if s.path.sorted == len(r.request.Order) {
+		return
 	}
-	s.queued = len(r.heap.items) - settled
-	r.heap.settle(settled)
+	for bytes := 0; r.nextTie(s, first.row); {
+		r.heap.items = append(r.heap.items, s.ahead)
+		if bytes += candidateBytes; r.copiesRows() {
+			bytes += len(s.ahead.row)
+		}
+		if bytes > r.share(r.snapshot.store.sortBytes)/2 {
+			r.startSorting(s, r.heap.items[start:])
+			r.heap.items = slices.Delete(r.heap.items, start, len(r.heap.items))
+			return
+		}
+		r.hold(&s.tiedBytes, bytes)
+	}
 }
+
+// nextTie moves s.ahead on, and reports whether the index leaves it tied with a row.
+func (r *reading) nextTie(s *stream, with value.Row) bool {
+	s.ahead = r.next(s)
+	return s.ahead.row != "" && value.CompareRows(r.request.Order[:s.path.sorted], with, s.ahead.row) == 0
+}
+
+// copiesRows reports whether the rows so far take memory of their own.
+func (r *reading) copiesRows() bool { return r.partial != nil || r.request.Derived != nil || r.fitted }
 
 // open starts a stream on the request's range i, and reports whether the read goes on.
 func (r *reading) open(s *stream, i int) bool {
@@ -203,6 +261,7 @@ func (r *reading) open(s *stream, i int) bool {
 		return false
 	}
 	wanted := &r.plan.Ranges[i]
+	s.number = i
 	s.wanted, s.asked, s.examined, s.path = wanted, &r.request.Ranges[i], 0, r.view.choose(wanted, r.plan.Order, r.partial != nil, &s.bounds)
 	if now := r.snapshot.store.seconds.Load(); s.path.index.usedAt.Load() != now {
 		s.path.index.usedAt.Store(now)
@@ -211,12 +270,17 @@ func (r *reading) open(s *stream, i int) bool {
 		s.bounds.resume(&s.path, wanted, r.plan)
 	}
 	r.announce(s)
+	r.start(s)
+	return r.err == nil
+}
+
+// start puts a stream at the beginning of its bounds.
+func (r *reading) start(s *stream) {
 	if r.partial == nil {
 		s.cursor.Seek(s.path.index.tree, tree.Borrow(s.bounds.low), tree.Borrow(s.bounds.high), r.snapshot.position, s.path.backward)
 	} else if r.err == nil {
 		r.startCold(s)
 	}
-	return r.err == nil
 }
 
 // next gives the stream's next wanted row. It has no row at the end, or after an error.
@@ -229,7 +293,7 @@ func (r *reading) next(s *stream) candidate {
 		case !found && r.partial != nil:
 			row, found = r.nextCold(s)
 		case found && !r.passesOver(s, slot):
-			row = r.view.row(slot, r.snapshot.position)
+			row = r.view.stored(r.view.version(slot, r.snapshot.position))
 		}
 		if !found {
 			break
@@ -238,15 +302,35 @@ func (r *reading) next(s *stream) candidate {
 			continue
 		}
 		r.count(s)
-		row = r.request.Derived.Extend(row)
-		if (s.path.exact || s.asked.Contains(row)) && (len(after) == 0 || value.CompareToKey(order, row, after) > 0) {
-			return candidate{row: row, slot: slot, stream: s}
+		c := r.candidate(s, row, slot)
+		wanted := (s.path.exact || s.asked.Contains(c.row)) && (len(after) == 0 || value.CompareToKey(order, c.row, after) > 0)
+		if wanted && !r.overlaps.before(r.request.Ranges, s.number, c.row) {
+			return c
 		}
 	}
 	return candidate{}
 }
 
+// candidate gives a stored row as the request wants it.
+func (r *reading) candidate(s *stream, stored value.Row, slot uint32) candidate {
+	c, v := candidate{row: stored, stream: s, slot: slot}, r.view
+	if v.numbered {
+		c.serial = serialOf(stored)
+	}
+	if v.numbered || !v.fits(stored) {
+		c.row, r.fitted = v.shown(stored), true
+	}
+	c.row = r.request.Derived.Extend(c.row)
+	return c
+}
+
 func (r *reading) count(s *stream) {
+	if s.ties != nil && s.ties.from != nil && r.request.Reexamined != nil {
+		if r.reexamined++; r.reexamined%reportRows == 0 && r.err == nil {
+			r.err = r.request.Reexamined(reportRows)
+		}
+		return
+	}
 	if s.examined++; s.examined > r.worstExamined && !s.path.ideal(r.request.Order) {
 		r.worst, r.worstExamined = s.wanted, s.examined
 	}
@@ -287,22 +371,44 @@ func (r *reading) report() {
 
 // emit yields a row unless that was done before, and reports whether the read goes on.
 func (r *reading) emit(c candidate) bool {
+	if r.yielded == 0 && r.request.Beside > 0 {
+		r.report() // Thousands of short reads may wait here for their turns.
+	}
 	if r.err != nil {
 		return false
 	}
-	mayRepeat := len(r.request.Ranges) > 1 || r.waits > 0 && r.worst != nil
-	if r.partial == nil && repeats(r.seen, c.slot, mayRepeat) || r.partial != nil && repeats(r.seenRows, c.row, mayRepeat) {
-		return true
+	mayStartAgain := r.waits > 0 && (r.worst != nil || len(r.request.Ranges) > 1)
+	if mayStartAgain || len(r.seen) > 0 {
+		name := r.nameOf(c)
+		if _, repeated := r.seen[name]; repeated {
+			return true
+		}
+		if mayStartAgain {
+			r.seen[name.clone()] = struct{}{}
+		}
 	}
 	r.yielded++
 	return r.yield(c.row)
 }
 
-// repeats reports whether a row was seen before. If not, it may note it.
-func repeats[Name comparable](seen map[Name]struct{}, row Name, note bool) bool {
-	_, repeated := seen[row]
-	if note && !repeated {
-		seen[row] = struct{}{}
-	}
-	return repeated
+// rowName tells the rows of one read apart: by their slots, or by their primary keys if they may be on disk.
+type rowName struct {
+	key  string
+	slot uint32
 }
+
+// nameOf gives a name that is good until the next call.
+func (r *reading) nameOf(c candidate) rowName {
+	if r.partial == nil {
+		return rowName{slot: c.slot}
+	}
+	if r.view.numbered {
+		c.row = withSerial(c.row, c.serial)
+	}
+	b := batch{text: r.key[:0]}
+	name := rowName{key: r.view.primary.key(&b, r.view, c.row, none)}
+	r.key = b.text
+	return name
+}
+
+func (n rowName) clone() rowName { return rowName{strings.Clone(n.key), n.slot} }

@@ -23,6 +23,8 @@ type tableNumber uint32
 
 func (n tableNumber) prefix() []byte { return binary.BigEndian.AppendUint32(nil, uint32(n)) }
 
+const rowPrefixBytes = 5
+
 // rowPrefix comes before the primary key of each row.
 func (n tableNumber) rowPrefix() []byte { return append(n.prefix(), 0) }
 
@@ -46,20 +48,20 @@ type Record struct {
 	Note json.RawMessage
 
 	Tables map[catalog.TableID]tableRecord
-	// LastNumber is the greatest that was ever used. Cleared lists those whose rows may still take room.
+	// LastNumber is the greatest that a record has listed. Cleared lists those whose rows may still take room.
 	LastNumber tableNumber
 	Cleared    []tableNumber
 	// Spare lists those that a restart has no use for: unfinished and derived indexes, and what only old readers need.
 	Spare []tableNumber `json:",omitempty"`
 }
 
-func (r *Record) nextNumber() tableNumber {
-	r.LastNumber++
+func (r *Record) nextNumber(from *numbering) tableNumber {
+	r.LastNumber = from.next(r.LastNumber)
 	return r.LastNumber
 }
 
-func (r *Record) spareNumber() tableNumber {
-	r.Spare = append(r.Spare, r.nextNumber())
+func (r *Record) spareNumber(from *numbering) tableNumber {
+	r.Spare = append(r.Spare, r.nextNumber(from))
 	return r.LastNumber
 }
 
@@ -73,7 +75,7 @@ func (r *Record) numbers() []tableNumber {
 		}
 	}
 	slices.Sort(numbers)
-	return numbers
+	return slices.Compact(numbers)
 }
 
 // addIndex notes a complete one. A formula cannot be stored.
@@ -97,6 +99,9 @@ type tableRecord struct {
 	Divisible bool
 	// Rows and RowBytes are only about right, unless it has Indexes.
 	Rows, RowBytes int64
+	// Hashed is that of its primary index, if it is numbered. No row has a serial past LastSerial.
+	Hashed     []int `json:",omitempty"`
+	LastSerial int64 `json:",omitempty"`
 	// Unreadable is that of its tally.
 	Unreadable map[int]int   `json:",omitempty"`
 	Indexes    []indexRecord `json:",omitempty"`

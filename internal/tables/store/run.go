@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/sql/value"
+	"github.com/fanlight/fanlight/internal/tables/image"
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
 
@@ -28,15 +29,15 @@ type run struct {
 
 // add copies a row.
 func (r *run) add(row value.Row) {
-	r.copies.renew(len(row))
-	r.copies.text = append(r.copies.text, row...)
-	r.hold(value.Row(tree.Borrow(r.copies.text[len(r.copies.text)-len(row):])))
+	r.hold(value.Row(r.copies.join(string(row), "")))
 }
 
 // hold takes a row that never changes.
 func (r *run) hold(row value.Row) {
 	r.rows, r.bytes = append(r.rows, savedRow{row: row}), r.bytes+sortedBytes+len(row)
 }
+
+func (r *run) rowBytes() int64 { return int64(r.bytes - sortedBytes*len(r.rows)) }
 
 // empty lets go of the rows, and keeps the room for listing and sorting them.
 func (r *run) empty() {
@@ -57,6 +58,7 @@ func (r *run) sort(ix *index) []tree.Entry {
 	b.entries, b.text = slices.Grow(b.entries[:0], len(r.rows)), slices.Grow(b.text[:0], 32*len(r.rows))
 	for i := range r.rows {
 		b.entries = append(b.entries, tree.Entry{Key: ix.keyOf(b, r.rows[i].row), Slot: uint32(i)})
+		b.keepRoom()
 	}
 	tree.Sort(b.entries)
 	return b.entries
@@ -77,11 +79,59 @@ func (r *run) writeRows(w *rowWriter, t *table) error {
 }
 
 func (r *run) writeIndex(w *rowWriter, t *table, ix *index) (sampled []indexEdit, err error) {
-	return w.putIndex(ix.disk.number, ix == t.primary, func(yield func(indexEdit) bool) {
+	return w.putIndex(ix, ix.disk.number, ix == t.primary, func(yield func(indexEdit) bool) {
 		for _, e := range r.sort(ix) {
 			if !yield(indexEdit{e.Key, r.rows[e.Slot].key}) {
 				return
 			}
 		}
 	})
+}
+
+// writeAll adds the rows to a table that is being filed, and to all its indexes.
+func (r *run) writeAll(to image.Image, t *table) error {
+	t.rows.Add(int64(len(r.rows)))
+	t.rowBytes.Add(r.rowBytes())
+	r.findKeys(t.primary)
+	return to.Write(func(to image.Writer) error {
+		w := &rowWriter{Writer: to, pace: unpaced()}
+		err := r.writeRows(w, t)
+		for _, ix := range t.indexList() {
+			if err == nil {
+				_, err = r.writeIndex(w, t, ix)
+			}
+		}
+		return err
+	})
+}
+
+// beginFiling gives numbers to an empty table whose rows will go straight to the image, in runs.
+func (v *view) beginFiling(number func() tableNumber) {
+	v.numbered, v.filing.number = v.primary.keyless, number()
+	for _, ix := range v.indexList() {
+		ix.disk.begin(number())
+	}
+}
+
+// finishFiling follows the last run. If keys may clash, it makes sure that no row has replaced another.
+func (t *table) finishFiling(in image.Image, mayClash bool) error {
+	for _, ix := range t.indexList() {
+		if err := ix.disk.loadSample(in); err != nil {
+			return err
+		}
+	}
+	if !mayClash {
+		return nil
+	}
+	lost := t.rows.Load()
+	err := in.Scan(t.filing.number.rowSpan(), func(_, _ []byte) error { lost--; return nil })
+	if err == nil && lost > 0 {
+		return errLargeClash
+	}
+	return err
+}
+
+// filedRecord describes a table that has just been filed.
+func (v *view) filedRecord() tableRecord {
+	return tableRecord{Number: v.filing.number, Rows: v.rows.Load(), RowBytes: v.rowBytes.Load(), Dropped: len(v.dropped)}
 }

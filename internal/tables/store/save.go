@@ -45,8 +45,10 @@ type tableSave struct {
 	whole   bool
 	keys    []string
 	changes []rowChange
-	indexes []*indexSave
-	saved   unsavedPlace
+	// passingKeys are those at which a row of a partial table has come and gone.
+	passingKeys []string
+	indexes     []*indexSave
+	saved       unsavedPlace
 }
 
 // Save brings an image to the snapshot's position, beside the store's writer, and keeps a note in its record.
@@ -55,6 +57,8 @@ type tableSave struct {
 // A store has one image: the one that it was loaded from, or an empty one that it was saved to at its head.
 // Calls must not overlap, and their positions must not go back.
 func (s Snapshot) Save(to image.Image, note json.RawMessage, progress func(bytes int) error) error {
+	s.store.disk.saving.Store(true)
+	defer s.store.disk.saving.Store(false)
 	before, found, err := findRecord(to)
 	if err != nil {
 		return err
@@ -62,6 +66,7 @@ func (s Snapshot) Save(to image.Image, note json.RawMessage, progress func(bytes
 	if !found {
 		before = s.store.disk.spilled
 	}
+	s.store.disk.takeOver()
 	saves, follows := s.followChanges(found)
 	if !follows || s.position < before.Position {
 		return errors.New("the image is not of these tables, or is ahead of them")
@@ -78,6 +83,9 @@ func (s Snapshot) Save(to image.Image, note json.RawMessage, progress func(bytes
 		if err := s.planSave(save, before.Tables[save.view.definition.ID], &record, pace); err != nil {
 			return err
 		}
+		if err := save.checkNewKeys(to, pace); err != nil {
+			return err
+		}
 	}
 	s.store.retire(before, &record)
 	err = to.Write(func(w image.Writer) error { return s.writeImage(&rowWriter{Writer: w, pace: pace}, record, saves) })
@@ -85,6 +93,7 @@ func (s Snapshot) Save(to image.Image, note json.RawMessage, progress func(bytes
 		return err
 	}
 	s.store.UseImage(to)
+	s.store.disk.noteRecorded(s.position)
 	s.store.noteSaved(saves, s.position)
 	return record.reclaim(to)
 }
@@ -102,8 +111,8 @@ func (s Snapshot) followChanges(savedBefore bool) (saves []*tableSave, follows b
 		saves = append(saves, &tableSave{
 			view: v, unsaved: unsaved{slices.Clone(v.unsaved.chunks)}, headIndexes: v.indexList(), divides: slices.Contains(outgrown, v.definition.ID),
 			record: tableRecord{
-				Missing: []byte(value.NewRow(v.missing...)), Dropped: len(v.dropped), Divisible: v.divisible(),
-				Rows: v.rows.Load(), RowBytes: v.rowBytes.Load(), Unreadable: v.unreadableAt(s.position),
+				Missing: []byte(value.NewRow(v.missing...)), Dropped: len(v.dropped), Divisible: v.divisible() && v.numbered == v.primary.keyless,
+				Rows: v.rows.Load(), RowBytes: v.rowBytes.Load(), Unreadable: v.unreadableAt(s.position), LastSerial: v.lastSerial,
 			},
 		})
 	}
@@ -112,15 +121,19 @@ func (s Snapshot) followChanges(savedBefore bool) (saves []*tableSave, follows b
 
 // planSave also adds the table to the record.
 func (s Snapshot) planSave(save *tableSave, before tableRecord, record *Record, pace *pace) error {
+	if p := save.view.partial.Load(); p != nil && p.number != before.Number {
+		before = p.first
+	}
 	save.chooseRows(before, s.position)
 	save.record.Number = before.Number
 	if save.whole {
-		save.record.Number = record.nextNumber()
+		save.record.Number = record.nextNumber(&s.store.disk.numbers)
 	} else if before.StaleSaves > 0 || len(save.keys) > 0 {
 		save.record.StaleSaves = before.StaleSaves + 1
 	}
 	if p := save.view.partial.Load(); p != nil {
 		save.record.Rows, save.record.RowBytes, save.record.Dropped = before.Rows, before.RowBytes, before.Dropped
+		save.record.Hashed = save.view.primary.hashed
 		if err := s.planFlush(save, p, pace); err != nil {
 			return err
 		}
@@ -147,6 +160,7 @@ func (save *tableSave) chooseRows(before tableRecord, at lsn.Position) {
 	case v.partial.Load() != nil:
 	case before.Number == 0 || v.filing.number != before.Number, // It is new, or was emptied, or has another key.
 		len(v.dropped) != before.Dropped, // A dropped column's values must leave the disk.
+		before.Hashed != nil,             // Its rows there have serials.
 		before.StaleSaves >= maxStaleSaves,
 		v.filing.otherKeys && (count > 0 || save.divides),
 		count > max(manyChanges, int(v.rows.Load())):
@@ -168,7 +182,7 @@ func (s Snapshot) writeImage(w *rowWriter, record Record, saves []*tableSave) er
 		writes[save.record.Number] = func() error { return s.writeRows(w, save) }
 		for _, saved := range save.indexes {
 			writes[saved.number] = func() (err error) {
-				saved.sampled, err = w.putIndex(saved.number, saved.index == save.view.primary, saved.edits)
+				saved.sampled, err = w.putIndex(saved.index, saved.number, saved.index == save.view.primary, saved.edits)
 				return err
 			}
 		}
@@ -195,7 +209,7 @@ func (s Snapshot) writeRows(w *rowWriter, save *tableSave) (err error) {
 		for i := 0; i < len(save.keys) && err == nil; i++ {
 			row := v.storedAt(save.keys[i], s.position)
 			if row != "" {
-				row = v.fit(row)
+				row = v.scrubbed(row)
 			}
 			err = w.put(save.keys[i], row)
 		}
@@ -206,7 +220,7 @@ func (s Snapshot) writeRows(w *rowWriter, save *tableSave) (err error) {
 func (s Snapshot) writeAllRows(w *rowWriter, v *view) error {
 	var scratch batch
 	for slot := range v.primary.slots(s.position) {
-		row := v.row(slot, s.position)
+		row := v.scrubbed(v.stored(v.version(slot, s.position)))
 		scratch.text = scratch.text[:0]
 		if err := w.put(v.primary.key(&scratch, v, row, slot), row); err != nil {
 			return err
@@ -265,6 +279,8 @@ type pace struct {
 	progress func(bytes int) error
 	bytes    int
 }
+
+func unpaced() *pace { return &pace{progress: func(int) error { return nil }} }
 
 func (p *pace) add(bytes int) error {
 	if p.bytes += bytes; p.bytes < progressBytes {

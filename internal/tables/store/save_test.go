@@ -85,6 +85,9 @@ type following struct {
 	savedStep int
 	history   []model
 	entries   []*entry.Entry
+	// rewriting has many entries rewrite their tables, and rewrites counts those that have.
+	rewriting bool
+	rewrites  int
 }
 
 var followingOptions = Options{Retain: 40 * time.Millisecond}
@@ -92,13 +95,16 @@ var followingOptions = Options{Retain: 40 * time.Millisecond}
 func (f *following) apply(step int) {
 	e := f.entries[step]
 	f.s.wasteBytes, f.s.wholeBytes = 0, f.size.maxOps*draftOpBytes/8
+	if f.rewriting {
+		f.s.commitBytes = f.s.residence.maxBytes * []int64{1, 1000}[min(f.w.IntN(3), 1)] / 2
+	}
 	if step > 1 && f.w.IntN(30) == 0 {
 		pin, head := f.s.PinHead(), f.history[step-1]
 		head.catalog = pin.Snapshot().Catalog() // After a restart it is an equal one.
 		pin.Release()
 		checkFailure(f.t, f.s, newWriter(f.w.Uint64(), f.size.keys, 0), e, &head)
 	}
-	if f.w.IntN(15) == 0 {
+	if f.w.IntN(15) == 0 || f.rewriting && f.w.IntN(4) == 0 {
 		e = packed(e, 2)
 	}
 	if step%2 == 0 {
@@ -107,6 +113,11 @@ func (f *following) apply(step int) {
 	commit, err := f.s.Apply(e)
 	if err != nil {
 		f.t.Fatal(err)
+	}
+	for _, v := range f.s.schema.Load().views {
+		if p := v.partial.Load(); p != nil && p.savedAt.Load() == uint64(e.Position) {
+			f.rewrites++
+		}
 	}
 	if f.s.residence.maxBytes > 0 {
 		churn(f.s, rand.New(rand.NewPCG(uint64(step), 0)))

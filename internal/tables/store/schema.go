@@ -56,9 +56,13 @@ type view struct {
 	definition *catalog.Table
 	// missing has, for each column, the value of rows that are too short for it.
 	missing []value.Value
-	dropped []int
+	// defaultBytes is what those add to a row that lacks them all.
+	defaultBytes int
+	dropped      []int
 	// declared lists the columns of each index that the catalog asks for, besides the key.
 	declared [][]value.Order
+	// numbered is described in keyless.go.
+	numbered bool
 	// exact and faults are described in fault.go. tally belongs to the writer, and is that of the head.
 	exact  bool
 	faults access.Fault
@@ -91,9 +95,10 @@ func newView(definition *catalog.Table, old *view) (*view, error) {
 			}
 		}
 	}
+	v.defaultBytes = len(value.NewRow(v.missing...)) - len(value.NullRow(len(v.missing)))
 	v.declareIndexes()
 	if old != nil && slices.Equal(old.definition.Key, definition.Key) && v.supports(old.primary) {
-		v.table, v.exact, v.tally = old.table, old.exact, old.tally.plus(unreadable)
+		v.table, v.numbered, v.exact, v.tally = old.table, old.numbered, old.exact, old.tally.plus(unreadable)
 		v.faults = v.tally.faults(v)
 	} else {
 		v.table = newTable(v)
@@ -161,7 +166,7 @@ func (v *view) supports(ix *index) bool {
 // emptied is the view after a TRUNCATE.
 func (v *view) emptied() *view {
 	plain := *v
-	plain.exact = false
+	plain.numbered, plain.exact = false, false
 	return plain.withoutRows()
 }
 
@@ -186,7 +191,7 @@ func (v *view) sameShape(other *view) bool {
 
 // value reads a column that exists from a stored row.
 func (v *view) value(row value.Row, column int) value.Value {
-	if column >= row.Len() {
+	if column >= v.width(row) {
 		return v.missing[column]
 	}
 	return row.Value(column)
@@ -214,9 +219,28 @@ func (v *view) fit(row value.Row) value.Row {
 	return value.NewRow(values...)
 }
 
+// scrubbed gives a stored row without the values of dropped columns. One that lacks newer columns stays short,
+// since their defaults could make a table many times as large.
+func (v *view) scrubbed(row value.Row) value.Row {
+	if !v.holdsDropped(row) {
+		return row
+	}
+	cells := make([]string, row.Len())
+	for i := range cells {
+		if i == v.width(row) || !slices.Contains(v.dropped, i) {
+			cells[i] = row.Cell(i)
+		}
+	}
+	return value.JoinCells(cells)
+}
+
+func (v *view) holdsDropped(row value.Row) bool {
+	return slices.ContainsFunc(v.dropped, func(column int) bool { return column < v.width(row) && row.Cell(column) != "" })
+}
+
 // row is the row in a slot at a position at which an index shows it.
 func (v *view) row(slot uint32, at lsn.Position) value.Row {
-	return v.fit(v.stored(v.version(slot, at)))
+	return v.shown(v.stored(v.version(slot, at)))
 }
 
 // storedAt is the row that memory has for a primary key at a position, as it was written. It may be none.
@@ -227,7 +251,7 @@ func (t *table) storedAt(key string, at lsn.Position) value.Row {
 	return ""
 }
 
-// each calls yield with every row of a table at a position, until it returns false. The writer may call it.
+// each calls yield with every row of a table at a position, in the order of its primary index, until it returns false. The writer may call it.
 func (s *Store) each(v *view, at lsn.Position, yield func(value.Row) bool) error {
 	r := Snapshot{store: s, position: at}.startReading(v, &access.Request{Ranges: []access.Range{{}}}, yield)
 	r.mayKeep = 0

@@ -21,6 +21,7 @@ import (
 
 const (
 	// wholeBytes is the working memory up to which an entry is netted whole: nearly a million narrow rows.
+	// It is less on a node with little memory.
 	wholeBytes = 256 << 20
 	// Each slice after the first takes one part in sliceShare of that.
 	sliceShare = 4
@@ -37,7 +38,7 @@ func (s *Store) makeRoom() error {
 	for i := range tx.drafts {
 		total += tx.drafts[i].bytes
 	}
-	if len(tx.sliced) > 0 {
+	if len(tx.sliced)+len(tx.rewriting.tables) > 0 {
 		limit /= sliceShare
 	}
 	if total <= limit {
@@ -68,6 +69,9 @@ func (d *draft) own() {
 // writeSlice writes a draft's ops so far, and empties it.
 func (s *Store) writeSlice(d *draft) error {
 	tx := &s.tx
+	if tx.rewrites(d) {
+		return tx.filePending(d)
+	}
 	if err := tx.settle(d, nil); err != nil {
 		return err
 	}

@@ -8,20 +8,25 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/tables/image"
 )
 
 // maxRunWriters is how many runs a loader sorts and writes at once.
 const maxRunWriters = 3
 
+// A loader weighs its tables so many times while they fill the budget.
+const weighings = 256
+
 var errLargeClash = errors.New("it has keys that are equal under their type, so it must fit in memory: raise --max-tables-mib")
 
 // spilling is the part of a Loader that sends tables which do not fit in memory straight to the image.
 type spilling struct {
 	// record has all numbers that were used as spare ones.
-	record     Record
-	tables     []*spilled
+	record Record
+	tables []*spilled
+	byView map[*view]*spilled
+	// openBytes adds up the open runs.
+	openBytes  int
 	writers    errgroup.Group
 	finishBulk func() error
 	// unweighedBytes have been added to whole tables since those were last looked at.
@@ -34,28 +39,18 @@ type spilled struct {
 	mayClash bool
 }
 
-func (l *Loader) spilledAs(v *view) *spilled {
-	for _, t := range l.spilling.tables {
-		if t.view == v {
-			return t
-		}
-	}
-	return nil
-}
-
 // spill takes inserts into a table that has left memory. All tables together have one run's worth open.
 func (l *Loader) spill(t *spilled, inserts []change) {
+	l.spilling.openBytes -= t.open.bytes
 	for i := range inserts {
-		row := inserts[i].new
-		t.open.add(row)
-		t.view.rowBytes.Add(int64(len(row)))
+		t.open.add(t.view.toStore(inserts[i].new))
 	}
-	t.view.rows.Add(int64(len(inserts)))
-	total := 0
-	for _, other := range l.spilling.tables {
-		total += other.open.bytes
-	}
-	if total >= l.runBytes {
+	l.countOpen(t.open.bytes)
+}
+
+// countOpen adds to the open runs, and writes the largest while they are too much.
+func (l *Loader) countOpen(bytes int) {
+	for l.spilling.openBytes += bytes; l.spilling.openBytes >= l.runBytes; {
 		l.writeRun(slices.MaxFunc(l.spilling.tables, func(a, b *spilled) int { return cmp.Compare(a.open.bytes, b.open.bytes) }))
 	}
 }
@@ -63,32 +58,20 @@ func (l *Loader) spill(t *spilled, inserts []change) {
 // writeRun waits while enough others are being written, which holds the copy back.
 func (l *Loader) writeRun(t *spilled) {
 	r, v := t.open, t.view
-	t.open = new(run)
+	t.open, l.spilling.openBytes = new(run), l.spilling.openBytes-r.bytes
 	t.mayClash = t.mayClash || len(r.rows) > 0 && v.mayClash(r.rows[0].row)
-	l.spilling.writers.Go(func() error {
-		r.findKeys(v.primary)
-		return whileLoading(v, l.options.Image.Write(func(to image.Writer) error {
-			w := &rowWriter{Writer: to, pace: &pace{progress: func(int) error { return nil }}}
-			err := r.writeRows(w, v.table)
-			for _, ix := range v.indexList() {
-				if err == nil {
-					_, err = r.writeIndex(w, v.table, ix)
-				}
-			}
-			return err
-		}))
-	})
+	l.spilling.writers.Go(func() error { return whileLoading(v, r.writeAll(l.options.Image, v.table)) })
 }
 
 // makeRoom moves the largest tables to the image, once the whole ones have more than their share of memory.
 func (l *Loader) makeRoom(addedBytes int64) {
 	l.spilling.unweighedBytes += addedBytes
-	if l.options.Image == nil || l.spilling.unweighedBytes < l.options.MaxBytes/smallShare {
+	if l.options.Image == nil || l.spilling.unweighedBytes < l.options.MaxBytes/weighings {
 		return
 	}
 	l.spilling.unweighedBytes = 0
-	whole := slices.DeleteFunc(l.schema.ordered(), func(v *view) bool { return l.spilledAs(v) != nil })
-	for _, v := range oversized(whole, l.options.MaxBytes, func(v *view) int64 { return v.memory() }) {
+	whole := slices.DeleteFunc(l.schema.ordered(), func(v *view) bool { return l.spilling.byView[v] != nil })
+	for _, v := range oversized(whole, l.options.MaxBytes) {
 		l.moveOut(v)
 	}
 }
@@ -96,23 +79,17 @@ func (l *Loader) makeRoom(addedBytes int64) {
 func (l *Loader) moveOut(v *view) {
 	sp, held := &l.spilling, v.table
 	if sp.finishBulk == nil {
-		sp.finishBulk = l.options.Image.Bulk()
+		sp.finishBulk, sp.byView = l.options.Image.Bulk(), map[*view]*spilled{}
 		sp.writers.SetLimit(maxRunWriters)
 	}
 	v.table = newTable(v)
-	v.rows.Store(held.rows.Load())
-	v.rowBytes.Store(held.rowBytes.Load())
-	v.filing.number = sp.record.spareNumber()
-	for _, ix := range v.indexList() {
-		ix.disk.begin(sp.record.spareNumber())
-	}
+	v.beginFiling(func() tableNumber { return sp.record.spareNumber(new(numbering)) })
 	t := &spilled{view: v, open: new(run)}
-	sp.tables = append(sp.tables, t)
+	sp.tables, sp.byView[v] = append(sp.tables, t), t
 	for slot := range uint32(held.residentRows) {
-		t.open.hold(held.stored(held.version(slot, l.schema.since)))
-		if t.open.bytes >= l.runBytes {
-			l.writeRun(t)
-		}
+		before := t.open.bytes
+		t.open.hold(v.toStore(held.stored(held.version(slot, l.schema.since))))
+		l.countOpen(t.open.bytes - before)
 	}
 }
 
@@ -132,15 +109,13 @@ func (l *Loader) finishSpilled(s *Store) error {
 	if err := sp.finishBulk(); err != nil {
 		return err
 	}
-	sp.record.Tables = map[catalog.TableID]tableRecord{}
 	for _, t := range kept {
 		v := t.view
 		if err := t.finish(s, l.options.Image); err != nil {
 			return whileLoading(v, err)
 		}
-		sp.record.Tables[v.definition.ID] = tableRecord{Number: v.filing.number, Rows: v.rows.Load(), RowBytes: v.rowBytes.Load(), Dropped: len(v.dropped)}
 	}
-	s.disk.spilled = sp.record
+	s.disk.spilled, s.disk.numbers.last = sp.record, sp.record.LastNumber
 	s.UseImage(l.options.Image)
 	return nil
 }
@@ -148,21 +123,11 @@ func (l *Loader) finishSpilled(s *Store) error {
 func (t *spilled) finish(s *Store, from image.Image) error {
 	v := t.view
 	s.divide(v, s.Head(), 0)
+	v.partial.Load().first = v.filedRecord()
 	for _, ix := range v.indexList() {
-		if err := ix.disk.loadSample(from); err != nil {
-			return err
-		}
 		s.completeIndex(ix)
 	}
-	if !t.mayClash {
-		return nil
-	}
-	lost := v.rows.Load()
-	err := from.Scan(v.filing.number.rowSpan(), func(_, _ []byte) error { lost--; return nil })
-	if err == nil && lost > 0 {
-		return errLargeClash
-	}
-	return err
+	return v.finishFiling(from, t.mayClash)
 }
 
 func whileLoading(v *view, err error) error {

@@ -26,8 +26,11 @@ type stage struct {
 	// claimed has the rows that are guessed at. A second op on one of them gets no guess.
 	claimed map[*header]struct{}
 	ops     int
-	loose   map[*table]*looseRows
-	usedAt  int64 // Store.seconds at the last part
+	// bytes is about what their new rows take, and full is set once either is too much.
+	bytes  int64
+	full   bool
+	loose  map[*table]*looseRows
+	usedAt int64 // Store.seconds at the last part
 }
 
 // guess is the effect of one update or delete. It holds until the old row's header is disowned, which
@@ -56,7 +59,8 @@ func (s *Store) Stage(parts []*entry.Part) (expected []entry.TableChange) {
 			continue
 		}
 		ops, err := part.Ops()
-		if st.ops += len(ops); err != nil || st.ops > maxStagedOps {
+		st.ops, st.bytes = st.ops+len(ops), st.bytes+current.updatedBytes(ops)
+		if st.full = st.ops > maxStagedOps || st.bytes > s.commitBytes/2; err != nil || st.full {
 			break // Joining the parts finds the error again.
 		}
 		guesses := make([]guess, len(ops))
@@ -80,6 +84,20 @@ func (s *Store) Stage(parts []*entry.Part) (expected []entry.TableChange) {
 		}
 	}
 	return expected
+}
+
+// updatedBytes is about the size of the rows that ops update. The log leaves large values out unless they change.
+func (sc *schema) updatedBytes(ops []entry.Op) (bytes int64) {
+	var v *view
+	for i := range ops {
+		if v == nil || v.definition.ID != ops[i].Table {
+			v = sc.views[ops[i].Table]
+		}
+		if v != nil && ops[i].Kind == entry.Update {
+			bytes += int64(max(len(ops[i].New), v.fittedRowBytes()))
+		}
+	}
+	return bytes
 }
 
 func (st *stage) looseRowsOf(t *table) *looseRows {
@@ -140,7 +158,7 @@ func (v *view) guess(guesses []guess) {
 // it is. It reports whether each of the draft's ops had a guess, for a row of its own. If not, the
 // draft is left with no changes.
 func (st *stage) net(current *schema, d *draft, parts []*entry.Part) (guessed bool) {
-	if len(parts) == 0 || st.ops > maxStagedOps {
+	if len(parts) == 0 || st.full {
 		return false
 	}
 	if guessed = st.appendChanges(current, d, parts); !guessed {

@@ -59,17 +59,20 @@ type Store struct {
 	residence residence
 
 	// writer is held for a whole Apply, and briefly by the builder of an index.
-	writer     sync.Mutex
-	history    history
-	tx         transaction
-	prefetcher prefetcher
-	wasteBytes int   // a field so that tests can move rows all the time
-	wholeBytes int   // and write small entries in slices
-	indexBytes int64 // and crowd automatic indexes
-	// firstPageRows and runBytes are fields so that tests need few rows.
-	firstPageRows, runBytes int
+	writer          sync.Mutex
+	history         history
+	tx              transaction
+	prefetcher      prefetcher
+	wasteBytes      int   // a field so that tests can move rows all the time
+	wholeBytes      int   // and write small entries in slices
+	indexBytes      int64 // and crowd automatic indexes
+	commitBytes     int64 // and rewrite small tables
+	filedSpareBytes int64 // and crowd them on the disk
+	// These are fields so that tests need few rows.
+	firstPageRows, runBytes, sortBytes int
 	// broken is why no entry can be applied any more.
-	broken error
+	broken    error
+	abandoned atomic.Bool
 	// hasImage is set once tables list their unsaved changes, whose keys are made in unsavedKey.
 	hasImage   bool
 	unsavedKey batch
@@ -89,18 +92,25 @@ func newStore(first *schema, nowMicros int64, options Options) *Store {
 		oldest:        first.since,
 		nextHorizon:   first.since,
 		firstPageRows: firstPageRows,
+		sortBytes:     sortBytes,
 		runBytes:      runBytesFor(options.MaxBytes),
 		disk: disk{
 			pageReads: make(chan struct{}, maxPageReads), fetchesAhead: make(chan struct{}, maxFetchesAhead),
 			pageHelpers: make(chan struct{}, maxPageReads), logHelpers: make(chan struct{}, maxFetchers),
 			readable: map[tableNumber]bool{}, lingering: map[tableNumber]lsn.Position{},
 		},
-		wasteBytes: wasteBytes,
-		wholeBytes: wholeBytes,
-		indexBytes: budgetBytes,
-		history:    history{retainMicros: options.Retain.Microseconds(), maxBytes: options.MaxPastBytes, base: mark{position: first.since, nowMicros: nowMicros}},
+		wasteBytes:      wasteBytes,
+		wholeBytes:      wholeBytes,
+		filedSpareBytes: filedSpareBytes,
+		indexBytes:      budgetBytes,
+		commitBytes:     commitBytesFor(options),
+		history:         history{retainMicros: options.Retain.Microseconds(), maxBytes: options.MaxPastBytes, base: mark{position: first.since, nowMicros: nowMicros}},
 	}
 	s.tx.store, s.tx.shareCatalogs, s.residence.maxBytes = s, options.ShareCatalogs, options.MaxBytes
+	if options.MaxPastBytes > 0 {
+		s.wholeBytes = int(min(wholeBytes, options.MaxPastBytes/leastCommits))
+		s.indexBytes = min(budgetBytes, options.MaxPastBytes/leastCommits)
+	}
 	s.schema.Store(first)
 	s.nowMicros.Store(nowMicros)
 	s.head.Store(uint64(first.since))
@@ -135,7 +145,7 @@ func (s *Store) Oldest() lsn.Position {
 
 // Stats describes the tables at about the head.
 type Stats struct {
-	// These add up those of TableStats.
+	// These add up those of TableStats. MemoryBytes also has the evicted rows that are not yet freed.
 	Rows, RowBytes, MemoryBytes int64
 	// Indexes counts all indexes, and AutomaticIndexes those that the catalog does not ask for.
 	Indexes, AutomaticIndexes int
@@ -170,6 +180,7 @@ func (s *Store) Stats() (stats Stats) {
 		stats.Indexes += len(v.indexList())
 		stats.AutomaticIndexes += len(v.automatic())
 	}
+	stats.MemoryBytes += s.residence.leavingBytes.Load()
 	stats.DiskReads, stats.DiskTime = s.disk.reads.Load(), time.Duration(s.disk.readNanos.Load())
 	return stats
 }

@@ -218,7 +218,7 @@ var stressSeed = flag.Uint64("seed", 0, "added to the seeds of TestStress")
 
 // Everything that moves or reuses memory does so all the time, under quick readers and slow ones.
 func TestStress(t *testing.T) {
-	for seed, size := range []struct{ keys, commits, budget int }{{60, 2000, 0}, {800, 600, 0}, {8000, 80, 0}, {200, 500, 8 << 10}, {1000, 150, 32 << 10}} {
+	for seed, size := range []struct{ keys, commits, budget int }{{60, 2000, 0}, {800, 600, 0}, {8000, 80, 0}, {200, 500, 8 << 10}, {1000, 150, 32 << 10}, {200, 1000, 16 << 10}, {2000, 300, 128 << 10}} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()
 			s, w := &stress{T: t, store: New(Options{MaxBytes: int64(size.budget)}), keys: size.keys}, newWriter(uint64(seed)+*stressSeed, size.keys, 12)

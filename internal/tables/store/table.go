@@ -33,12 +33,16 @@ type table struct {
 	// unlistedAt is the last commit whose keys unsaved lacks.
 	unlistedAt   lsn.Position
 	residentRows int
+	lastSerial   int64
+	// gone is set once the head no longer has the table, so that nobody will file its indexes.
+	gone bool
 
 	filing filing
 
 	advising sync.Mutex
-	waste    map[string]int // rows examined in vain, by the index that would have spared them
-	builds   []*build       // asked for and not done
+	waste    map[string]int   // rows examined in vain, by the index that would have spared them
+	refused  map[string]int64 // Store.seconds until which an index is taken not to fit on the disk
+	builds   []*build         // asked for and not done
 }
 
 // change is the net effect of a transaction on a row. Both rows fit the view. Old is empty for an
@@ -71,6 +75,9 @@ func (t *table) startIndexes(v *view) {
 }
 
 func (t *table) indexList() []*index { return *t.indexes.Load() }
+
+// meanRowBytes is only about right. A table that was divided starts again from an estimate, which deletes may overdraw.
+func (t *table) meanRowBytes() int { return int(max(t.rowBytes.Load(), 0) / max(t.rows.Load(), 1)) }
 
 // writeIndexes makes changes, whose versions are written, visible from the transaction's position on.
 func (s *Store) writeIndexes(v *view, changes []change, horizon lsn.Position) {

@@ -30,12 +30,25 @@ type scrub struct {
 	since lsn.Position
 }
 
+// planScrub takes a table's view and record at the image's position.
+func (p *partial) planScrub(v *view, saved tableRecord, at lsn.Position) {
+	planned := saved.Dropped
+	if p.scrub != nil {
+		planned = len(p.scrub.view.dropped)
+	}
+	if len(v.dropped) > planned {
+		p.scrub = &scrub{view: v, since: at}
+	}
+}
+
 // Tend does one step of the work on the store's image that is no Save, and reports whether there was any. Its calls must not
 // overlap with each other or with those of Save.
 func (s *Store) Tend(in image.Image, progress func(bytes int) error) (worked bool, err error) {
 	if !s.disk.inUse.Load() {
 		return false, nil
 	}
+	s.disk.takeOver()
+	s.shedFiled()
 	oldest := s.Oldest()
 	unread := slices.DeleteFunc(slices.Sorted(maps.Keys(s.disk.lingering)), func(n tableNumber) bool { return s.disk.lingering[n] >= oldest })
 	if len(unread) > 0 {
@@ -47,7 +60,7 @@ func (s *Store) Tend(in image.Image, progress func(bytes int) error) (worked boo
 			continue
 		}
 		if p.pass == nil {
-			p.pass, err = startPass(in, v, oldest)
+			p.pass, err = s.startPass(in, v, oldest)
 		}
 		if err != nil {
 			return true, err
@@ -77,9 +90,9 @@ func (s *Store) clearUnread(in image.Image, numbers []tableNumber) error {
 	if err != nil {
 		return err
 	}
-	// A Save that failed may have left the record as it was. The next one clears those numbers.
-	record.Cleared = slices.DeleteFunc(slices.Clone(numbers), func(n tableNumber) bool { return !slices.Contains(record.Spare, n) })
 	record.Spare = slices.DeleteFunc(record.Spare, func(n tableNumber) bool { return slices.Contains(numbers, n) })
+	inUse := record.numbers() // A Save that failed may have left the record as it was. The next one clears those numbers.
+	record.Cleared = slices.DeleteFunc(slices.Clone(numbers), func(n tableNumber) bool { return slices.Contains(inUse, n) })
 	err = in.Write(func(w image.Writer) error {
 		err := record.write(w)
 		for _, number := range record.Cleared {
@@ -97,7 +110,7 @@ func (s *Store) clearUnread(in image.Image, numbers []tableNumber) error {
 }
 
 // startPass gives nil if a table needs none.
-func startPass(in image.Image, v *view, oldest lsn.Position) (*pass, error) {
+func (s *Store) startPass(in image.Image, v *view, oldest lsn.Position) (*pass, error) {
 	started := &pass{indexes: slices.DeleteFunc(slices.Clone(v.indexList()), func(ix *index) bool { return ix.disk.complete.Load() })}
 	if due := v.partial.Load().scrub; due != nil && due.since <= oldest {
 		started.scrub = due
@@ -108,15 +121,15 @@ func startPass(in image.Image, v *view, oldest lsn.Position) (*pass, error) {
 	if err != nil {
 		return nil, err
 	}
-	first := record.LastNumber + 1
+	var numbers []tableNumber
 	for range started.indexes {
-		record.spareNumber()
+		numbers = append(numbers, record.spareNumber(&s.disk.numbers))
 	}
 	if err := in.Write(record.write); err != nil {
 		return nil, err
 	}
 	for i, ix := range started.indexes {
-		ix.disk.begin(first + tableNumber(i))
+		ix.disk.begin(numbers[i])
 	}
 	return started, nil
 }
@@ -132,6 +145,7 @@ func (s *Store) step(in image.Image, v *view, pace *pace) error {
 	defer current.seen.empty()
 	seen, next, err := current.scan(in, p.number, s.runBytes, pace)
 	if err == nil {
+		s.refuseUnfitting(v, current, seen)
 		err = current.write(in, v, seen, pace)
 	}
 	if err != nil {
@@ -139,7 +153,7 @@ func (s *Store) step(in image.Image, v *view, pace *pace) error {
 	}
 	current.next = next
 	current.rows += int64(len(seen.rows))
-	current.rowBytes += int64(seen.bytes - sortedBytes*len(seen.rows))
+	current.rowBytes += seen.rowBytes()
 	if next != "" {
 		return nil
 	}
@@ -170,10 +184,6 @@ func (p *pass) scan(in image.Image, number tableNumber, maxBytes int, pace *pace
 	return seen, next, err
 }
 
-func (v *view) holdsDropped(row value.Row) bool {
-	return slices.ContainsFunc(v.dropped, func(column int) bool { return column < row.Len() && row.Cell(column) != "" })
-}
-
 func (p *pass) write(in image.Image, v *view, seen *run, pace *pace) error {
 	seen.findKeys(v.primary)
 	sampled := make([][]indexEdit, len(p.indexes))
@@ -181,7 +191,7 @@ func (p *pass) write(in image.Image, v *view, seen *run, pace *pace) error {
 		w := &rowWriter{Writer: to, pace: pace, prefix: v.partial.Load().number.rowPrefix()}
 		for _, saved := range seen.rows {
 			if err == nil && p.scrub != nil && p.scrub.view.holdsDropped(saved.row) {
-				err = w.put(saved.key, p.scrub.view.fit(saved.row))
+				err = w.put(saved.key, p.scrub.view.scrubbed(saved.row))
 			}
 		}
 		for i := 0; i < len(p.indexes) && err == nil; i++ {
@@ -201,6 +211,12 @@ func (s *Store) finishPass(in image.Image, v *view, done *pass) error {
 		return err
 	}
 	table := record.Tables[v.definition.ID]
+	if table.Number != v.partial.Load().number { // It was rewritten, and the Save that passes that commit lists its indexes.
+		for _, ix := range done.indexes {
+			s.completeIndex(ix)
+		}
+		return nil
+	}
 	for _, ix := range done.indexes {
 		record.Spare = slices.DeleteFunc(record.Spare, func(n tableNumber) bool { return n == ix.disk.number })
 		record.addIndex(&table, ix, ix.disk.number)
@@ -214,7 +230,10 @@ func (s *Store) finishPass(in image.Image, v *view, done *pass) error {
 		if err := in.Reclaim([]image.Span{table.Number.span()}); err != nil {
 			return err
 		}
-		table.Dropped, v.partial.Load().scrub = len(done.scrub.view.dropped), nil
+		table.Dropped = len(done.scrub.view.dropped)
+		if p := v.partial.Load(); p.scrub == done.scrub {
+			p.scrub = nil
+		}
 	}
 	record.Tables[v.definition.ID] = table
 	if err := in.Write(record.write); err != nil {

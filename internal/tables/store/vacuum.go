@@ -94,6 +94,20 @@ func (h *history) retained() lsn.Position {
 	return first.position
 }
 
+// bytesBetween is what the commits after one position have left for the history, up to another.
+func (h *history) bytesBetween(from, to lsn.Position) int64 { return h.at(to).bytes - h.at(from).bytes }
+
+// shortened reports whether memory is short, so that the history is not kept for retainMicros.
+func (h *history) shortened() bool { return h.floor != 0 && h.floor >= h.base.position }
+
+// lengthMicros is retainMicros, or less while memory is short.
+func (h *history) lengthMicros() int64 {
+	if !h.shortened() {
+		return h.retainMicros
+	}
+	return min(h.retainMicros, h.since(h.at(h.floor)).Microseconds())
+}
+
 // since is the time from a mark to the last commit, as far as the clock has run.
 func (h *history) since(m mark) time.Duration {
 	return time.Duration(h.elapsed-max(m.elapsed, h.began)) * time.Microsecond
@@ -125,6 +139,12 @@ func (h *history) record(e *entry.Entry, nowMicros int64, ops int, bytes int64) 
 	h.newOps += 1 + ops
 }
 
+// weightOfArrival is what the rows that one commit has brought in count for. Like replaced ones, they leave their readers
+// some history, unless a few such commits would not fit.
+func (h *history) weightOfArrival(bytes int64) int64 {
+	return min(arrivalWeight*bytes, max(h.maxBytes/2, arrivalWeight/2*bytes), h.maxBytes)
+}
+
 // round gives the number of ops that a round of vacuum is to answer for, or 0 if none is due.
 func (h *history) round() (ops int) {
 	micros := min(h.elapsed-h.lastRound, spreadMicros)
@@ -133,13 +153,17 @@ func (h *history) round() (ops int) {
 	}
 	paced := h.newOps + int(int64(h.owedOps)*micros/spreadMicros)
 	ops = roundOps + min(h.owedOps/roundShare, paced)
+	if h.shortened() { // Work that is put off would keep memory.
+		ops = roundOps + h.newOps + h.owedOps
+	}
 	h.newOps, h.owedOps, h.lastRound = 0, max(0, h.owedOps+h.newOps-ops), h.elapsed
 	return ops
 }
 
 // vacuum moves the horizon after a commit, and frees a bounded part of what lies behind it.
 func (s *Store) vacuum(e *entry.Entry, commitOps int) {
-	s.history.record(e, s.NowMicros(), commitOps, int64(s.tx.supersededBytes-s.tx.sharedBytes+s.tx.ops*pastOpBytes)+s.tx.insertedBytes)
+	s.history.bytes += s.history.weightOfArrival(s.tx.arrivedBytes)
+	s.history.record(e, s.NowMicros(), commitOps, int64(s.tx.supersededBytes-s.tx.sharedBytes+s.tx.ops*pastOpBytes))
 	ops := s.history.round()
 	if ops == 0 {
 		return
@@ -228,6 +252,8 @@ func (t *table) vacuum(horizon lsn.Position, budget int) {
 		}
 	}
 	t.slabs.release(horizon)
+	t.versions.shrink()
+	t.slots.shrink()
 	for _, ix := range t.indexList() {
 		ix.tree.Sweep(horizon, budget)
 	}

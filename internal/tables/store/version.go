@@ -91,9 +91,10 @@ func (t *table) writeVersions(changes []change, at, horizon lsn.Position) (share
 // taking numbers and places is sequential, as the rest waits for cache misses. It gives the rows and bytes
 // that were added, and the bytes of the old rows that they share with older ones.
 func (t *table) placeVersions(changes []change, at, horizon lsn.Position) (rows, bytes, sharedBytes int) {
+	before := t.slabs.currentBytes // An old row may be stored shorter than a change has it.
 	for i := range changes {
 		c := &changes[i]
-		switch bytes += len(c.new) - len(c.old); {
+		switch {
 		case c.old == "":
 			c.slot, c.oldVersion = t.slots.take(), none
 			rows++
@@ -116,7 +117,7 @@ func (t *table) placeVersions(changes []change, at, horizon lsn.Position) (rows,
 		p.addMarks(t)
 	}
 	inPieces(len(changes), versionWrite{t, changes, at, horizon}, versionWrite.run)
-	return rows, bytes, sharedBytes
+	return rows, t.slabs.currentBytes - before - rows*headerBytes, sharedBytes
 }
 
 // share keeps a large value that updates leave alone from being held once for each of them.

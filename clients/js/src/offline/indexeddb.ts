@@ -26,6 +26,8 @@ async function transact<T>(mode: IDBTransactionMode, act: (table: IDBObjectStore
     database.onversionchange = database.onclose = forget;
     const transaction = database.transaction(name, mode);
     const request = act(transaction.objectStore(name));
+    // A page that is being left would not get to the commit by itself. In Chromium, it would cut a large read short.
+    if (mode === "readwrite" && !request.onsuccess) transaction.commit?.();
     return await new Promise((resolve, reject) => {
       transaction.oncomplete = () => resolve(request.result);
       transaction.onabort = () => reject(transaction.error ?? new Error("IndexedDB aborted a transaction"));
@@ -36,9 +38,35 @@ async function transact<T>(mode: IDBTransactionMode, act: (table: IDBObjectStore
   }
 }
 
+/** An era has a copy in `localStorage`, if there is one, where it can be read at once. */
+function withCopy<T>(key: string, act: (copies: Storage) => T): T | undefined {
+  try {
+    return key.endsWith("/era") ? act(localStorage) : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
 export const indexedDBStore: Store = {
-  getItem: (key) => transact("readonly", (table) => table.get(key)),
-  setItem: (key, value) => transact("readwrite", (table) => table.put(value, key)),
+  peek: (key) => withCopy(key, (copies) => copies.getItem(key)),
+  async getItem(key) {
+    const value = await transact<string | undefined>("readonly", (table) => table.get(key));
+    // A copy that differs may be the newer of the two, so it goes and is not replaced.
+    withCopy(key, (copies) =>
+      value && (copies.getItem(key) ?? value) === value ? copies.setItem(key, value) : copies.removeItem(key),
+    );
+    return value;
+  },
+  setItem(key, value) {
+    withCopy(key, (copies) => copies.removeItem(key));
+    return transact("readwrite", (table) => table.put(value, key));
+  },
+  setIfMissing: (key, value) =>
+    transact("readwrite", (table) => {
+      const request = table.get(key);
+      request.onsuccess = () => request.result ?? table.put(value, key);
+      return request;
+    }),
   removeItem: (key) => transact("readwrite", (table) => table.delete(key)),
   getAllKeys: () => transact("readonly", (table) => table.getAllKeys()),
 };

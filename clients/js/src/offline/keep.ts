@@ -1,14 +1,14 @@
 import type { Connection } from "../connection.js";
-import { asError, closedError, type FanlightError } from "../errors.js";
+import { asError, closedError, type FanlightError, nodeFull, overLimit } from "../errors.js";
 import type { ClientEvent } from "../events.js";
 import type { Keeper } from "../keeper.js";
+import { mayShow } from "../origin.js";
 import type { Item, Progress, Step } from "../records.js";
 import type { Statement } from "../requests.js";
 import type { Results } from "../results.js";
 import type { HeldRows } from "../rows.js";
 import { LiveQuery } from "../subscription.js";
 import { clearTimer, setTimer, type Timer } from "../time.js";
-import { ownerOf } from "./owner.js";
 import { applyPatch, summarize } from "./patch.js";
 import { isCurrent, resultOf, Saver, statementKey } from "./saver.js";
 import type { SavedResult, Shelf, Snapshot } from "./shelf.js";
@@ -17,6 +17,9 @@ import type { SavedResult, Shelf, Snapshot } from "./shelf.js";
 const restoreLimitMs = 3000;
 /** How long the application has, once it is served, to ask for what was restored before `keep` applies to that. */
 const claimWithinMs = 10_000;
+
+/** How a node words the limits that one query passes by itself. They share their code with those of a user. */
+const ownLimit = /^the (result|query|SQL) /;
 
 /** A query that nobody watches. It stays subscribed, since rows that fell behind the others could not be shown beside them. */
 class KeptQuery extends LiveQuery {
@@ -30,7 +33,7 @@ class KeptQuery extends LiveQuery {
   /** The application hears nothing of it. */
   override apply(item: Item, before: bigint): undefined {
     super.apply(item, before);
-    if (!isCurrent(this)) this.discard();
+    if (item.kind === "end" && item.error.code === nodeFull) this.discard();
   }
 
   discard(): void {
@@ -46,19 +49,14 @@ function fill(subscription: LiveQuery, { cursor, columns, rows }: SavedResult): 
   );
 }
 
-/**
- * Keeps a client's results between runs. Rows are shown or saved only under the security context that they were
- * computed for. A token proves nothing by being set: rows are its own after a node's accept and then a progress record.
- */
+/** Keeps a client's results between runs, each under the claims that it was computed for. */
 export class ResultKeeper implements Keeper {
   #restored: Promise<void> | undefined;
   readonly #saver: Saver;
-  /** By statement, the longest closed first. One that has no rows has ended. */
+  /** By statement, the longest closed first. Some may have ended. */
   readonly #kept = new Map<string, KeptQuery>();
-  /** The contexts of the latest token, of the last that a node accepted, and of the rows. */
-  #wanted: string | undefined;
-  #accepted: string | undefined;
-  #owner: string | undefined;
+  /** The highest id at the time when closed queries last had to go. */
+  #roomMadeAt = 0;
   #started = false;
   #stopped = false;
   #timer: Timer | undefined;
@@ -73,7 +71,8 @@ export class ResultKeeper implements Keeper {
     private readonly maxKept: number,
   ) {
     const current = () => [...this.#kept.values(), ...results.all.filter((one) => !(one instanceof KeptQuery))];
-    this.#saver = new Saver(results, shelf, () => [this.#settled ? this.#owner : undefined, current()], this.#report);
+    this.#saver = new Saver(results, shelf, current, this.#report);
+    shelf.open();
   }
 
   /** A `waitFor` may connect before any subscription. */
@@ -82,9 +81,8 @@ export class ResultKeeper implements Keeper {
     return this.#restored;
   }
 
-  /** Whether the rows are those of the latest token. */
   get #settled(): boolean {
-    return this.#owner !== undefined && this.#owner === this.#wanted;
+    return !this.#stopped && this.results.owned;
   }
 
   adopt(subscription: LiveQuery): boolean {
@@ -92,7 +90,7 @@ export class ResultKeeper implements Keeper {
     if (!this.#settled || subscription.after > 0n) return false;
     const key = statementKey(subscription);
     const kept = this.#kept.get(key);
-    if (kept?.held) {
+    if (kept && isCurrent(kept)) {
       this.#kept.delete(key);
       this.#handOver(kept, subscription);
       return true;
@@ -101,9 +99,8 @@ export class ResultKeeper implements Keeper {
     const twin =
       !this.connection.session && this.results.all.find((one) => isCurrent(one) && statementKey(one) === key);
     if (!twin) return false;
-    const result = resultOf(twin);
     this.results.request(subscription);
-    fill(subscription, { ...result, rows: result.rows.map((cells) => [...cells]) });
+    fill(subscription, resultOf(twin));
     return true;
   }
 
@@ -117,29 +114,21 @@ export class ResultKeeper implements Keeper {
     this.#trim();
   }
 
-  tokenChanged(): void {
-    const wanted = ownerOf(this.connection.tokens.token);
-    if (!this.#started || wanted === this.#wanted) return;
+  leaveClaims(): void {
     this.#saver.flush();
-    if (this.#wanted && this.results.patches.length > 0) this.results.setPatches([]);
-    this.#wanted = wanted;
     for (const key of this.#kept.keys()) this.#discard(key);
-    if (!this.results.place.history) {
-      this.#restore();
-    } else if (!this.connection.url) {
-      // No node is there to replace the rows.
-      this.#owner = undefined;
-      for (const subscription of this.results.all.filter(({ held }) => held)) {
-        this.results.remove(subscription);
-        subscription.restart();
-      }
-      this.results.notifyAll();
-    }
   }
 
-  accepted(): void {
-    this.#accepted = ownerOf(this.connection.tokens.judged);
-    if (this.#accepted !== this.#owner) this.#owner = undefined;
+  makeRoom(subscription: LiveQuery, { code, message }: FanlightError): boolean {
+    if (subscription instanceof KeptQuery || (code !== overLimit && code !== nodeFull)) return false;
+    if (ownLimit.test(message)) return false;
+    // One that was asked before the last ones went has yet to try the room that they left.
+    if (!subscription.held && subscription.id <= this.#roomMadeAt) return true;
+    const older = [...this.#kept.keys()].slice(0, Math.ceil(this.#kept.size / 2));
+    if (older.length === 0) return false;
+    for (const key of older) this.#discard(key);
+    this.#roomMadeAt = Math.max(...this.results.byID.keys());
+    return true;
   }
 
   /** A client that has only just lost its node gets a replay, and a summary would be wasted. */
@@ -155,7 +144,6 @@ export class ResultKeeper implements Keeper {
   advanced(record: Step | Progress): void {
     if (record.kind === "step") return;
     this.#stopped = false;
-    this.#owner = this.#accepted;
     this.#servedAt = Math.min(this.#servedAt, performance.now());
     this.#trim();
     this.#saver.plan();
@@ -163,7 +151,7 @@ export class ResultKeeper implements Keeper {
 
   /** It comes amid a step, so the other queries are saved without it only after that. */
   ended(): void {
-    if (!this.#settled) this.#erase();
+    this.#erase(this.#settled);
     this.#saver.plan();
     void Promise.resolve().then(this.#saver.flush);
   }
@@ -172,37 +160,36 @@ export class ResultKeeper implements Keeper {
     if (this.#stopped) return;
     this.#stopped = true;
     if (error.code === closedError().code) this.#saver.flush();
-    else this.#erase();
-    this.#saver.stop();
+    else this.#erase(false);
+    this.#saver.end();
     clearTimer(this.#timer);
-    this.#owner = undefined;
     for (const key of this.#kept.keys()) this.#discard(key);
   }
 
   readonly #report = (error: unknown): void => this.emit({ kind: "unsaved", error: asError(error) });
 
-  #erase(): void {
-    this.#saver.forget();
-    for (const owner of new Set([this.#owner, this.#wanted])) if (owner) this.shelf.erase(owner).catch(this.#report);
+  /** Erases what the user has saved under any claims, or under all but the present ones. */
+  #erase(sparePresent: boolean): void {
+    if (!sparePresent) this.#saver.forget();
+    this.shelf.erase(this.results.claims, sparePresent).catch(this.#report);
   }
 
   #start(): void {
     if (this.#started || this.#stopped) return;
     this.#started = true;
-    this.shelf.open();
-    this.tokenChanged();
+    this.restore();
     // A connection that runs asks for the token by itself, and reports a failure.
     this.#timer = setTimer(() => this.connection.running || this.connection.tokens.ensure().catch(() => {}), 0);
   }
 
-  #restore(): void {
-    const owner = this.#wanted;
-    if (!owner) return;
+  restore(): void {
+    const { claims, place } = this.results;
+    if (!this.#started || !claims || place.history) return;
     this.#restored = new Promise((resolve) => {
       const limit = setTimer(resolve, restoreLimitMs);
       void this.shelf
-        .load(owner)
-        .then((snapshot) => snapshot && this.#show(owner, snapshot))
+        .load(claims)
+        .then((snapshot) => snapshot && this.#show(snapshot))
         .catch(this.#report)
         .finally(() => {
           clearTimer(limit);
@@ -211,12 +198,12 @@ export class ResultKeeper implements Keeper {
     });
   }
 
-  #show(owner: string, snapshot: Snapshot): void {
+  #show(snapshot: Snapshot): void {
     const { results } = this;
-    if (this.#stopped || owner !== this.#wanted || results.place.history || this.connection.session) return;
+    const own = mayShow({ ...snapshot.place, claims: snapshot.claims }, results.claims);
+    if (this.#stopped || !own || results.place.history || this.connection.session) return;
     const waiting = results.all;
-    results.place = snapshot.place;
-    this.#owner = owner;
+    results.restore(snapshot.place);
     this.#restoredCount = snapshot.results.length;
     for (const result of snapshot.results) {
       const kept = new KeptQuery(results, result);
@@ -237,6 +224,7 @@ export class ResultKeeper implements Keeper {
     from.id = 0;
     byID.set(to.id, to);
     fill(to, resultOf(from));
+    if (to.held) to.held.origin = from.held!.origin;
   }
 
   #discard(key: string): void {
@@ -246,7 +234,7 @@ export class ResultKeeper implements Keeper {
 
   #trim(): void {
     const limit = this.maxKept + (performance.now() - this.#servedAt < claimWithinMs ? this.#restoredCount : 0);
-    for (const [key, { held }] of this.#kept) if (!held) this.#discard(key);
+    for (const [key, { id }] of this.#kept) if (!this.results.byID.has(id)) this.#discard(key);
     for (const key of this.#kept.keys()) if (this.#kept.size > limit) this.#discard(key);
   }
 }

@@ -8,7 +8,7 @@ import type { SavedResult, Shelf } from "./shelf.js";
 const saveEveryMs = 1000;
 /** After a slow save the next waits this many times as long. */
 const restFactor = 10;
-/** How often a position is saved that brought no change. */
+/** How often rows that have not changed are looked for in the store, and given a later position. */
 const placeEveryMs = 5000;
 /** A browser's signs that the page may never run again. */
 const leaveEvents = ["visibilitychange", "pagehide"];
@@ -34,34 +34,42 @@ export class Saver {
   #writes = 0;
   /** Until a node has been heard, the shelf may have newer rows than the client, from another tab. */
   #begun = false;
-  /** What the shelf has: its owner, and each result's cursor and rows by identity. */
+  /** What this tab last wrote: its claims, and each result's cursor and rows by identity. */
   #saved: unknown[] = [];
   #place: Place | undefined;
   #placeAt = -Infinity;
+  #heardAt = -Infinity;
 
-  /** `current` gives whose rows the client holds, if that is certain, and the subscriptions that have them. */
+  /** `current` gives the subscriptions, in the order in which to restore them. */
   constructor(
     private readonly results: Results,
     private readonly shelf: Shelf,
-    private readonly current: () => [owner: string | undefined, subscriptions: LiveQuery[]],
+    private readonly current: () => LiveQuery[],
     private readonly report: (error: unknown) => void,
   ) {}
 
   plan(): void {
     this.#begun = true;
+    this.#heardAt = performance.now();
     if (this.#timer) return;
     this.#timer = setTimer(this.#whenFree, Math.max(this.#notBefore - performance.now(), 0));
     for (const name of leaveEvents) globalThis.addEventListener?.(name, this.flush);
   }
 
-  readonly flush = (): void => this.#save(0);
+  readonly flush = (): void => this.#save(true);
 
   /** The shelf no longer has what was saved. */
   forget(): void {
     this.#saved = [];
   }
 
-  stop(): void {
+  /** Saves nothing more until the next `plan`. */
+  end(): void {
+    this.#begun = false;
+    this.#rest();
+  }
+
+  #rest(): void {
     clearTimer(this.#timer);
     this.#timer = undefined;
     for (const name of leaveEvents) globalThis.removeEventListener?.(name, this.flush);
@@ -70,22 +78,35 @@ export class Saver {
   /** A slow store gets no queue of snapshots. */
   readonly #whenFree = (): void => {
     if (this.#writes > 0) this.#timer = setTimer(this.#whenFree, saveEveryMs);
-    else this.#save(placeEveryMs);
+    else this.#save(false);
   };
 
-  #save(placeAfterMs: number): void {
-    this.stop();
-    const [owner, all] = this.current();
-    if (!owner || !this.#begun) return;
+  /** A save that may be the `last` has no time to look whether the store still has this tab's rows. */
+  #save(last: boolean): void {
+    this.#rest();
+    if (!this.results.owned || !this.#begun) return;
     const started = performance.now();
-    const { place } = this.results;
-    const distinct = [...new Map(all.filter(isCurrent).map((one) => [statementKey(one), one])).values()];
-    const state = [owner, place.history, ...distinct.flatMap(({ held }) => [held!.cursor, held!.share()])];
+    const { place, claims } = this.results;
+    const distinct = [
+      ...new Map(
+        this.current()
+          .filter(isCurrent)
+          .map((one) => [statementKey(one), one]),
+      ).values(),
+    ];
+    const state = [claims, place.history, ...distinct.flatMap(({ held }) => [held!.cursor, held!.share()])];
     const changed = state.length !== this.#saved.length || state.some((part, i) => part !== this.#saved[i]);
-    if (!changed && (place.position === this.#place?.position || started - this.#placeAt < placeAfterMs)) return;
-    const written = changed
-      ? this.shelf.save(owner, { place, results: distinct.map(resultOf) })
-      : this.shelf.advance(owner, place);
+    if (!changed && (last ? place.position === this.#place?.position : started - this.#placeAt < placeEveryMs)) return;
+    // Another tab may have saved later rows since this one last heard a node.
+    const mayReplace = started - this.#heardAt <= saveEveryMs;
+    const written =
+      changed || (last && mayReplace)
+        ? this.shelf.save({ claims, place, results: distinct.map(resultOf) })
+        : this.shelf.advance(claims, place).then((stands) => {
+            if (stands || !mayReplace) return;
+            this.forget();
+            this.flush();
+          });
     this.#saved = state;
     this.#place = place;
     this.#placeAt = started;

@@ -1,5 +1,7 @@
 import type { Cell } from "../bytes.js";
+import type { Claims } from "../claims.js";
 import { crc32 } from "../hash.js";
+import { ownerOf, userOf } from "../owner.js";
 import type { Column, Place } from "../records.js";
 import type { Statement } from "../requests.js";
 
@@ -9,6 +11,10 @@ export interface Store {
   setItem(key: string, value: string): unknown;
   removeItem(key: string): unknown;
   getAllKeys(): readonly string[] | Promise<readonly string[]>;
+  /** @internal Gives an era at once, if it can. A page that is being left has no time for a read. */
+  peek?(key: string): string | null | undefined;
+  /** @internal Looks and writes in one step, so that tabs which open an empty store together agree. */
+  setIfMissing?(key: string, value: string): unknown;
 }
 
 export interface SavedResult extends Statement {
@@ -19,6 +25,7 @@ export interface SavedResult extends Statement {
 
 /** Results that are all right at one place. */
 export interface Snapshot {
+  claims: Claims;
   place: Place;
   results: SavedResult[];
 }
@@ -42,12 +49,18 @@ const parsePlace = ([history, position, commitMicros]: [string, string, number])
  * One client's way to a store, which has three kinds of entry:
  *
  * - `rows/OWNER` is a whole snapshot behind its checksum. It is one entry, so no crash or other tab can leave two positions.
- * - `place/OWNER` says when that was last saved, and a later place at which the snapshot with that checksum still held.
+ * - `place/OWNER` says when and by which user that was last saved, and a later place at which the snapshot with that checksum still held.
  * - `era` changes when all is erased. Snapshots of another era do not count, and a shelf of another writes no more.
+ *   It is never empty, so a store that the browser has wiped is of no shelf's era. It begins with its sign-out's time, or 0.
  */
 export class Shelf {
   readonly #prefix: string;
   #era: string | undefined;
+  /** When the client was made, if the store failed then. */
+  #missedAt = Infinity;
+  /** The owners whose rows it has loaded or saved. */
+  readonly #used = new Set<string>();
+  #saves = 0;
   /** That of the last snapshot that was loaded or saved. */
   #checksum: number | undefined;
 
@@ -60,20 +73,28 @@ export class Shelf {
 
   /** Notes the era, so that a sign-out counts even before the client knows its user. A load reports a store that fails. */
   open(): void {
-    this.#inTurn(() => this.#inEra()).catch(() => {});
+    const at = Date.now();
+    void this.#inTurn(() =>
+      this.#inEra().catch(() => {
+        this.#missedAt = at;
+      }),
+    );
   }
 
   /** What is damaged, or of another format, counts as nothing. */
-  load(owner: string): Promise<Snapshot | undefined> {
+  load(claims: Claims): Promise<Snapshot | undefined> {
+    const owner = ownerOf(claims);
     return this.#inTurn(async () => {
-      if (!(await this.#inEra())) return undefined;
+      if (!owner || !(await this.#inEra())) return undefined;
       const [entry, later] = await Promise.all([this.#get(`rows/${owner}`), this.#getPlace(owner)]);
       const text = entry.slice(entry.indexOf(" ") + 1);
       if (!text || Number.parseInt(entry, 10) !== checksum(text)) return undefined;
       const saved = JSON.parse(text);
       if (saved.format !== format || saved.era !== this.#era) return undefined;
       this.#checksum = Number.parseInt(entry, 10);
+      this.#used.add(owner);
       return {
+        claims,
         place: parsePlace(later?.checksum === this.#checksum ? later.place : saved.place),
         results: saved.results.map((result: SavedResult) => ({ ...result, cursor: Uint8Array.from(result.cursor) })),
       };
@@ -81,37 +102,61 @@ export class Shelf {
   }
 
   /** It reads the snapshot before it returns. If that cannot be saved the earlier one goes, since it may hold revoked rows. */
-  save(owner: string, { place, results }: Snapshot): Promise<void> {
+  async save({ claims, place, results }: Snapshot): Promise<void> {
+    const owner = ownerOf(claims);
+    if (!owner) return;
+    this.#used.add(owner);
     const plain = results.map((result) => ({ ...result, cursor: [...result.cursor] }));
     const fields = `"format":${format},"place":${JSON.stringify(printPlace(place))},"results":${JSON.stringify(plain)}`;
-    return this.#write(owner, async () => {
+    const number = ++this.#saves;
+    const put = async () => {
+      if (number < this.#saves && this.store.peek) return; // A later one may have gone ahead.
       const text = `{"era":${JSON.stringify(this.#era)},${fields}}`;
       this.#checksum = checksum(text);
-      await this.store.setItem(`${this.#prefix}rows/${owner}`, `${this.#checksum} ${text}`);
-      await this.#setPlace(owner, place);
+      await Promise.all([
+        this.store.setItem(`${this.#prefix}rows/${owner}`, `${this.#checksum} ${text}`),
+        this.#setPlace(claims, place),
+      ]);
+    };
+    const atOnce = this.#era && this.store.peek?.(`${this.#prefix}era`) === this.#era ? put() : undefined;
+    atOnce?.catch(() => {}); // It is awaited in its turn.
+    await this.#write(owner, !!atOnce, async () => {
+      await (atOnce ?? put());
       await this.#evict(owner);
     });
   }
 
-  /** Says that the last snapshot still holds at a later place. */
-  advance(owner: string, place: Place): Promise<void> {
-    return this.#write(owner, () => this.#setPlace(owner, place));
+  /** Says that the last snapshot still holds at a later place, if the store still has that one. */
+  async advance(claims: Claims, place: Place): Promise<boolean> {
+    const owner = ownerOf(claims);
+    if (!owner) return true;
+    const saves = this.#saves;
+    let stands = false;
+    await this.#write(owner, false, async () => {
+      stands = Number.parseInt(await this.#get(`rows/${owner}`), 10) === this.#checksum;
+      if (stands && saves === this.#saves) await this.#setPlace(claims, place);
+    });
+    return stands;
   }
 
-  erase(owner: string): Promise<void> {
-    return this.#inTurn(() => this.#erase(owner));
+  /** Erases all that this client has used, and all that its user has saved in any run. */
+  erase(present: Claims, sparePresent: boolean): Promise<void> {
+    const [own, user] = [ownerOf(present), userOf(present)];
+    return this.#inTurn(async () => {
+      for (const owner of await this.#owners()) {
+        const goes =
+          owner === own ? !sparePresent : this.#used.has(owner) || (await this.#getPlace(owner))?.user === user;
+        if (goes) await this.#erase(owner);
+      }
+    });
   }
 
   clear(): Promise<void> {
     return this.#inTurn(async () => {
-      const newEra = () => this.store.setItem(`${this.#prefix}era`, `${Date.now()}${Math.random()}`);
-      const eraseAll = async () => {
-        for (const owner of await this.#owners()) await this.#erase(owner);
-      };
       // The first makes room in a full store. The second removes what another tab wrote meanwhile.
-      await eraseAll();
-      await newEra();
-      await eraseAll();
+      await this.#eraseAll();
+      await this.store.setItem(`${this.#prefix}era`, `${Date.now()} ${Math.random()}`);
+      await this.#eraseAll();
     });
   }
 
@@ -121,9 +166,10 @@ export class Shelf {
     return done;
   }
 
-  #write(owner: string, write: () => Promise<unknown>): Promise<void> {
+  #write(owner: string, begun: boolean, write: () => Promise<unknown>): Promise<void> {
     return this.#inTurn(async () => {
-      if (!(await this.#inEra())) return;
+      if (!begun && !(await this.#inEra()))
+        throw new Error("the storage was cleared: only a new client can save again");
       let stands = false;
       try {
         await write();
@@ -135,9 +181,21 @@ export class Shelf {
   }
 
   async #inEra(): Promise<boolean> {
-    const era = await this.#get("era");
-    this.#era ??= era;
-    return era === this.#era;
+    let era = await this.#get("era");
+    if (!era && this.#era === undefined) {
+      await this.#eraseAll(); // Nothing tells whether these were saved after a sign-out.
+      await this.store[this.store.setIfMissing ? "setIfMissing" : "setItem"]!(
+        `${this.#prefix}era`,
+        `0 ${Math.random()}`,
+      );
+      era = await this.#get("era");
+    }
+    this.#era ??= Number.parseInt(era.slice(0, 13), 10) > this.#missedAt ? "" : era;
+    return !!era && era === this.#era;
+  }
+
+  async #eraseAll(): Promise<void> {
+    for (const owner of await this.#owners()) await this.#erase(owner);
   }
 
   async #get(key: string): Promise<string> {
@@ -146,7 +204,7 @@ export class Shelf {
 
   async #getPlace(
     owner: string,
-  ): Promise<{ at: number; checksum: number; place: [string, string, number] } | undefined> {
+  ): Promise<{ at: number; user?: string; checksum: number; place: [string, string, number] } | undefined> {
     const text = await this.#get(`place/${owner}`);
     try {
       return JSON.parse(text);
@@ -155,9 +213,9 @@ export class Shelf {
     }
   }
 
-  async #setPlace(owner: string, place: Place): Promise<void> {
-    const entry = { at: Date.now(), checksum: this.#checksum, place: printPlace(place) };
-    await this.store.setItem(`${this.#prefix}place/${owner}`, JSON.stringify(entry));
+  async #setPlace(claims: Claims, place: Place): Promise<void> {
+    const entry = { at: Date.now(), user: userOf(claims), checksum: this.#checksum, place: printPlace(place) };
+    await this.store.setItem(`${this.#prefix}place/${ownerOf(claims)}`, JSON.stringify(entry));
   }
 
   async #erase(owner: string): Promise<void> {

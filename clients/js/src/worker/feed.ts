@@ -1,16 +1,20 @@
 import type { Client } from "../client.js";
 import { closedError, type FanlightError } from "../errors.js";
-import type { Position } from "../position.js";
+import { formatPosition, type Position } from "../position.js";
 import type { Compiled } from "../query.js";
-import type { Item } from "../records.js";
+import type { Item, Place } from "../records.js";
+import { HeldRows } from "../rows.js";
 import { type Change, LiveQuery } from "../subscription.js";
 import { parseCursor, printCursor } from "./cursor.js";
-import { type ChangedRow, keyPlaces, pairRows, type Version } from "./pair.js";
+import { type ChangedRow, keyPlaces, pairRows } from "./pair.js";
 
 /** This keeps the saved cursor of a quiet query within the nodes' history. */
 const idleCursorEveryMs = 10_000;
-/** A socket cannot be paused. So with this many changes waiting it is closed, and the rest is replayed later. */
-const maxWaiting = 500;
+/** A socket cannot be paused. So with about this much waiting it is closed, and the rest is replayed later. */
+const maxWaitingBytes = 64 << 20;
+/** What a step, a row or a cell takes besides its text. */
+const stepBytes = 400;
+const partBytes = 40;
 const closedCode = closedError().code;
 
 /** What one transaction did to a result. While none does, one with no changes comes every 10 seconds, for its cursor. */
@@ -27,34 +31,52 @@ export interface RowChanges<Row> {
   readonly cursor: string;
 }
 
-type Difference = Pick<RowChanges<unknown>, "reset" | "added" | "changed" | "removed">;
+/** A step that the loop has yet to see, or with no item only a later place. */
+interface Waiting {
+  item: Extract<Item, { kind: "reset" | "update" }> | undefined;
+  place: Place;
+  cursor: Uint8Array;
+  bytes: number;
+  next?: Waiting;
+}
 
-/** @internal The only subscription of its client. It queues what each step does to it. */
+function bytesOf(part: unknown): number {
+  if (typeof part === "string") return partBytes + part.length;
+  return Object.values(part ?? 0).reduce((sum: number, inner) => sum + bytesOf(inner), partBytes);
+}
+
+/**
+ * @internal The only subscription of its client. It follows the node with bare cells and queues the edits, which cost
+ * little however large the result is. The loop has a result of its own, which takes them as it asks.
+ */
 export class Feed extends LiveQuery {
-  readonly #waiting: RowChanges<unknown>[] = [];
+  #first: Waiting | undefined;
+  #last: Waiting | undefined;
+  #waitingBytes = 0;
   #queuedAt = performance.now();
   #paused = false;
+  #seen: HeldRows | undefined;
+  /** It stays though a new token starts the client again, which could only go on with a gap. */
+  #failure: Error | undefined;
 
   constructor(
     private readonly client: Client,
-    query: Compiled,
+    private readonly wanted: Compiled,
     from: string | null | undefined,
     private readonly key: readonly string[] | undefined,
   ) {
-    const rowMaker: Compiled["rowMaker"] = (columns, options) => {
-      keyPlaces(columns, key); // A key that the columns lack ends the subscription.
-      return query.rowMaker(columns, options);
-    };
-    super(client.results, { ...query, rowMaker }, 0n);
+    super(client.results, { ...wanted, rowMaker: () => () => null }, 0n);
     client.results.request(this);
     if (from) {
-      const { cursor, columns, rows, ...place } = parseCursor(query, from);
+      const { cursor, columns, rows, ...place } = parseCursor(wanted, from);
+      const item: Item = { kind: "reset", id: this.id, reason: "initial", cursor, columns, rows };
       client.results.place = place;
-      super.apply({ kind: "reset", id: this.id, reason: "initial", cursor, columns, rows }, 0n);
+      super.apply(item, 0n);
+      this.#take(item);
     }
     client.onEvent(({ kind }) => {
-      if (kind === "progress" && performance.now() - this.#queuedAt >= idleCursorEveryMs) this.#queue({});
-      if (this.#paused || this.#waiting.length < maxWaiting) return;
+      if (kind === "progress" && performance.now() - this.#queuedAt >= idleCursorEveryMs) this.#queue(undefined);
+      if (this.#paused || this.#waitingBytes < maxWaitingBytes) return;
       this.#paused = true;
       client.disconnect();
     });
@@ -65,14 +87,13 @@ export class Feed extends LiveQuery {
   /** An error comes after the changes before it, unless the application has closed the feed. */
   async next(): Promise<RowChanges<unknown>> {
     for (;;) {
-      const { state, error } = this.result;
-      const closed = (error as FanlightError | undefined)?.code === closedCode;
-      if (state === "error" && (closed || this.#waiting.length === 0)) throw error;
-      if (this.#paused && this.#waiting.length <= maxWaiting / 2) {
+      const failure = this.#failure as FanlightError | undefined;
+      if (failure && (failure.code === closedCode || !this.#first)) throw failure;
+      if (this.#paused && this.#waitingBytes <= maxWaitingBytes / 2) {
         this.#paused = false;
         this.client.reconnect();
       }
-      if (this.#waiting.length > 0) return this.#waiting.shift()!;
+      if (this.#first) return this.#deliver(this.#first);
       await new Promise<void>((resolve) => {
         this.onTouch = resolve;
       });
@@ -80,43 +101,63 @@ export class Feed extends LiveQuery {
   }
 
   override apply(item: Item, before: bigint): Change | undefined {
-    if (item.kind !== "update") {
-      const change = super.apply(item, before);
-      if (change?.kind === "reset") this.#queue({ reset: change.reason, added: this.held!.share() });
-      return change;
-    }
-    const { cells, rows, columns } = this.held!;
-    const gone: Version[] = [];
-    const come: Version[] = [];
-    for (const edit of item.edits) {
-      if (edit.kind !== "insert") gone.push({ cells: cells[edit.from]!, row: rows[edit.from] });
-      // Earlier cursors still need the cells as they were.
-      if (edit.kind === "change") cells[edit.from] = [...cells[edit.from]!];
-      const change = super.apply({ ...item, edits: [edit] }, before);
-      if (change?.kind === "end") return change;
-      if (edit.kind !== "remove") come.push({ cells: cells[edit.to]!, row: rows[edit.to] });
-    }
-    this.#queue(pairRows(gone, come, keyPlaces(columns, this.key)));
-    return { subscription: this, kind: "update" };
+    const change = super.apply(item, before);
+    if (item.kind === "reset") this.#queue({ ...item, reason: change!.reason! });
+    if (item.kind === "update") this.#queue(item);
+    return change;
   }
 
-  #queue({ reset, added = [], changed = [], removed = [] }: Partial<Difference>): void {
-    const { held, query } = this;
+  override drop(error: Error | undefined): void {
+    super.drop(error);
+    this.#failure = error ?? this.#failure;
+  }
+
+  /** Its rows are on no screen, and a node judges its cursor. */
+  override disown(): void {}
+
+  #queue(item: Waiting["item"]): void {
     const { place } = this.client.results;
-    if (!held || this.lacks(place.position)) return;
-    const saved = { ...place, cursor: held.cursor, columns: [...held.columns], rows: [...held.cells] };
+    if (this.#failure || !this.held || this.lacks(place.position)) return;
+    const waiting: Waiting = { item, place, cursor: this.held.cursor, bytes: stepBytes + bytesOf(item) };
+    if (this.#first) this.#last!.next = waiting;
+    else this.#first = waiting;
+    this.#last = waiting;
+    this.#waitingBytes += waiting.bytes;
     this.#queuedAt = performance.now();
-    this.#waiting.push({
-      reset,
-      added,
-      changed,
-      removed,
-      rows: held.share(),
-      position: this.position,
-      get cursor() {
-        return printCursor(query, saved);
-      },
-    });
     this.onTouch?.();
+  }
+
+  #deliver({ item, place, cursor, bytes, next }: Waiting): RowChanges<unknown> {
+    this.#first = next;
+    this.#waitingBytes -= bytes;
+    const difference = this.#take(item);
+    const { wanted } = this;
+    const seen = this.#seen!;
+    const saved = { ...place, cursor, columns: [...seen.columns], rows: [...seen.cells] };
+    return {
+      reset: undefined,
+      added: [],
+      changed: [],
+      removed: [],
+      ...difference,
+      rows: seen.share(),
+      position: formatPosition(place.position),
+      get cursor() {
+        return printCursor(wanted, saved);
+      },
+    };
+  }
+
+  /** Moves the loop's result on. It throws if the columns lack the key, or if the application's parser does. */
+  #take(item: Waiting["item"]): Partial<RowChanges<unknown>> {
+    const { origin, options } = this.client.results;
+    if (!item) return {};
+    const key = keyPlaces(item.kind === "reset" ? item.columns : this.#seen!.columns, this.key);
+    if (item.kind === "update") {
+      const { gone, come } = this.#seen!.apply(item.edits, origin);
+      return pairRows(gone, come, key);
+    }
+    this.#seen = new HeldRows(item, this.wanted.rowMaker(item.columns, options), this.#seen, origin);
+    return { reset: item.reason, added: this.#seen.share() };
   }
 }

@@ -125,6 +125,15 @@ func (b *Batch) seal() {
 	}
 }
 
+// MarkFrom gives the mark of the first entry at or after a position, which must not be past Last.
+func (b *Batch) MarkFrom(position lsn.Position) Mark {
+	mark := b.Prev
+	for i := 0; mark.Position < position; i++ {
+		mark = mark.next(b.Items[i])
+	}
+	return mark
+}
+
 // After returns the part of the batch that continues a chain from head, which must be before Last.
 // Two readers batch the same commits differently, so head may lie inside the batch.
 func (b *Batch) After(head Mark) (*Batch, error) {

@@ -20,6 +20,9 @@ type feed struct {
 	linked bool
 	// partial is set while a large batch is arriving.
 	partial bool
+	// fetched counts a checkpoint's bytes, of which the first came at fetchedFrom.
+	fetched     int64
+	fetchedFrom time.Duration
 
 	// vouches are from the upstream, for positions that have not arrived.
 	vouches   []chain.Proof
@@ -105,7 +108,7 @@ func (m *Member) Installed(id uint64, head chain.Mark) bool {
 		return false
 	}
 	m.hold(m.feed.History, head)
-	m.relay.patience, m.spare = 0, 0
+	m.relay.patience, m.relay.rates, m.spare = 0, nil, 0
 	if m.feed.Kind == Copy {
 		m.reader.created = 0
 	}

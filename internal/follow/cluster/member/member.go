@@ -185,6 +185,9 @@ type View struct {
 	Stalled bool `json:"stalled,omitempty"`
 	// Unbacked is set on a reader whose peers have all been unable to stand by for some seconds.
 	Unbacked bool `json:"unbacked,omitempty"`
+	// Awaited lists the absent nodes that may have the log which this reader lacks. After CopyIn it does without them.
+	Awaited []string      `json:"awaited,omitempty"`
+	CopyIn  time.Duration `json:"-"`
 	// Only the reader knows Roster and Confirmed.
 	Roster    []string     `json:"roster,omitempty"`
 	Confirmed lsn.Position `json:"confirmed,omitempty"`
@@ -213,6 +216,12 @@ func (m *Member) View() View {
 	}
 	if r := m.reader; r != nil {
 		view.Roster, view.Confirmed = r.lease.Roster, r.confirmed
+		if r.copyAt > m.awake {
+			view.CopyIn = r.copyAt - m.awake
+			view.Awaited = slices.DeleteFunc(slices.Clone(r.lease.Roster), func(address string) bool {
+				return address == m.address || m.live(m.peer(address))
+			})
+		}
 		if m.awake-r.renewedAt < reportAfter {
 			view.Role, view.Reader, view.Unbacked = RoleReader, m.address, m.awake-r.backedAt > reportAfter
 		}

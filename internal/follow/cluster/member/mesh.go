@@ -24,6 +24,9 @@ type Status struct {
 	// Timeline is the part of it that release 0.2.0 sends and reads.
 	Record   lsn.Timeline
 	Timeline lsn.FlatTimeline
+	// OptionsNumber and Options pass in the same way. The second is sent only while some peer lacks it.
+	OptionsNumber int64
+	Options       string
 
 	History lsn.History
 	Head    lsn.Position

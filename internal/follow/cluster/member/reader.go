@@ -36,6 +36,8 @@ type reader struct {
 	confirmed lsn.Position
 	// workingAt is when the slot was last being read, and hopefulAt when somebody last had the data.
 	workingAt, hopefulAt time.Duration
+	// copyAt is when it will give up on a longer log and copy the tables, or zero if it awaits none.
+	copyAt time.Duration
 	// readAt is when the slot last gave a commit, or a reason to be opened again.
 	readAt time.Duration
 
@@ -163,6 +165,7 @@ func (m *Member) streamEnded(err error) {
 func (m *Member) leadFeed() {
 	r := m.reader
 	history := r.lease.History
+	r.copyAt = 0
 	switch {
 	case history == 0 || history == m.forked:
 		m.newHistory()
@@ -255,6 +258,7 @@ func (m *Member) recoverHistory() {
 			m.logger.Warn("no node can continue the history, so the tables will be copied again")
 			m.newHistory()
 		} else if waited > settleFor {
+			r.copyAt = r.hopefulAt + limit
 			m.complain("waiting for a node with a longer log, before copying the tables again", "roster", r.lease.Roster, "left", (limit - waited).Round(time.Second))
 		}
 	case replaceable && m.history != r.lease.History:

@@ -20,6 +20,8 @@ type relay struct {
 	behindAt time.Duration
 	// suppliedAt is when this node last had no need of a checkpoint.
 	suppliedAt time.Duration
+	// rates has the bytes a second of each peer that was left for sending a checkpoint slowly.
+	rates map[string]float64
 }
 
 // wantedHistory is the history to be on. A node gives up its own only on the primary's word.
@@ -99,6 +101,8 @@ func (m *Member) follow() {
 			m.relay.patience.grow()
 			m.shun(m.feed.Peer, transferFor+shunFor)
 			m.start(Feed{})
+		} else {
+			m.leaveSlowSource()
 		}
 	case m.forked != 0 && m.forked == m.wantedHistory():
 		if m.feed.Kind != NoFeed {
@@ -169,9 +173,7 @@ func (m *Member) quietLimit(upstream *peer, timeout time.Duration) time.Duration
 
 // fetch takes a checkpoint if a peer has what this node lacks, and no log reaches back far enough.
 func (m *Member) fetch() {
-	sources := m.livePeers(func(p *peer) bool {
-		return m.hasHistory(p) && (p.History != m.history || p.Head > m.head.Position)
-	})
+	sources := m.fastest(m.sources())
 	if len(sources) == 0 || m.current == 0 {
 		if len(sources) == 0 && m.spare != 0 && m.spare == m.wantedHistory() {
 			m.reopen()

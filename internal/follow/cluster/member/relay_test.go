@@ -40,3 +40,31 @@ func TestASlowNodeSeldomChangesItsUpstream(t *testing.T) {
 		t.Errorf("it followed %d upstreams in a minute, want a few", host.feeds)
 	}
 }
+
+func TestAFetchSettlesOnAPeerThatIsNotMuchSlowerThanAnother(t *testing.T) {
+	for want, rates := range map[string]map[string]int{
+		"reader": {"reader": 50 << 20, "b": 100 << 10, "c": 200 << 10},
+		"b":      {"reader": 10 << 10, "b": 100 << 10, "c": 20 << 10},
+	} {
+		host := &feedCounter{}
+		m := New(Config{Address: "new", Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}, host)
+		m.database, m.current = 1, 1
+		for now := TickEvery; now < 2*time.Minute; now += TickEvery {
+			for _, address := range []string{"reader", "b", "c"} {
+				status := Status{From: address, Incarnation: 1, Stamp: now, Database: 1, History: 1, Head: lsn.Position(now), For: m.incarnation, Echo: now}
+				if address == "reader" {
+					status.Term, status.Leading, status.Parent = 1, true, "b"
+				}
+				m.Receive(now, status)
+			}
+			if m.feed.Kind == Fetch {
+				m.Receiving(m.feed.ID)
+				m.Fetched(m.feed.ID, rates[m.feed.Peer]/int(time.Second/TickEvery))
+			}
+			m.Tick(now)
+		}
+		if m.feed.Peer != want || host.feeds > 7 {
+			t.Errorf("after %d changes it fetches from %s, want %s", host.feeds, m.feed.Peer, want)
+		}
+	}
+}

@@ -28,6 +28,8 @@ const (
 	leaseFor     = 900 * time.Millisecond
 	goneLeaseFor = 150 * time.Millisecond
 	longWorkFor  = 10 * time.Second
+	// applyingFor is how long after a large transaction the reader may still stall on its rows.
+	applyingFor = 1800 * time.Millisecond
 	// A reader has stopped when it has been silent for stoppedAfter, and for twice as long as it has been
 	// lately. A silence is forgotten in forgetSilence times its length.
 	stoppedAfter  = 300 * time.Millisecond

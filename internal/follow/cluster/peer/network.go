@@ -52,6 +52,8 @@ type Request struct {
 	History  lsn.History
 	After    lsn.Position
 	Question []byte
+	// Format is the newest of a checkpoint that the asker reads. Releases before 0.3.0 send none.
+	Format int
 }
 
 // Handler is the node behind a Network. Its methods are called concurrently.

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/spool"
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
@@ -25,7 +26,8 @@ type Applier struct {
 	bytes   int
 }
 
-const spillBytes = 16 << 20
+// A change counts changeBytes beside its row.
+const spillBytes, changeBytes = 16 << 20, 128
 
 func (a *Applier) reset() {
 	clear(a.commits)
@@ -35,8 +37,9 @@ func (a *Applier) reset() {
 func (a *Applier) add(commit entry.Commit) {
 	a.commits = append(a.commits, commit)
 	for i := range commit.Changes {
-		a.bytes += len(commit.Changes[i].New)
+		a.bytes += changeBytes + max(len(commit.Changes[i].Old), len(commit.Changes[i].New))
 	}
+	a.bytes += commit.UnlistedBytes
 }
 
 // Apply applies batches that continue from the head of the tables, and gives the commits that were not
@@ -56,10 +59,14 @@ func (a *Applier) Apply(tables *store.Store, batches []*chain.Batch) ([]entry.Co
 }
 
 func (a *Applier) apply(tables *store.Store, batch *chain.Batch) error {
-	if head := tables.Head(); batch.Prev.Position != head {
+	head, applied := tables.Head(), 0
+	if batch.Prev.Position != head { // A checkpoint may be amid a batch.
+		applied = 1 + slices.IndexFunc(batch.Items, func(item chain.Item) bool { return item.Position == head })
+	}
+	if batch.Prev.Position != head && applied == 0 {
 		return fmt.Errorf("they are at %s, and it continues from %s", head, batch.Prev.Position)
 	}
-	if len(batch.Parts) > 0 && entry.Joinable(batch.Parts) {
+	if applied == 0 && len(batch.Parts) > 0 && entry.Joinable(batch.Parts) {
 		tables.FetchParts(batch.Parts)
 		tables.Stage(batch.Parts) // The last ones come with their commit.
 	}
@@ -68,6 +75,7 @@ func (a *Applier) apply(tables *store.Store, batch *chain.Batch) error {
 	if err != nil {
 		return err
 	}
+	entries = entries[applied:]
 	tables.Fetch(entries)
 	for i, e := range entries {
 		if i%store.PrefetchEntries == 0 {

@@ -24,6 +24,8 @@ type note struct {
 	Mark    chain.Mark
 	// Purged is the position up to which the log is not kept, because it has rows of a table that is gone.
 	Purged lsn.Position
+	// Removed is the last commit at which a table went. If it is past Purged, a purge is still to come.
+	Removed lsn.Position `json:",omitzero"`
 }
 
 func readNote(from image.Image) (n note, catalog []byte, err error) {
@@ -95,7 +97,11 @@ func (r *Replica) Send(peer io.Writer) error {
 	base := r.base
 	r.demand.note(base)
 	r.mu.Unlock()
-	stillSending := Progress(func(int) error { r.demand.note(base); return nil })
+	stillSending := Progress(func(int) error {
+		r.demand.note(base)
+		r.sent.Store(true)
+		return nil
+	})
 	if err := (label{Format: format, History: r.history}).write(peer); err != nil {
 		return err
 	}
@@ -137,24 +143,40 @@ func (r *Replica) Maintain(tables *store.Store, progress Progress) (wrote bool, 
 	target, due := r.nextBase(tables)
 	purged := r.purgeThrough(tables)
 	if purged > r.purged {
-		target, due = max(target, purged), true
+		target, due = max(target, purged, r.base), true
 	}
 	if due {
-		if wrote, err = r.checkpoint(tables, target, purged, progress); err != nil {
+		if wrote, err = r.checkpoint(tables, target, purged, progress); errors.Is(err, store.ErrKeyTaken) {
+			return false, fmt.Errorf("%w: %w", ErrDiverged, err)
+		} else if err != nil {
 			return false, asCorrupt(err)
 		}
 	}
 	if _, err := tables.Tend(r.image, progress); err != nil {
 		return wrote, asCorrupt(err)
 	}
-	// The log before the checkpoint is for peers that are behind, or still receiving the last one.
-	unneeded := min(r.purged, r.demand.round())
-	err = r.log.Trim(min(r.base, max(unneeded, r.log.Within(r.options.MaxLogBytes))))
+	err = r.log.Trim(r.unneeded())
 	start, _ := r.log.Bounds()
 	if large := r.large.Load(); large != nil && large.Last.Position <= start {
 		r.large.Store(nil) // It would keep its segment on the disk.
 	}
 	return wrote, err
+}
+
+// unneeded gives the end of the log that can go. What is before the checkpoint is for peers that are behind, or still
+// receiving the last one.
+//
+// For the latter, the log may pass its bound by up to the checkpoint's size. A link that is quick enough to ever
+// catch up has brought that by then.
+func (r *Replica) unneeded() lsn.Position {
+	limit, wanted := r.options.MaxLogBytes, r.demand.round()
+	end := r.log.Within(limit)
+	if wanted > r.base {
+		r.sent.Store(false)
+	} else if wanted < end && r.sent.Load() {
+		end = max(wanted, r.log.Within(max(limit, limit/2+r.image.Bytes())))
+	}
+	return min(r.base, max(end, min(r.purged, wanted)))
 }
 
 // nextBase aims at the oldest version of the tables, so that replaying the log from there
@@ -176,8 +198,8 @@ func (r *Replica) nextBase(tables *store.Store) (target lsn.Position, due bool) 
 // from there. Such a table may have been left out to keep it off the disks. The
 // log is cut for one at a time, so a run of migrations costs at most one checkpoint for each history's length.
 func (r *Replica) purgeThrough(tables *store.Store) lsn.Position {
-	if r.purging <= r.purged {
-		r.purging = tables.LastRemoval()
+	if r.removed = max(r.removed, tables.LastRemoval(), lsn.Position(r.expired.Load())); r.purging <= r.purged {
+		r.purging = r.removed
 	}
 	if r.purging > r.purged {
 		if end, cut := r.log.Cut(r.purging); cut && end <= tables.Retained() {
@@ -187,8 +209,23 @@ func (r *Replica) purgeThrough(tables *store.Store) lsn.Position {
 	return r.purged
 }
 
-// checkpoint saves the tables as of the end of the batch that holds target. If they have moved on
-// meanwhile, or are in the middle of that batch, it leaves the work to the next call.
+// markFrom gives that of the first commit from a position on, which is at least the base. The base's own batch may have been trimmed.
+func (r *Replica) markFrom(position lsn.Position) (chain.Mark, error) {
+	if position == r.base {
+		n, _, err := readNote(r.image)
+		return n.Mark, err
+	}
+	reader := r.log.Read(position - 1)
+	defer reader.Close()
+	batch, err := r.readBatch(reader)
+	if err != nil {
+		return chain.Mark{}, err
+	}
+	return batch.MarkFrom(position), nil
+}
+
+// checkpoint saves the tables as of the first commit from target on. That may be amid a batch, whose changes need not
+// fit in memory together. If the tables have moved on meanwhile, it leaves the work to the next call.
 func (r *Replica) checkpoint(tables *store.Store, target, purged lsn.Position, progress Progress) (bool, error) {
 	pin, err := tables.Pin(target)
 	if errors.Is(err, store.ErrTooOld) {
@@ -198,14 +235,11 @@ func (r *Replica) checkpoint(tables *store.Store, target, purged lsn.Position, p
 		return false, err
 	}
 	defer pin.Release()
-	reader := r.log.Read(target - 1)
-	defer reader.Close()
-	batch, err := r.readBatch(reader)
-	if err != nil || batch.Last.Position > tables.Head() {
+	mark, err := r.markFrom(target)
+	if err != nil || mark.Position > tables.Head() {
 		return false, err
 	}
-	mark := batch.Last
-	if err := (note{History: r.history, Mark: mark, Purged: purged}).save(pin.At(mark.Position), r.image, progress); err != nil {
+	if err := (note{History: r.history, Mark: mark, Purged: purged, Removed: max(r.removed, tables.LastRemoval())}).save(pin.At(mark.Position), r.image, progress); err != nil {
 		return false, err
 	}
 	r.mu.Lock()

@@ -219,3 +219,21 @@ func TestAnOldImageBesideANewLogIsDamage(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestADirectoryOfFormat3KeepsItsRowsAndIsRelabelled(t *testing.T) {
+	t.Parallel()
+	earlier := withLog(t)
+	l, err := readLabel(earlier)
+	l.Format = 3
+	testkit.Check(t, errors.Join(err, changelog.WriteFile(earlier, labelName, l.write)))
+	open := func(disk vfs.Dir) (*Replica, error) { return Open(disk, smallLog) }
+	cutEverywhere(t, earlier, open, func(disk vfs.Dir) {
+		r, err := open(disk)
+		testkit.Check(t, err)
+		defer r.Close()
+		checkRows(t, r, 4)
+		if l, err := readLabel(disk); err != nil || l.Format != format {
+			t.Errorf("its label is %+v: %v", l, err)
+		}
+	})
+}

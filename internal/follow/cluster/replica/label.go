@@ -21,12 +21,16 @@ const (
 	// arrivingName holds a new image's label until the old replica is gone.
 	arrivingName = "arriving"
 	// format rises whenever earlier releases could not read a checkpoint, on disk or from a peer.
-	format = 3
+	// An image of format 3 is also one of format 4.
+	format = 4
 
 	// A directory has room for two images, so that it keeps its own while a peer's arrives.
 	imagePrefix             = "image-"
 	firstImage, secondImage = imagePrefix + "a-", imagePrefix + "b-"
 )
+
+// Format is that of the checkpoints which this release sends.
+const Format = format
 
 // ErrOutdated says that a replica is from before release 0.2.0. It may hold wrong rows, so it counts as none.
 var ErrOutdated = errors.New("the copy of the tables is from an earlier release")

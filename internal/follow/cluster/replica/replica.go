@@ -56,9 +56,13 @@ type Replica struct {
 	// than a peer waits, which then gets it at once when it asks again.
 	large  atomic.Pointer[chain.Batch]
 	demand demand
+	// sent is set from a Send until peers no longer need the log before the checkpoint.
+	sent atomic.Bool
+	// expired is the last position that Erase was given.
+	expired atomic.Uint64
 
-	// These belong to Maintain. purged is as in the note, and purging is the removal that is next to be purged.
-	purged, purging lsn.Position
+	// These belong to Maintain. purged and removed are as in the note, and purging is the removal that is next to be purged.
+	purged, removed, purging lsn.Position
 	// shelved belongs to Sync. It is the last batch in the tail that keeps a spool, and the syncs since it came.
 	shelved struct {
 		position lsn.Position
@@ -73,6 +77,7 @@ type Replica struct {
 	unsynced                 int
 	tailBytes, unsyncedBytes int64
 	ahead                    ahead
+	unpacked                 unpacked
 	grown                    chan struct{}
 	base                     lsn.Position // of the checkpoint
 	// huge is the last batch that would take much of the log's bound by itself.
@@ -88,6 +93,10 @@ func Open(dir vfs.Dir, options Options) (*Replica, error) {
 	l, err := tidy(dir)
 	if err == nil && l.Format == streamFormat {
 		l, err = migrate(dir, options)
+	}
+	if err == nil && l.Format < format { // The earlier release would misread what this one adds.
+		l.Format = format
+		err = changelog.WriteFile(dir, labelName, l.write)
 	}
 	if err != nil {
 		return nil, asCorrupt(err)
@@ -115,7 +124,7 @@ func openWith(dir vfs.Dir, options Options, opened image.Image) (*Replica, error
 	}
 	r := &Replica{
 		dir: dir, options: options, history: note.History, image: opened, log: log,
-		head: note.Mark, catalog: catalog, base: base, purged: note.Purged, grown: make(chan struct{}),
+		head: note.Mark, catalog: catalog, base: base, purged: note.Purged, removed: note.Removed, grown: make(chan struct{}),
 	}
 	if err := r.recover(); err != nil {
 		log.Close()
@@ -137,7 +146,10 @@ func (r *Replica) recover() error {
 		if err != nil {
 			return err
 		}
-		if batch.Prev != r.head {
+		if r.head.Position == r.base {
+			batch, err = batch.After(r.head)
+		}
+		if err != nil || batch.Prev != r.head {
 			return fmt.Errorf("%w: the log does not continue from %s", changelog.ErrCorrupt, r.head.Position)
 		}
 		r.advance(batch)
@@ -202,6 +214,7 @@ func (r *Replica) Append(batch *chain.Batch) {
 	r.tailBytes += int64(batch.Bytes())
 	r.unsyncedBytes += int64(batch.Bytes())
 	r.ahead.drop(batch)
+	r.unpacked.add(batch.Parts)
 	r.wake()
 }
 

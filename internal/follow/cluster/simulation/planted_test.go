@@ -33,7 +33,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"believes a vouch meant for an earlier process", "../member/mesh.go", "status.For != m.incarnation", "status.For == 0"},
 	{"joins batches by position alone", "../chain/batch.go", "if b.Prev == head {\n\t\treturn b, nil", "if b.Prev.Position == head.Position {\n\t\tb.Prev = head\n\t\treturn b, nil"},
 	{"forgets a change of catalog", "../replica/replica.go", "len(batch.Catalog) > 0", "false"},
-	{"trims past the checkpoint", "../replica/checkpoint.go", "min(r.base, max(unneeded, r.log.Within(r.options.MaxLogBytes)))", "max(0*unneeded, r.log.Within(r.options.MaxLogBytes/8))"},
+	{"trims past the checkpoint", "../replica/checkpoint.go", "min(r.base, max(end, min(r.purged, wanted)))", "max(0*end, r.log.Within(r.options.MaxLogBytes/8))"},
 	{"does not sync the log", "../../changelog/log.go", "l.failure = l.file.Sync()", "l.failure = nil"},
 	{"renames a checkpoint before syncing it", "../../changelog/file.go", "if err := file.Sync(); err != nil", "if err := error(nil); err != nil"},
 	{"resumes across histories", "../../../live/engine/resume.go", "case from.History != ep.history:", "case false:"},

@@ -33,8 +33,13 @@ type Server struct {
 	Run uint64
 	// Streams is set for a standby that is receiving a log.
 	Streams bool
-	// Fork is where the server's history left the recorded timeline. It is needed only if [NeedsFork] says so.
-	Fork lsn.Position
+	// Refuses is set for an Unreachable server that is up, and turns the login away.
+	Refuses bool
+	// Position is how far a Writable server's log went.
+	Position lsn.Position
+	// Fork is where the server's history left the recorded timeline. StoppedAt is where a shutdown's checkpoint is, if
+	// that is the last record before. They are needed only if [NeedsFork] says so.
+	Fork, StoppedAt lsn.Position
 }
 
 // Errors of Choose.
@@ -53,12 +58,14 @@ type Rule struct {
 // Choose takes an answer for each of the Hosts. It gives the server to follow, and the next record even with an error.
 //
 // That server is the only one that takes writes, apart from those that the operator has ruled out. No other host that was
-// seen to take writes may be unaccounted for. And one of these holds:
+// seen to take writes may be unaccounted for, nor one that refuses the login. And one of these holds:
 //   - Every other host is its standby.
 //   - It is the recorded server, which it may be by [Rule.Name].
 //   - The recorded server ended the stream in order, and this one's timeline forks past that end.
+//   - This one's timeline forks at a shutdown of the recorded server, which no node has seen take writes since.
 //   - The rule is Fenced, and this one's timeline is later than the recorded one.
 func (r Rule) Choose(known lsn.Timeline, seen []Server) (Server, lsn.Timeline, error) {
+	known = noteAnswers(known, seen)
 	all := writers(known, seen)
 	if len(all) == 0 {
 		return Server{}, known, ErrNoWriter
@@ -80,12 +87,15 @@ func (r Rule) Choose(known lsn.Timeline, seen []Server) (Server, lsn.Timeline, e
 	}
 	only := candidates[0]
 	rivals := slices.DeleteFunc(r.rivals(known), func(host string) bool { return leadsTo(seen, host, only) })
+	unknown := slices.DeleteFunc(refusing(seen), func(host string) bool { return r.Fenced || slices.Contains(known.Excused, host) })
 	switch {
 	case len(rivals) > 0:
 		return Server{}, known, undecided(candidates, "%s takes writes, and so did %s", only.Host, strings.Join(rivals, " and "))
+	case len(unknown) > 0:
+		return Server{}, known, undecided(candidates, "%s takes writes, but the primary may be %s, where the login is refused", only.Host, strings.Join(unknown, " or "))
 	case isRecorded(known, only):
 		return only, known, nil
-	case NeedsFork(known, only) && only.Fork >= known.EndedAt, r.Fenced && (known.Number == 0 || isLater(known, only)):
+	case succeeds(known, only), r.Fenced && (known.Number == 0 || isLater(known, only)):
 		return only, moved(known, only, known.Former), nil
 	}
 	return Server{}, known, undecided(candidates, "%s takes writes, but the primary may be %s", only.Host, strings.Join(unexplained(known, only, seen), " or "))
@@ -98,7 +108,19 @@ func (r Rule) Holds(known lsn.Timeline, chosen Server) bool {
 
 // NeedsFork reports whether Choose will look at a server's Fork.
 func NeedsFork(known lsn.Timeline, s Server) bool {
-	return known.EndedAt != 0 && s.State == Writable && isLater(known, s)
+	return (known.EndedAt != 0 || known.SeenAt != 0) && s.State == Writable && isLater(known, s)
+}
+
+// succeeds reports whether the recorded server stopped cleanly, and this one has all of its log.
+func succeeds(known lsn.Timeline, s Server) bool {
+	if !NeedsFork(known, s) || s.Fork < known.EndedAt {
+		return false
+	}
+	return known.EndedAt != 0 || s.StoppedAt >= known.SeenAt
+}
+
+func refusing(seen []Server) []string {
+	return hostsOf(slices.DeleteFunc(slices.Clone(seen), func(s Server) bool { return !s.Refuses }))
 }
 
 // rivals leaves out those that are no longer listed.

@@ -28,6 +28,10 @@ func restarted(s Server) Server { s.Run += 1000; return s }
 
 func alias(s Server, host string) Server { s.Host = host; return s }
 
+func stopped(s Server, at lsn.Position) Server { s.Fork, s.StoppedAt = at+120, at; return s }
+
+func refuser(host string) Server { return Server{Host: host, Refuses: true} }
+
 func down(host string) Server { return Server{Host: host} }
 
 func TestChoose(t *testing.T) {
@@ -37,6 +41,8 @@ func TestChoose(t *testing.T) {
 	atA := lsn.Timeline{Epoch: 1, Host: "a", Branch: on(1)}
 	atB := lsn.Timeline{Epoch: 2, Host: "b", Branch: on(2)}
 	ended := Ended(atA, a1, 500)
+	seenAt400 := atA
+	seenAt400.SeenAt = 400
 	rivalled := atA
 	rivalled.Rivals = []string{"b"}
 	endedRivalled := Ended(rivalled, a1, 500)
@@ -79,6 +85,12 @@ func TestChoose(t *testing.T) {
 		"the same, at a first start":                 {none, seen{idle(standby("a", on(1))), b2}, "?b", "b"},
 		"a third host is down beside that standby":   {atA, seen{standby("a", on(2)), b2, down("c")}, "?b", "b"},
 		"a switchover":                               {ended, seen{down("a"), forked(b2, 500), down("c")}, "b", ""},
+		"a switchover that no stream saw":            {seenAt400, seen{down("a"), stopped(b2, 400)}, "b", ""},
+		"a fork at an earlier shutdown":              {seenAt400, seen{down("a"), stopped(b2, 392)}, "?b", "b"},
+		"a fork at no shutdown":                      {seenAt400, seen{down("a"), forked(b2, 600)}, "?b", "b"},
+		"a host refuses the login":                   {atA, seen{a1, refuser("b")}, "?a", "a"},
+		"the same, once the primary is named":        {named(atA, a1, refuser("b")), seen{a1, refuser("b")}, "a", ""},
+		"another refuses it later":                   {named(atA, a1, refuser("b")), seen{a1, refuser("b"), refuser("c")}, "?a", "a"},
 		"a fork before the end":                      {ended, seen{down("a"), forked(b2, 499)}, "?b", "b"},
 		"a fork of another system":                   {ended, seen{down("a"), forked(writer("b", lsn.Branch{Major: "18", Number: 2, System: 9}), 600)}, "?b", ""},
 		"a fork while another was promoted":          {endedRivalled, seen{down("a"), down("b"), forked(c2, 600)}, "?c", ""},
@@ -138,7 +150,7 @@ func TestARecordOfAnUnlistedHostIsNotUsed(t *testing.T) {
 		if kept := recalled.Host == "a"; kept != want || !kept && !recalled.Replaces(atA) {
 			t.Errorf("with the hosts %s, the record becomes %+v", hosts, recalled)
 		}
-		if rule.Accepts(lsn.Timeline{}, atA) != want {
+		if rule.Accepts(lsn.Timeline{}, atA) != want || rule.Accepts(rule.Recall(lsn.Timeline{Epoch: 99, Host: "foreign"}), atA) != want {
 			t.Errorf("with the hosts %s, a peer's record is taken: %t", hosts, !want)
 		}
 	}

@@ -17,9 +17,10 @@ func (r Rule) Recall(stored lsn.Timeline) lsn.Timeline {
 	return lsn.Timeline{Epoch: stored.Epoch + 1}
 }
 
-// Accepts reports whether a peer's record replaces the node's own. One of an unlisted host may be another database's.
+// Accepts reports whether a peer's record replaces the node's own. One of an unlisted host may be another database's,
+// and so may the epoch of one that was given up.
 func (r Rule) Accepts(known, told lsn.Timeline) bool {
-	return told.Replaces(known) && r.concerns(told)
+	return (known.Host == "" || told.Replaces(known)) && r.concerns(told)
 }
 
 // Contradicts reports whether a peer follows another of the listed servers than the node's own record has.
@@ -59,6 +60,7 @@ func (r Rule) Name(known lsn.Timeline, seen []Server, named Server, unixMicros u
 	}
 	next := moved(known, named, former)
 	next.Epoch = max(next.Epoch, unixMicros)
+	next.Excused = slices.Compact(slices.Sorted(slices.Values(slices.Concat(known.Excused, refusing(seen)))))
 	return next
 }
 
@@ -99,6 +101,30 @@ func Ended(known lsn.Timeline, streamed Server, end lsn.Position) lsn.Timeline {
 	return known
 }
 
+// Saw records how far the recorded server's log went while it took writes. It leaves the record alone for any other.
+func Saw(known lsn.Timeline, s Server) lsn.Timeline {
+	if isRecorded(known, s) {
+		known.SeenAt = max(known.SeenAt, s.Position)
+	}
+	return known
+}
+
+// Merged is Saw for what another record knows, whichever of the two is the later.
+func Merged(known, other lsn.Timeline) lsn.Timeline {
+	return Saw(known, Server{Host: other.Host, State: Writable, Branch: other.Branch, Position: other.SeenAt})
+}
+
+// noteAnswers also ends the excuse of a host that takes the login again.
+func noteAnswers(known lsn.Timeline, seen []Server) lsn.Timeline {
+	for _, s := range seen {
+		known = Saw(known, s)
+		if i := slices.Index(known.Excused, s.Host); i >= 0 && s.State != Unreachable {
+			known.Revision, known.Excused = known.Revision+1, slices.Concat(known.Excused[:i], known.Excused[i+1:])
+		}
+	}
+	return known
+}
+
 // resumed is for a recorded server that takes writes.
 func resumed(known lsn.Timeline) lsn.Timeline {
 	if known.EndedAt != 0 {
@@ -108,7 +134,7 @@ func resumed(known lsn.Timeline) lsn.Timeline {
 }
 
 func moved(known lsn.Timeline, to Server, former []lsn.Former) lsn.Timeline {
-	return lsn.Timeline{Epoch: known.Epoch + 1, Host: to.Host, Branch: to.Branch, Former: former}
+	return lsn.Timeline{Epoch: known.Epoch + 1, Host: to.Host, Branch: to.Branch, SeenAt: to.Position, Former: former, Excused: known.Excused}
 }
 
 // noteRivals keeps a promotion known while the promoted server is down, and to nodes that cannot reach it.

@@ -31,6 +31,9 @@ type machine struct {
 type data struct {
 	end   lsn.Position
 	forks map[uint64]lsn.Position
+	// shutdown is the position of the last clean stop in this log, and stops has that for each fork that came right after it.
+	shutdown lsn.Position
+	stops    map[uint64]lsn.Position
 	// era is zero unless the application has written here, and is then higher for each later primary.
 	era int
 }
@@ -42,6 +45,8 @@ type simulatedNode struct {
 	reads Server
 	// namedEra is the last primary's that the operator has named to this node.
 	namedEra int
+	// chosenAt is how far the log of its recorded server went when it last chose that.
+	chosenAt lsn.Position
 }
 
 // world knows which server the application uses, as no node does.
@@ -99,6 +104,11 @@ func (w *world) stop(m *machine, clean bool) {
 	}
 	w.write()
 	w.tell("%s stops, cleanly: %t", m.host, clean)
+	for _, standby := range w.machines {
+		if clean && standby.upstream == m.data && w.streams(standby) {
+			standby.data.shutdown = m.data.end
+		}
+	}
 	m.up = false
 	for _, n := range w.nodes {
 		if n.reads.Run == m.run && clean && !n.cut[m.host] {
@@ -116,6 +126,9 @@ func (w *world) promote(m *machine, forReal bool) {
 	}
 	w.write()
 	m.data.forks[m.branch.Number] = m.data.end
+	if m.data.shutdown == m.data.end {
+		m.data.stops = map[uint64]lsn.Position{m.branch.Number: m.data.end}
+	}
 	m.upstream = nil
 	m.branch.Number++
 	w.tell("%s is promoted to %d, for real: %t", m.host, m.branch.Number, forReal)
@@ -143,13 +156,13 @@ func (w *world) survey(n *simulatedNode) (seen []Server) {
 	for _, m := range w.machines {
 		s := Server{Host: m.host}
 		if m.up && !n.cut[m.host] {
-			s.State, s.Branch, s.Run = Writable, m.branch, m.run
+			s.State, s.Branch, s.Run, s.Position = Writable, m.branch, m.run, m.data.end+1
 		}
 		if s.State == Writable && m.upstream != nil {
 			s.State, s.Streams = Standby, w.streams(m)
 		}
 		if NeedsFork(n.record, s) {
-			s.Fork = m.data.forks[n.record.Number]
+			s.Fork, s.StoppedAt = m.data.forks[n.record.Number], m.data.stops[n.record.Number]
 		}
 		seen = append(seen, s)
 	}
@@ -172,7 +185,9 @@ func (w *world) choose(n *simulatedNode) *machine {
 	m := w.machines[slices.Index(w.rule.Hosts, chosen.Host)]
 	moves := before.Host != m.host || before.Branch != m.branch
 	// A node whose last news is a clean stop cannot tell a drill from a switchover.
-	likeSwitchover := before.EndedAt != 0 && m.data.forks[before.Number] >= before.EndedAt
+	likeSwitchover := before.EndedAt != 0 && m.data.forks[before.Number] >= before.EndedAt ||
+		before.SeenAt != 0 && m.data.stops[before.Number] >= max(before.SeenAt, n.chosenAt+1)
+	n.chosenAt = m.data.end
 	switch {
 	case m == w.primary:
 		w.counts["right"]++
@@ -194,7 +209,7 @@ func (w *world) choose(n *simulatedNode) *machine {
 func (w *world) name(n *simulatedNode) {
 	seen := w.survey(n)
 	if named := seen[slices.Index(w.machines, w.primary)]; named.State == Writable {
-		w.clock++
+		w.clock, n.chosenAt = w.clock+1, 0
 		n.record, n.namedEra = w.rule.Name(n.record, seen, named, w.clock*stepsPerSeed), w.primary.data.era
 		w.tell("node %d is told to follow %s", slices.Index(w.nodes, n), named.Host)
 	}
@@ -202,7 +217,10 @@ func (w *world) name(n *simulatedNode) {
 
 func (w *world) gossip(from, to *simulatedNode) {
 	if w.rule.Accepts(to.record, from.record) {
-		to.record = from.record
+		if from.record.Host != to.record.Host || from.record.Branch != to.record.Branch {
+			to.chosenAt = 0
+		}
+		to.record = Merged(from.record, to.record)
 		w.tell("node %d hears node %d", slices.Index(w.nodes, to), slices.Index(w.nodes, from))
 	}
 	if !w.rule.Holds(to.record, to.reads) {

@@ -20,6 +20,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
 	"github.com/fanlight/fanlight/internal/follow/source/hosts"
+	"github.com/fanlight/fanlight/internal/follow/source/silence"
 )
 
 const (
@@ -73,6 +74,7 @@ type Connections struct {
 	seat      *pgx.ConnConfig
 	limiter   *limiter
 	passwords passwords
+	silence   silence.Judge
 	// polling makes the statements of a node that has one place take turns.
 	polling *semaphore.Weighted
 	pin     atomic.Pointer[pin]
@@ -94,6 +96,10 @@ func Open(config Config) (*Connections, error) {
 		}
 	}
 	c := &Connections{config: config, limiter: newLimiter(config.Private), polling: semaphore.NewWeighted(1)}
+	c.silence.Ask = func(ctx context.Context, sql string, args ...any) (value string, err error) {
+		err = c.AsLogin(ctx, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, sql, args...).Scan(&value) })
+		return value, err
+	}
 	c.configureLogins(pooled.ConnConfig, open)
 
 	pooled.MinConns, pooled.MinIdleConns, pooled.MaxConns = 0, 0, ReaderPlaces
@@ -118,7 +124,7 @@ func (c *Connections) configureLogins(pooled *pgx.ConnConfig, open prometheus.Ga
 	login.DialFunc, c.Replication.DialFunc = unblocked(login.DialFunc), c.config.DialReplication
 	for _, config := range []*pgconn.Config{login, c.Replication} {
 		c.vetLogins(config)
-		meter(config, open)
+		c.meter(config, open)
 		silent.passOver(config)
 	}
 	configure(login, c.Replication)

@@ -13,6 +13,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
 // ReaderPlaces is how many ordinary connections the reader may have beside its stream.
@@ -22,6 +23,7 @@ const askTerm = "SELECT term FROM fanlight.control WHERE id = 1"
 
 var (
 	errOnePlace = errors.New("only the node that reads the log may have a second connection")
+	errNoPlace  = errors.New("the node's other connections leave no place")
 	errDeposed  = errors.New("another node has taken the lease")
 )
 
@@ -76,7 +78,7 @@ func (l *limiter) enter(ctx context.Context) error {
 	select {
 	case l.door <- struct{}{}:
 	case <-ctx.Done():
-		return ctx.Err()
+		return errors.Join(errNoPlace, ctx.Err())
 	}
 	for {
 		taken, err := l.take()
@@ -88,7 +90,7 @@ func (l *limiter) enter(ctx context.Context) error {
 			case <-l.freed:
 				continue
 			case <-ctx.Done():
-				err = ctx.Err()
+				err = errors.Join(errNoPlace, ctx.Err())
 			}
 		}
 		<-l.door
@@ -230,6 +232,11 @@ func (c *Connections) tryConn(ctx context.Context, use func(*pgx.Conn) error) er
 		return err
 	}
 	return fence.WithSpare(ctx, c.Pool, use)
+}
+
+// AsLogin is With for one statement that needs the rights of the login itself. See [setup.AsLogin].
+func (c *Connections) AsLogin(ctx context.Context, use func(*pgx.Conn) error) error {
+	return c.With(ctx, func(conn *pgx.Conn) error { return setup.AsLogin(ctx, conn, use) })
 }
 
 // Visit is With on a connection that is closed at once.

@@ -13,6 +13,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fanlight/fanlight/internal/base/nonblock"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/follow/source/silence"
 )
 
 // lingerLimit is for a server that cannot be heard. By then idle_session_timeout has ended the session.
@@ -20,34 +22,33 @@ const lingerLimit = 2500 * time.Millisecond
 
 // meter counts each connection from its login until its socket is closed. That includes one that has
 // left the pool, and leaves out refused logins and cancel requests, which never become sessions.
-func meter(config *pgconn.Config, open prometheus.Gauge) {
+// Every socket to the primary comes from here, and so has a bound on silence.
+func (c *Connections) meter(config *pgconn.Config, open prometheus.Gauge) {
 	dial := config.DialFunc
 	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		return &meteredConn{Conn: conn, open: open}, nil
+		return &meteredConn{Socket: silence.Socket{Conn: conn}, open: open}, nil
 	}
-	config.AfterConnect = func(_ context.Context, conn *pgconn.PgConn) error {
-		open.Inc()
-		socket := meteredOf(conn.Conn())
-		if socket.counted.Store(true); socket.loginEnded != nil {
-			socket.loginEnded(true)
-		}
-		return nil
-	}
+	config.AfterConnect = c.noteLogin
 }
 
-func meteredOf(socket net.Conn) *meteredConn {
-	if layer, ok := socket.(interface{ NetConn() net.Conn }); ok { // as TLS is
-		socket = layer.NetConn()
+func (c *Connections) noteLogin(_ context.Context, conn *pgconn.PgConn) error {
+	socket := meteredOf(conn.Conn())
+	socket.open.Inc()
+	if socket.counted.Store(true); socket.loginEnded != nil {
+		socket.loginEnded(true)
 	}
-	return socket.(*meteredConn)
+	c.silence.Watch(&socket.Socket, setup.SessionOf(conn), socket.Close)
+	return nil
 }
+
+func meteredOf(socket net.Conn) *meteredConn { return silence.UnderTLS(socket).(*meteredConn) }
 
 type meteredConn struct {
-	net.Conn
+	silence.Socket
 	open    prometheus.Gauge
 	counted atomic.Bool
 	// loginEnded, if set, is called at the login, or when the socket is closed with none.
@@ -66,7 +67,7 @@ func (c *meteredConn) Close() error {
 	if p := c.place.Swap(nil); p != nil {
 		p.leave(linger(c.Conn))
 	}
-	return c.Conn.Close()
+	return c.Socket.Close()
 }
 
 // linger hangs up, and keeps the socket open beyond its Close. What it returns waits for the other end to
@@ -102,3 +103,9 @@ func unblocked(dial pgconn.DialFunc) pgconn.DialFunc {
 
 // Socket gives what was dialled for a connection, under TLS and the meter.
 func Socket(conn net.Conn) net.Conn { return meteredOf(conn).Conn }
+
+// Hijack takes a connection from the driver. The caller must bound its silence from then on.
+func Hijack(conn *pgconn.PgConn) (*pgconn.HijackedConn, error) {
+	meteredOf(conn.Conn()).Release()
+	return conn.Hijack()
+}

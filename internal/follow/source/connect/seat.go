@@ -19,8 +19,9 @@ import (
 // replication connections. So each of those needs one of two seats, whatever its node believes.
 //
 // An ordinary connection holds the seat during the login. It shows in pg_stat_activity before it counts
-// the others there, so of two that race, at least one sees both. Nobody evicts it, and if its node is
-// paused it lasts until the server has given up on the login, whose socket was opened first.
+// the others there, so of two that race, at least one sees both. If its node is paused it lasts until
+// the server has given up on the login, whose socket was opened first. It is evicted sooner only if nobody reads the log
+// and its node's own time for that login is long over.
 const (
 	Seats = 2
 	// SeatPrefix has the length of NodePrefix. What follows it is the same for a seat and its stream.
@@ -33,6 +34,9 @@ const (
 		FROM pg_settings WHERE name = 'authentication_timeout'`
 	listSeats = `SELECT substr(application_name, 15) FROM pg_stat_activity
 		WHERE usename = session_user AND datname = current_database() AND application_name ~ '^fanlight (node|seat) \w+ log'`
+	evictStalled = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+		WHERE usename = session_user AND datname = current_database() AND application_name ~ '^fanlight seat \w+ log' AND backend_start < now() - $1::interval
+			AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE usename = session_user AND datname = current_database() AND application_name ~ '^fanlight node \w+ log')`
 )
 
 // ErrNoSeat refuses a replication connection.
@@ -112,7 +116,10 @@ func (c *Connections) takeSeat(ctx context.Context, name string) (*pgx.Conn, err
 			_, err = seat.Exec(ctx, outlastLogin)
 			return seat, err
 		case time.Now().After(deadline):
-			return seat, ErrNoSeat
+			return seat, errors.Join(ErrNoSeat, setup.AsLogin(ctx, seat, func(conn *pgx.Conn) error {
+				_, err := conn.Exec(ctx, evictStalled, 2*config.ConnectTimeout) // The next attempt finds room.
+				return err
+			}))
 		}
 		if err := wait.Sleep(ctx, releasePoll); err != nil {
 			return seat, err

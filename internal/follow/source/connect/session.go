@@ -63,7 +63,7 @@ func configure(pooled, replication *pgconn.Config) {
 		fmt.Fprintf(&set, "SET %s = '%s';", name, settings[name])
 	}
 	dburl.SetAtLogin(pooled, loginSettings)
-	AfterLogin(pooled, set.String(), yielding+";"+postgresSettings)
+	AfterLogin(pooled, set.String(), yielding+";"+postgresSettings+";"+setup.LoginCheck())
 
 	all := maps.Clone(loginSettings)
 	maps.Copy(all, settings)

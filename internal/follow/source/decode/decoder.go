@@ -39,6 +39,8 @@ type Decoder struct {
 	// is a guess, since the catalog may have changed unseen.
 	catalog   atomic.Pointer[catalog.Catalog]
 	relations map[uint32]*relation
+	// described has the last two relations that were described since a change.
+	described [2]*relation
 
 	// tx is the transaction that is being read, if begun is set.
 	tx    transaction
@@ -111,12 +113,17 @@ func (d *Decoder) add(tx *transaction, message []byte) error {
 		if len(message) < changeHeader {
 			return errMalformed
 		}
-		return d.addChange(tx, binary.BigEndian.Uint32(message[1:]), message)
+		id := binary.BigEndian.Uint32(message[1:])
+		if first := d.described[0]; first != nil && first.table == catalog.TableID(id) {
+			first.standsFor = d.described[1].table
+		}
+		return d.addChange(tx, id, message)
 	case messageTruncate:
 		return d.truncate(tx, message)
 	case messageRelation:
 		r := reader{rest: string(message[1:])}
 		id, rel := readRelation(&r, d.catalog.Load().OnPostgreSQL())
+		d.described = [2]*relation{d.described[1], rel}
 		// Others may use it meanwhile. PostgreSQL describes a table again after DDL, also if that is undone.
 		if d.relations[id] = rel; tx.relations != nil {
 			tx.relations[id] = rel
@@ -135,6 +142,7 @@ func (d *Decoder) add(tx *transaction, message []byte) error {
 }
 
 func (d *Decoder) addChange(tx *transaction, id uint32, message []byte) error {
+	d.described = [2]*relation{}
 	rel := tx.relations[id]
 	if rel == nil {
 		rel = d.relations[id]

@@ -25,6 +25,8 @@ type relation struct {
 	table        catalog.TableID
 	sendsOldRows bool
 	columns      []sentColumn
+	// standsFor is a partition whose changes come under this table's name, as an edited publication has it.
+	standsFor catalog.TableID
 	// layout is the last that was asked for.
 	layout atomic.Pointer[layout]
 }

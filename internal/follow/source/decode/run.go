@@ -94,6 +94,9 @@ func (r *run) pack() (err error) {
 func (r *run) addChange(d *rowDecoder, rel *relation, message string) {
 	l := rel.layoutIn(r.after)
 	if l.ignored {
+		if rel.standsFor != 0 && rel.standsFor != rel.table && r.after.Stamp.Rows[rel.standsFor] != nil {
+			r.addMisfit(rel.standsFor, errViaRoot)
+		}
 		return
 	}
 	op, err := entry.Op{Kind: entry.Truncate, Table: rel.table}, l.err
@@ -108,8 +111,16 @@ func (r *run) addChange(d *rowDecoder, rel *relation, message string) {
 		r.ops = append(r.ops, op)
 	case !errors.Is(err, ErrDiverged) || !r.after.OnPostgreSQL():
 		r.err = err
-	case !slices.ContainsFunc(r.misfits, func(m Misfit) bool { return m.Table == rel.table }):
-		r.misfits = append(r.misfits, Misfit{rel.table, err})
+	default:
+		r.addMisfit(rel.table, err)
+	}
+}
+
+var errViaRoot = fmt.Errorf("%w: a publication sent a partition's changes as its parent's", ErrDiverged)
+
+func (r *run) addMisfit(table catalog.TableID, err error) {
+	if !slices.ContainsFunc(r.misfits, func(m Misfit) bool { return m.Table == table }) {
+		r.misfits = append(r.misfits, Misfit{table, err})
 	}
 }
 

@@ -16,6 +16,8 @@ import (
 // account writes what the fence knows into the commits that pass it. It does no I/O.
 type account struct {
 	reader uint64
+	// position is that of the last commit that has passed.
+	position lsn.Position
 	// catalog is the latest that is known, and logged the latest in an entry. Unless due is set, they
 	// differ only in ways that no node needs to know. An old stamp only makes the next reader doubt more.
 	catalog, logged *catalog.Catalog
@@ -82,9 +84,21 @@ func (a *account) restamp(until lsn.Position) {
 }
 
 // know replaces the stamp's Known, for the next reader too.
-func (a *account) know(known map[string]string) {
+func (a *account) know(known map[string]string, ahead *catalog.Ahead) {
 	cat := a.doubting(a.catalog)
-	cat.Stamp.Known, a.due = known, true
+	cat.Stamp.Known, cat.Stamp.Ahead, a.due = known, ahead, true
+	a.set(cat)
+}
+
+// prolong has a doubt last from the next commit until a position, and logs nothing if it lasts already.
+func (a *account) prolong(doubt *catalog.Doubt, until lsn.Position) {
+	a.spans = append(a.spans, span{doubt: doubt, until: until, shown: true})
+	a.reviseDoubt()
+}
+
+func (a *account) reviseDoubt() {
+	cat := a.doubting(a.catalog)
+	a.due = a.due || !reflect.DeepEqual(cat.Doubt, a.catalog.Doubt)
 	a.set(cat)
 }
 
@@ -119,6 +133,7 @@ func (a *account) waits(position lsn.Position) bool {
 
 // pass makes the entry of the next commit, with the steps of copies after its own changes.
 func (a *account) pass(c *decode.Commit, steps []Step) (*entry.Entry, error) {
+	a.position = c.Position
 	a.endSpans(c.Position)
 	if err := c.Resolve(a.catalog); err != nil {
 		return nil, err
@@ -191,9 +206,7 @@ func (a *account) endSpans(position lsn.Position) {
 		a.spans[i].shown = true
 	}
 	if len(a.spans) < before {
-		cat := a.doubting(a.catalog)
-		a.due = a.due || !reflect.DeepEqual(cat.Doubt, a.catalog.Doubt)
-		a.set(cat)
+		a.reviseDoubt()
 	}
 }
 

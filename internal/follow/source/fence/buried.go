@@ -6,8 +6,6 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
-
-	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 // The rows of settings have no OIDs, nor do memberships before version 16, so their dead rows can only be counted.
@@ -68,14 +66,6 @@ func (b buried) places() (places []string) {
 	return places
 }
 
-// buried gives the dead rows that the stamp can answer for. A crash may have lost a row, or its deletion.
-func (w *watch) buried(stamp *catalog.Stamp) buried {
-	if stamp.Server != w.server {
-		return nil
-	}
-	return stamp.Buried
-}
-
 // bury gives the next stamp's dead rows. The rows that have gone since the last were deleted from floor on.
 func (w *watch) bury(ctx context.Context, found *finding, floor uint32) (buried, error) {
 	var places []string
@@ -85,5 +75,5 @@ func (w *watch) bury(ctx context.Context, found *finding, floor uint32) (buried,
 			places = append(places, place)
 		}
 	}
-	return w.buried(found.before.Stamp).kept(ctx, w.conn, floor, places...)
+	return buried(found.before.Stamp.Buried).kept(ctx, w.conn, floor, places...)
 }

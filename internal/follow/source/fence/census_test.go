@@ -102,7 +102,7 @@ func TestACensusPassesAWriteOnlyIfItKnowsAllThatEndedBefore(t *testing.T) {
 		{other, write, true},
 		{other, "BEGIN; " + write + "; ROLLBACK", true},
 		{other, "BEGIN; DROP POLICY seen ON notes; ROLLBACK", true},
-		{other, "BEGIN; ALTER POLICY seen ON notes USING (false)", true},
+		{other, "BEGIN; ALTER POLICY seen ON notes USING (false)", false}, // A snapshot cannot tell it from one that is in the log.
 		{other, "COMMIT", false},
 		{other, "REVOKE SELECT ON notes FROM authenticated", false},
 		{other, write + "; GRANT SELECT ON notes TO authenticated", false},

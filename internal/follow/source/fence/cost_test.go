@@ -19,6 +19,7 @@ func BenchmarkRound(b *testing.B) {
 		for _, kind := range [][2]string{
 			{"quiet", ""}, {"temporary", "CREATE TEMP TABLE scratch (); DROP TABLE scratch"},
 			{"policy", "ALTER POLICY seen ON notes TO PUBLIC"}, {"function", "ALTER FUNCTION shown STABLE"},
+			{"everything", "COMMENT ON SCHEMA fanlight IS 'Describe everything again.'"},
 		} {
 			b.Run(fmt.Sprintf("tables=%d/%s", tables, kind[0]), func(b *testing.B) {
 				for b.Loop() {

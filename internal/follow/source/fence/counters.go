@@ -26,6 +26,10 @@ var (
 	updatesSQL, columnsSQL       = statement("updates"), statement("columns")
 	columnNamesSQL, childrenSQL  = statement("columnnames"), statement("children")
 	unwrittenSQL, boundsSQL      = statement("unwritten"), statement("bounds")
+	untoldSQL, alteredEnumsSQL   = statement("untold"), statement("alteredenums")
+	workingSQL, lockedSQL        = statement("working"), statement("locked")
+	replacedSQL                  = statement("replaced")
+	versioned                    = regexp.MustCompile(`VERSIONED\{(\w+)\}`)
 	edited                       = regexp.MustCompile(`EDITED\{(\w+)\}`)
 	counted                      = regexp.MustCompile(`(SCANS|DEAD_ROWS)\{([\w ]+): ([^}]+)\}`)
 )
@@ -48,14 +52,14 @@ const byIndex = `SET enable_seqscan = off; SET enable_bitmapscan = off; SET enab
 //
 // ORDERING lists the index methods whose operator classes sort and group values, which are btree and hash.
 // ANY_ORDER is catalog.AnyOrder.
+//
+// VERSIONED{column} is sql/versioned.sql, with that system column as each row's version.
 func statement(name string) string {
-	text, err := files.ReadFile("sql/" + name + ".sql")
-	if err != nil {
-		panic(err)
-	}
-	text = edited.ReplaceAll(text, []byte("int8in(xidout($1.xmin)) >= 512"))
+	text := versioned.ReplaceAllStringFunc(readFile(name), func(use string) string {
+		return strings.ReplaceAll(readFile("versioned"), "xmin", versioned.FindStringSubmatch(use)[1])
+	})
 	constants := strings.NewReplacer("ORDERING", "403, 405", "ANY_ORDER", catalog.AnyOrder)
-	return counted.ReplaceAllStringFunc(constants.Replace(string(text)), func(use string) string {
+	return counted.ReplaceAllStringFunc(constants.Replace(text), func(use string) string {
 		parts := counted.FindStringSubmatch(use)
 		counter, work := "tuples_returned", "("+parts[3]+")"
 		if parts[1] == "SCANS" {
@@ -67,4 +71,12 @@ func statement(name string) string {
 		}
 		return fmt.Sprintf("(-(%s) - %s + (%[1]s))", strings.Join(counts, " + "), work)
 	})
+}
+
+func readFile(name string) string {
+	text, err := files.ReadFile("sql/" + name + ".sql")
+	if err != nil {
+		panic(err)
+	}
+	return edited.ReplaceAllString(string(text), "int8in(xidout($1.xmin)) >= 512")
 }

@@ -40,9 +40,11 @@ type counting struct {
 }
 
 // needsRounds reports whether a round has something to ask that a short commit in the stream could change.
-func (f *Fence) needsRounds() bool { return f.awaitsWriters() || len(f.account.unpublished) > 0 }
+func (f *Fence) needsRounds() bool {
+	return f.awaitsWriters() || len(f.account.unpublished) > 0 || f.lingers
+}
 
-// beginCensus follows a tick that listed the locks and needed no look.
+// beginCensus follows a tick that needed no look.
 func (f *Fence) beginCensus(t *tick) {
 	c, now := &f.counting, time.Now()
 	if span := now.Sub(c.sampledAt); span >= idleEvery {
@@ -54,14 +56,14 @@ func (f *Fence) beginCensus(t *tick) {
 	}
 }
 
-// endCensus has the next tick list the locks, so that another can begin.
+// endCensus decides how soon another may begin.
 func (f *Fence) endCensus() {
 	c, now := &f.counting, time.Now()
 	if c.census == nil {
 		return
 	}
 	spoilt := len(c.census.missing()) > 0 || slices.ContainsFunc(f.held, f.watch.mayChangeCatalog)
-	c.census, f.listedAt = nil, time.Time{}
+	c.census = nil
 	if now.Sub(c.begunAt) >= fruitful {
 		c.rest = 0
 	} else if spoilt {

@@ -32,8 +32,12 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 	var loaded time.Time
 	var read *description
 	var settings fields
-	stamp := &catalog.Stamp{}
-	attempt := func() (err error) {
+	stamp := &catalog.Stamp{Edition: edition}
+	attempt := func() error {
+		session, err := awaitTold(ctx, conn)
+		if err != nil {
+			return err
+		}
 		if err = conn.QueryRow(ctx, "SELECT pg_conf_load_time()").Scan(&loaded); err != nil {
 			return err
 		}
@@ -55,7 +59,7 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 		if settings, err = readFields(ctx, conn, settingsSQL); err != nil {
 			return err
 		}
-		read, err = readDescription(ctx, conn, scope{all: true})
+		read, err = readDescription(ctx, session, scope{all: true})
 		return err
 	}
 	var failed failures
@@ -146,7 +150,8 @@ type coverage struct {
 	Refusal, Publication string
 }
 
-func readDescription(ctx context.Context, conn *pgx.Conn, s scope) (d *description, err error) {
+func readDescription(ctx context.Context, session toldSession, s scope) (d *description, err error) {
+	conn := session.conn
 	d = &description{scope: s}
 	if s.all {
 		d.fields, err = readFields(ctx, conn, "SELECT fanlight.described_relations(NULL)")

@@ -1,9 +1,7 @@
 package fence
 
 import (
-	"math"
 	"slices"
-	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
@@ -19,8 +17,8 @@ const (
 	// leastPageHeader interrupts a record that runs on to another page.
 	leastPageHeader = 20
 
-	// never is a position that the log does not pass.
-	never = lsn.Position(math.MaxUint64)
+	// firstTransaction is the least ID that is given out. Its age tells the next.
+	firstTransaction = 3
 )
 
 // endings is what a tick has learnt about transactions.
@@ -30,6 +28,11 @@ type endings struct {
 	running []uint32
 	// unseenFrom is set if a snapshot stood in for the locks. It saw neither running, nor any ID from this one on.
 	unseenFrom uint32
+	// next is the first ID that had not been given out by then, and previous is written of the tick or glance before.
+	next     uint32
+	previous lsn.Position
+	// complete is a position before which none of those transactions has logged a change, unless that is in doubt.
+	complete lsn.Position
 }
 
 func (e *endings) runs(transaction uint32) bool {
@@ -38,14 +41,18 @@ func (e *endings) runs(transaction uint32) bool {
 
 // holdsUp reports whether a commit that was in the log when a tick began must wait for another.
 //
-// A commit's own changes to the catalog are noticed once it has wholly ended. Another transaction may have
-// logged a change before it, and still be ending. That change acts later, which nobody can tell, unless
-// its client is then given this commit's position as the end of the log.
+// A commit's own changes to the catalog are noticed once it has wholly ended. The end of the log waits
+// for all others too, since the client of a later, asynchronous commit may be given that position.
 func (w *watch) holdsUp(e *endings, c *decode.Commit) bool {
 	if e.unseenFrom != 0 {
 		return e.runs(c.Transaction) || c.Position >= e.written || w.mayChangeCatalog(c)
 	}
 	return e.runs(c.Transaction) || len(e.running) > 0 && c.Position >= e.written
+}
+
+// clears reports whether a tick or a census answers for a commit that was in the log when it began.
+func (w *watch) clears(e *endings, c *decode.Commit) bool {
+	return c.Position <= e.complete && !w.holdsUp(e, c)
 }
 
 func (w *watch) mayChangeCatalog(c *decode.Commit) bool {
@@ -58,13 +65,4 @@ func (w *watch) mayChangeCatalog(c *decode.Commit) bool {
 
 func (f *Fence) awaitsWriters() bool {
 	return f.unseenDeadRows != nil || slices.ContainsFunc(f.watch.read[:], func(c readCatalog) bool { return c.rose || len(c.writers) > 0 })
-}
-
-// snapshotSufficesPast gives the position that the log must be past for the next tick to do without the locks.
-// Whatever waits for writers to end needs them, and so does the floor now and then.
-func (f *Fence) snapshotSufficesPast() lsn.Position {
-	if f.awaitsWriters() || len(f.held) == 0 || f.blocked > 0 || time.Since(f.listedAt) >= idleEvery || slices.ContainsFunc(f.held, f.watch.mayChangeCatalog) {
-		return never
-	}
-	return f.held[len(f.held)-1].Position
 }

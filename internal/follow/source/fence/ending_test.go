@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -98,14 +97,14 @@ func TestNoCommitPassesBeforeItIsVisible(t *testing.T) {
 	}{{writer, "SELECT", false}, {r.owner, "INSERT INTO private VALUES (1)", false}, {writer, "COMMIT", true}} {
 		_, err := step.conn.Exec(t.Context(), step.sql)
 		check(t, err)
-		seen, err := r.watch.tickPast(t.Context(), plain.Position)
+		seen, err := r.watch.glance(t.Context(), nil)
 		if check(t, err); seen.unseenFrom == 0 || r.watch.holdsUp(&seen.endings, plain) == step.passes {
 			t.Errorf("after %s: %+v", step.sql, seen.endings)
 		}
 	}
 }
 
-func TestATickAnswersForALateArrivalOnlyIfItChangedNoCatalog(t *testing.T) {
+func TestASnapshotAnswersForALateArrivalOnlyIfItChangedNoCatalog(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
 	commits := r.commitsOf("SELECT", "COMMENT ON TABLE private IS 'x'", "SELECT")
@@ -113,18 +112,12 @@ func TestATickAnswersForALateArrivalOnlyIfItChangedNoCatalog(t *testing.T) {
 		check(t, r.owner.QueryRow(t.Context(), "SELECT pg_current_xact_id()::xid").Scan(&c.Transaction))
 	}
 	r.exec("INSERT INTO private VALUES (1)")
-	seen, err := r.watch.tickPast(t.Context(), commits[0].Position)
+	seen, err := r.watch.glance(t.Context(), nil)
 	check(t, err)
-	if r.calm = &seen; r.answersFor(commits...) != 1 {
+	if r.calm, r.counting.census = nil, (&census{counted: seen.endings}); r.answersFor(commits...) != 1 {
 		t.Errorf("a snapshot answers for %d commits", r.answersFor(commits...))
 	}
-	r.held, r.listedAt = commits[:1], time.Now().Add(time.Hour)
-	if r.snapshotSufficesPast() != commits[0].Position {
-		t.Error("a plain commit needs the locks")
-	}
-	if r.held = commits; r.snapshotSufficesPast() != never {
-		t.Error("a change to the catalog needs no locks")
-	}
+	r.held = commits
 	if cleared, err := r.round(t.Context()); cleared != len(commits) || err != nil {
 		t.Errorf("with the locks %d commits were cleared: %v", cleared, err)
 	}

@@ -3,7 +3,8 @@
 // No commit passes until a session has checked that nothing in the catalog has changed since it last
 // looked. That is a tick, and costs one round trip for all commits that are in the log. If it raises an alarm,
 // a look compares the catalog's stamp with the database, and describes again what has changed. On a busy stream,
-// a census takes the place of most ticks.
+// a census takes the place of most ticks. A commit also waits for the transactions that may be logged before it,
+// and have not ended: see forerunners.go.
 //
 // Nobody can tell at which commits between two looks a change held. So the new catalog goes into the
 // first commit that has not passed, with a doubt that names all that may have been otherwise. The doubt
@@ -17,6 +18,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -74,8 +76,8 @@ type Fence struct {
 	pace, tickPace *rate.Limiter
 	surveyor       *surveyor
 
-	// labelSearchLimit is longer in tests.
-	labelSearchLimit time.Duration
+	// These are others in tests.
+	labelSearchLimit, doubtAfter time.Duration
 
 	watch   *watch
 	account *account
@@ -96,9 +98,13 @@ type Fence struct {
 	unseenDeadRows *unseenDeadRows
 	// unsettled has the names that dead rows had at the last look.
 	unsettled []string
-	// floor is that of the last tick that a round has answered for, and that listed the locks. That was at listedAt.
-	floor    uint32
-	listedAt time.Time
+	// floor is that of the last tick that a round has answered for.
+	floor uint32
+	// lingers is set while a transaction outlasts ticks, and excused lists those that the database was last asked about.
+	lingers bool
+	excused []uint32
+	// searchAt is the earliest time for the next search of uncommitted rows.
+	searchAt time.Time
 	// tickedAt and lookedAt are zero at first.
 	tickedAt, lookedAt time.Time
 
@@ -114,7 +120,7 @@ func New(config Config) *Fence {
 		config: config, pool: config.Lookout.pool, nudger: newNudger(), pace: rate.NewLimiter(rate.Every(describeEvery), describeBurst),
 		tickPace: rate.NewLimiter(rate.Every(tickEvery), tickBurst), surveyor: newSurveyor(config.Catalog.Zones),
 		account: newAccount(config.Catalog, rand.Uint64()|1), passed: config.Catalog, changed: make(chan struct{}), stirred: make(chan struct{}, 1),
-		labelSearchLimit: labelSearchLimit,
+		labelSearchLimit: labelSearchLimit, doubtAfter: doubtAfter,
 	}
 }
 
@@ -174,12 +180,16 @@ func (f *Fence) Run(ctx context.Context) error {
 	})
 }
 
+// reached is the position up to which the stream has passed.
+func (f *Fence) reached() lsn.Position { return max(f.config.Head, f.account.position) }
+
 // take holds the commits that have come, and counts them.
 func (f *Fence) take() (int, error) {
 	commits, err := f.config.In.Poll()
 	f.noteArrivals(commits)
 	for _, c := range commits {
 		f.held, f.heldBytes = append(f.held, c), f.heldBytes+c.Bytes()
+		f.watch.forerunners.excuse(math.MaxUint64, false, c.Transaction) // It holds up the commits after it in its turn.
 	}
 	return len(commits), err
 }
@@ -234,7 +244,7 @@ func (f *Fence) receive(ctx context.Context, timer *time.Timer) error {
 func (f *Fence) round(ctx context.Context) (int, error) {
 	f.endCensus()
 	f.calm = nil
-	t, err := f.watch.tickPast(ctx, f.snapshotSufficesPast())
+	t, err := f.watch.tick(ctx)
 	if err != nil {
 		return 0, f.failures.excuse(ctx, f.watch.conn, err)
 	}
@@ -254,17 +264,16 @@ func (f *Fence) round(ctx context.Context) (int, error) {
 		return 0, f.failures.excuse(ctx, f.watch.conn, err)
 	}
 	f.owed = alarm{}
-	if t.unseenFrom == 0 {
-		f.floor, f.listedAt = t.floor, f.tickedAt
+	f.floor = t.floor
+	if err = f.recordUnseenDeadRows(ctx, t.running); err == nil {
+		err = f.excuseLingering(ctx, &t)
 	}
-	if err = f.recordUnseenDeadRows(ctx, t.running); err != nil {
+	if err != nil {
 		return 0, f.failures.excuse(ctx, f.watch.conn, err)
 	}
 	f.failures = 0
 	if !looks {
 		f.calm = &t
-	}
-	if !looks && t.unseenFrom == 0 {
 		f.beginCensus(&t)
 	}
 	return f.cleared(&t), nil
@@ -273,7 +282,7 @@ func (f *Fence) round(ctx context.Context) (int, error) {
 // cleared counts the held commits that a tick answers for. All of them arrived before it.
 func (f *Fence) cleared(t *tick) int {
 	n := slices.IndexFunc(f.held, func(c *decode.Commit) bool {
-		return c.Position > f.config.Head && f.watch.holdsUp(&t.endings, c)
+		return c.Position > f.config.Head && !f.watch.clears(&t.endings, c)
 	})
 	switch {
 	case n < 0:

@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"strconv"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -17,7 +15,7 @@ import (
 // The statements of a glance. The position has one of its own, because it must be read before the snapshot is taken.
 const (
 	writtenSQL    = "SELECT pg_current_wal_lsn()"
-	snapshotSQL   = "SELECT pg_current_snapshot(), pg_conf_load_time()"
+	snapshotSQL   = "SELECT pg_current_snapshot(), pg_conf_load_time(), age('3'::xid)"
 	rolledBackSQL = "SELECT id::xid FROM unnest($1::xid8[]) id WHERE pg_xact_status(id) = 'aborted'"
 )
 
@@ -60,7 +58,7 @@ func (w *watch) glance(ctx context.Context, ended []uint32) (g glance, err error
 	batch.ExecStatement(w.written, nil, nil, inBinary)
 	batch.ExecStatement(w.snapshot, nil, nil, inBinary)
 	if len(ended) > 0 {
-		batch.ExecStatement(w.rolledBack, [][]byte{w.withEpochs(ended)}, nil, inBinary)
+		batch.ExecStatement(w.rolledBack, [][]byte{arrayOf(w.withEpochs(ended))}, nil, inBinary)
 	}
 	results, err := w.conn.PgConn().ExecBatch(ctx, &batch).ReadAll()
 	if err != nil {
@@ -72,6 +70,8 @@ func (w *watch) glance(ctx context.Context, ended []uint32) (g glance, err error
 	}
 	w.next = s.next
 	g.endings = s.endings(lsn.Position(binary.BigEndian.Uint64(results[0].Rows[0][0])))
+	g.next = firstTransaction + binary.BigEndian.Uint32(results[1].Rows[0][2])
+	w.forerunners.noteGlance(&g.endings)
 	g.reloaded = int64(binary.BigEndian.Uint64(results[1].Rows[0][1]))+value.EpochSeconds*value.Second != w.loadedMicros
 	for _, result := range results[2:] {
 		for _, row := range result.Rows {
@@ -81,11 +81,11 @@ func (w *watch) glance(ctx context.Context, ended []uint32) (g glance, err error
 	return g, nil
 }
 
-// withEpochs prints recent IDs as an array of xid8.
-func (w *watch) withEpochs(ids []uint32) []byte {
-	items := make([]string, len(ids))
+// withEpochs completes recent IDs.
+func (w *watch) withEpochs(ids []uint32) []uint64 {
+	full := make([]uint64, len(ids))
 	for i, id := range ids {
-		items[i] = strconv.FormatUint(w.next-uint64(uint32(w.next)-id), 10)
+		full[i] = w.next + uint64(int32(id-uint32(w.next)))
 	}
-	return []byte("{" + strings.Join(items, ",") + "}")
+	return full
 }

@@ -39,7 +39,7 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 		f.pool.Reset() // A session keeps the settings of its login.
 	}
 	if len(found.changes) > 0 || first && found.unwatched != nil || found.reloaded || len(found.before.Stamp.Unread) > 0 || found.zones != found.before.Zones ||
-		first && (found.before.Doubt != nil || lacksLibraries(found.before)) {
+		first && (found.before.Doubt != nil || found.foreign) {
 		err = f.learn(ctx, found, first)
 	} else {
 		err = found.conclude(ctx, conn)
@@ -47,6 +47,7 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 	if err != nil {
 		return err
 	}
+	f.watch.watchHeirsIn(f.account.catalog)
 	f.inventory = cmp.Or(found.inventory, f.inventory)
 	if f.lookedAt = time.Now(); found.unwatched != nil {
 		f.doubtBlind(*found.unwatched)
@@ -66,10 +67,14 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 	if _, err := conn.Exec(ctx, beginLook); err != nil {
 		return nil, err
 	}
+	found = &finding{before: new(*f.account.catalog), earlier: f.inventory, changes: changes{}, passing: changes{}}
+	if found.session, err = awaitTold(ctx, conn); err != nil {
+		return nil, err
+	}
 	if err := f.watch.askVersioned(ctx); err != nil {
 		return nil, err
 	}
-	found = &finding{before: f.account.catalog, earlier: f.inventory, changes: changes{}, passing: changes{}}
+	found.before.Stamp, found.lost = found.before.Stamp.On(f.watch.server, f.config.Head)
 	if _, err = conn.Exec(ctx, anyPlan); err != nil {
 		return nil, err
 	}
@@ -115,6 +120,7 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 	// Each session has its own time for one reload. A new one has the server's, which is the earliest.
 	stamp := found.before.Stamp
 	found.reloaded = f.watch.server != stamp.Server || f.watch.loadedMicros > stamp.LoadedMicros || a.reloaded && !first
+	found.foreign = f.watch.server != stamp.Server || stamp.Edition != edition
 	found.zones = f.surveyor.last.Load().patches
 	return found, nil
 }
@@ -154,7 +160,10 @@ func (f *finding) describe(ctx context.Context, conn *pgx.Conn) (_ *description,
 	if err = f.readNewcomers(ctx, conn); err != nil {
 		return nil, err
 	}
-	return readDescription(ctx, conn, f.scope())
+	if err = f.readOldLabels(ctx, conn); err != nil {
+		return nil, err
+	}
+	return readDescription(ctx, f.session, f.scope())
 }
 
 // judgeTables first completes the histories with what only new partitions can tell, once the look's transaction has ended.
@@ -187,7 +196,7 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 		return err
 	}
 	stamp := &catalog.Stamp{Versions: found.versions, Known: found.known, Server: f.watch.server, LoadedMicros: found.before.Stamp.LoadedMicros}
-	stamp.Namesakes = found.inventory.namesakes()
+	stamp.Edition, stamp.Namesakes = edition, found.inventory.namesakes()
 	cat, err := read.assemble(found.before, stamp, settings)
 	if err != nil {
 		return err
@@ -209,6 +218,7 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	if err != nil {
 		return err
 	}
+	stamp.Ahead = found.ahead(cat, f.reached(), until)
 	if stamp.Server.Timeline != found.before.Stamp.Server.Timeline {
 		f.account.suspect(math.MaxInt64, until) // Any commit may be the old primary's.
 	} else if found.reloaded {
@@ -222,7 +232,7 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 		doubt = doubt.Join(f.account.inherit(found.before))
 	}
 	f.account.learn(cat, found.markTables, doubt, until)
-	if found.spares(cat) {
+	if found.spares(cat) || found.lost != nil || found.before.Stamp.Edition != edition {
 		f.account.restamp(until)
 	}
 	if f.account.due {

@@ -17,6 +17,7 @@ import (
 type inventory struct {
 	relations map[uint32]relation
 	presets   []preset
+	database  rowVersion
 	// columns has those of each table, and formerNames the names that they have had and that still have dead rows.
 	columns     map[uint32][]columnRow
 	formerNames map[uint32][]string
@@ -60,6 +61,9 @@ type preset struct {
 	Bearing string
 }
 
+// databaseSQL gives a rowVersion.
+const databaseSQL = "SELECT ctid, pg_relation_filenode('pg_database'), int8in(xidout(xmin)) FROM pg_database WHERE datname = current_database()"
+
 // readRelations gives an inventory without columns or settings.
 func readRelations(ctx context.Context, conn *pgx.Conn, shares map[share]int64) (*inventory, error) {
 	rows, _ := conn.Query(ctx, relationsSQL)
@@ -80,6 +84,9 @@ func readInventory(ctx context.Context, conn *pgx.Conn, shares map[share]int64, 
 		return nil, err
 	}
 	if err := in.readColumns(ctx, conn, cmp.Or(earlier, &inventory{})); err != nil {
+		return nil, err
+	}
+	if err := conn.QueryRow(ctx, databaseSQL).Scan(&in.database.At, &in.database.CatalogFile, &in.database.Version); err != nil {
 		return nil, err
 	}
 	rows, _ := conn.Query(ctx, presetsSQL)

@@ -15,6 +15,13 @@ const databaseOwner = "pg_database_owner"
 
 // finding is what a look knows before it describes anything.
 type finding struct {
+	session toldSession
+	// foreign is set if the stamp is another server's or another edition's, and lost has what it may not hold for this server.
+	foreign bool
+	lost    *catalog.Ahead
+	// mislabelled lists the enums whose stored values are not to be trusted.
+	mislabelled []uint32
+	// before has only as much of its stamp as holds.
 	before   *catalog.Catalog
 	versions map[string]int64
 	known    map[string]string
@@ -31,6 +38,8 @@ type finding struct {
 	tables   map[catalog.TableID]*tableHistory
 	presets  map[string][]*presetHistory
 	verdicts map[catalog.TableID]tableVerdict
+	// database is the history of the database's own row, if that has changed and is known.
+	database rowHistory
 	// unwritten has new partitions that have never had a row.
 	unwritten map[catalog.TableID]bool
 	respelled map[uint32]respelling
@@ -79,7 +88,7 @@ func (f *finding) spares(after *catalog.Catalog) bool {
 			return true
 		}
 	}
-	return len(f.presets) > 0
+	return len(f.presets)+len(f.changes[kindOwner]) > 0
 }
 
 func (f *finding) cameOrWent(kind string) func(name string) bool {
@@ -107,7 +116,7 @@ func (f *finding) readDependents(ctx context.Context, conn *pgx.Conn) error {
 // been printed while a name in it was changing.
 func (f *finding) scope() scope {
 	c := f.changes
-	if len(c[kindSetup])+len(c[kindBuiltin]) > 0 {
+	if f.foreign || len(c[kindSetup])+len(c[kindBuiltin])+len(c[kindExtension]) > 0 {
 		return scope{all: true}
 	}
 	relations, relationNames := f.changed(kindRelation)
@@ -138,8 +147,7 @@ func (f *finding) scope() scope {
 			s.ids = append(s.ids, id)
 		}
 	}
-	s.names = len(c[kindName])+len(c[kindCast])+len(c[kindOrder]) > 0 ||
-		slices.ContainsFunc(c[kindRelation], f.cameOrWent(kindRelation)) || slices.ContainsFunc(c[kindOther], f.cameOrWent(kindOther))
+	s.names = len(c[kindName])+len(c[kindCast])+len(c[kindOrder])+len(c[kindRelation])+len(c[kindOther]) > 0
 	if words := slices.Concat(changed, c[kindRelation], doubted.Names); !s.names && len(words) > 0 {
 		rest := *f.before
 		rest.Tables, rest.Views, rest.Roles, rest.Stamp, rest.Doubt = nil, nil, nil, nil, nil
@@ -160,21 +168,10 @@ func setOf[T comparable](items []T) map[T]bool {
 // matters only if a commit lies in a blind span.
 func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 	c := f.changes
-	// Nothing but an error can have come from a table that is not followed.
-	read := map[string]bool{}
-	for _, cat := range []*catalog.Catalog{f.before, after} {
-		for _, table := range cat.Tables {
-			read[table.Name] = read[table.Name] || table.Unsupported == ""
-		}
-		for _, view := range cat.Views {
-			read[view.Name] = true
-		}
-	}
 	ids, names := f.changed(kindRelation)
 	places, names := f.placeByStamp(names)
 	places = append(places, f.places(slices.DeleteFunc(ids, func(id uint32) bool { return f.verdict(catalog.TableID(id)).answer != unknown }))...)
-	schema := catalog.Doubt{Reason: catalog.ReasonSchema, Names: slices.Concat(f.newcomers.narrow(c[kindName], after), c[kindOrder], f.before.Stamp.Unread,
-		slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !read[name] }))}
+	schema := catalog.Doubt{Reason: catalog.ReasonSchema, Names: slices.Concat(f.newcomers.narrow(c[kindName], after), c[kindOrder], f.before.Stamp.Unread, names)}
 	schema.Names = slices.DeleteFunc(schema.Names, func(name string) bool { return slices.Contains(after.Stamp.Unread, name) })
 	parts := f.doubtedColumns(after)
 	for _, t := range after.Tables { // What is unread is in doubt anyway, but the tables above it are not.
@@ -183,7 +180,7 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 		}
 	}
 	for _, place := range places {
-		if !read[place.Name] || slices.Contains(after.Stamp.Unread, place.Name) {
+		if slices.Contains(after.Stamp.Unread, place.Name) {
 			continue
 		}
 		parts[place.Name] = append(parts[place.Name], catalog.Part{Schema: place.Schema})
@@ -195,9 +192,8 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 	schema.Everyone = len(c[kindBuiltin]) > 0 || slices.ContainsFunc(c[kindCast], func(name string) bool { return !f.cameOrWent(kindName)(name) })
 
 	roles := catalog.Doubt{Reason: catalog.ReasonRoles, Roles: c[kindRole]}
-	if len(c[kindOwner]) > 0 {
-		roles.Roles = append(roles.Roles, databaseOwner)
-		roles.Names = bareNames(relationsWhere(after, mentions([]string{databaseOwner})))
+	if len(c[kindOwner]) > 0 && f.database.judge(0) != changed { // Any role may have owned the database for a while.
+		roles.Roles, roles.Names = append(roles.Roles, databaseOwner), ownersNames(after)
 	}
 	settings := slices.DeleteFunc(slices.Clone(c[kindSettings]), func(role string) bool { return f.settingsOf(role) == unchanged })
 	doubt := catalog.QueryDifferences(withoutMarks(f.before), f.newcomers.leftOut(withoutMarks(after))).Join(catalog.DoubtOfParts(parts))
@@ -207,6 +203,18 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 		}
 	}
 	return after.WithAncestors(doubt, f.unwritten)
+}
+
+// ownersNames lists all that may be otherwise for the database's owner than for others. A schema that everyone may use is not.
+func ownersNames(cat *catalog.Catalog) []string {
+	mentionsOwner := mentions([]string{databaseOwner})
+	closed := slices.DeleteFunc(slices.Clone(cat.Schemas), func(s *catalog.Schema) bool {
+		return slices.Contains(s.Grants, catalog.Grant{Role: catalog.Public, Privilege: "USAGE"})
+	})
+	return slices.Concat(bareNames(relationsWhere(cat, mentionsOwner)),
+		namesWhere(closed, func(s *catalog.Schema) string { return s.Name }, mentionsOwner),
+		namesWhere(cat.Functions, func(f *catalog.Function) string { return f.Name }, mentionsOwner),
+		namesWhere(cat.Signatures, func(s *catalog.Signature) string { return s.Name }, mentionsOwner))
 }
 
 // doubtedColumns gives, by their tables' names, those whose two descriptions do not show all that they were.

@@ -16,6 +16,11 @@ func noteLibraries(cat *catalog.Catalog) {
 			continue
 		}
 		rows.Libraries = fmt.Sprintln(cat.Glibc, cat.ICU, cat.Edited)
+		for _, s := range cat.Signatures {
+			if s.Altered {
+				rows.Libraries += fmt.Sprintln("altered", s.Name)
+			}
+		}
 		if strings.Contains(expressions, "to_ts") || strings.Contains(expressions, "ts_headline") {
 			rows.Libraries += fmt.Sprintln("search", cat.SearchVersion)
 		}
@@ -41,13 +46,6 @@ func computedExpressions(cat *catalog.Catalog, table *catalog.Table) (joined str
 		}
 	}
 	return joined
-}
-
-// lacksLibraries reports whether a catalog is from a release that served columns without comparing them.
-func lacksLibraries(cat *catalog.Catalog) bool {
-	return slices.ContainsFunc(cat.Tables, func(table *catalog.Table) bool {
-		return computedExpressions(cat, table) != "" && cat.Stamp.Rows[table.ID].Libraries == ""
-	})
 }
 
 // mixedZones gives the MixedZones of a catalog that was just described.

@@ -44,6 +44,7 @@ func TestComputedColumnsAreComparedAgainUnderOtherLibraries(t *testing.T) {
 			old.Stamp.Server.StartedMicros--
 		}
 		r.start(old)
+		r.config.Head = afterAll // The stream has passed all that the stamp saw.
 		r.tick()
 		cat := r.account.catalog
 		if copies := cat.TableNamed("public", "teams").Copying != 0; copies != c.copies || len(cat.Copying()) > 1 || !slices.Equal(cat.MixedZones, c.mixed) {
@@ -53,7 +54,7 @@ func TestComputedColumnsAreComparedAgainUnderOtherLibraries(t *testing.T) {
 
 	// Release 0.2.0 noted no libraries, and served columns that it had not compared.
 	old := now.Clone()
-	old.Stamp.Rows[old.TableNamed("public", "teams").ID].Libraries = ""
+	old.Stamp.Rows[old.TableNamed("public", "teams").ID].Libraries, old.Stamp.Edition = "", 0
 	r.start(old)
 	if got := r.findings(); got != "+teams" {
 		t.Errorf("after an upgrade, found %q", got)

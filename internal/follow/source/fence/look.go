@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -23,11 +24,13 @@ const (
 	kindBuiltin     = "builtin"     // any collation, type or cast that the server came with, or the number of its routines
 	kindEdited      = "edited"      // any function or operator that the server came with, which counts by its name too
 	kindRole        = "role"        // with its memberships
+	kindAnyRole     = "anyrole"     // one that cannot be named
 	kindRoleName    = "rolename"    // which role has it
 	kindOwner       = "owner"       // of the database
 	kindSettings    = "settings"    // of a role, or without a name of everyone
 	kindRow         = "row"         // one without an OID, by its place in an index, a slash and the rest of its key
 	kindSetup       = "setup"       // what describes the database, and the operator's options
+	kindExtension   = "extension"   // any, with its members
 	kindPublication = "publication" // any
 )
 
@@ -50,6 +53,27 @@ func (c changes) join(other changes) {
 	for kind, names := range other {
 		c.add(kind, names...)
 	}
+}
+
+// widestDoubt gives all that the changes could bear on, with nothing else known. A kind that it forgets doubts everyone.
+func (c changes) widestDoubt() (doubt *catalog.Doubt) {
+	for _, kind := range slices.Sorted(maps.Keys(c)) {
+		names := slices.Compact(slices.Sorted(slices.Values(c[kind])))
+		switch kind {
+		case kindDetail, kindOther, kindExtension, kindSetup, kindEdited:
+		case kindRelation, kindName, kindOrder:
+			doubt = doubt.Join(&catalog.Doubt{Reason: catalog.ReasonSchema, Names: names})
+		case kindRole:
+			doubt = doubt.Join(&catalog.Doubt{Reason: catalog.ReasonRoles, Roles: names})
+		case kindAnyRole, kindOwner:
+			doubt = doubt.Join(&catalog.Doubt{Reason: catalog.ReasonRoles, Everyone: true})
+		case kindSettings:
+			doubt = doubt.Join(settingsDoubt(names))
+		default:
+			doubt = doubt.Join(&catalog.Doubt{Reason: catalog.ReasonSchema, Everyone: true})
+		}
+	}
+	return doubt
 }
 
 // addVersions adds what differs between two stamps.
@@ -155,7 +179,7 @@ func (w *watch) noteClasses(ctx context.Context, a *alarm) error {
 func (w *watch) deadRows(ctx context.Context, stamp *catalog.Stamp, changed changes, tables []uint32, stirred []string) (map[string]changes, error) {
 	// A known dead row counts only if it is still kept after the scan.
 	var byCatalog map[string]changes
-	for known, settled := w.buried(stamp), false; !settled; {
+	for known, settled := buried(stamp.Buried), false; !settled; {
 		var err error
 		counted := known.places()
 		if byCatalog, err = w.scanDeadRows(ctx, tables, stirred, counted); err != nil {

@@ -194,7 +194,7 @@ func (r *rig) doubts() string {
 var lookCases = [][]string{
 	{"", "INSERT INTO notes VALUES (1)", "ANALYZE", "VACUUM (FREEZE)"},
 	{"", "CREATE INDEX ON notes (a) WHERE id > 0", "CREATE INDEX CONCURRENTLY ON teams (code)", "REINDEX TABLE CONCURRENTLY diary"},
-	{"", "CREATE TEMP TABLE notes (mood int)", "CREATE TEMP TABLE mood ()", "DROP TABLE pg_temp.notes", "TRUNCATE private"},
+	{"", "CREATE TEMP TABLE notes (mood int)", "CREATE TEMP TABLE mood ()", "DROP TABLE pg_temp.notes"},
 	{"", "BEGIN; DROP POLICY seen ON notes; CREATE POLICY other ON teams; GRANT barred TO clerk; ROLLBACK"},
 	{"", "COMMENT ON TABLE notes IS 'x'", "ALTER DATABASE template1 SET work_mem = 100"},
 
@@ -227,7 +227,7 @@ var lookCases = [][]string{
 	{"md5", "REVOKE EXECUTE ON FUNCTION md5(text) FROM PUBLIC", "GRANT EXECUTE ON FUNCTION md5(text) TO PUBLIC"},
 	{"early", "GRANT USAGE ON SCHEMA early TO anon", "REVOKE USAGE ON SCHEMA early FROM anon"},
 	{"pg_catalog", "REVOKE USAGE ON SCHEMA pg_catalog FROM PUBLIC", "GRANT USAGE ON SCHEMA pg_catalog TO PUBLIC"},
-	{"code diary mood moods notes pair public recent shown spells teams visits visits_30", "ALTER SCHEMA public RENAME TO x", "ALTER SCHEMA x RENAME TO public"},
+	{"code diary mood moods notes pair private public recent shown spells teams visits visits_30", "ALTER SCHEMA public RENAME TO x", "ALTER SCHEMA x RENAME TO public"},
 	{"@auditor", "ALTER ROLE auditor NOBYPASSRLS", "ALTER ROLE auditor BYPASSRLS"},
 	{"@clerk", "REVOKE staff FROM clerk", "GRANT staff TO clerk"},
 	{"@pg_database_owner", "ALTER DATABASE THIS OWNER TO clerk", "ALTER DATABASE THIS OWNER TO postgres"},

@@ -62,8 +62,8 @@ func (f *Fence) answered(n int) int {
 // vouchesFor reports whether the census or the last tick answers for a commit, however late that arrived. What a
 // tick finds depends on what was in the log before it, and not on what the sender had sent.
 func (f *Fence) vouchesFor(c *decode.Commit) bool {
-	if census := f.counting.census; census != nil && !f.watch.holdsUp(&census.counted, c) {
+	if census := f.counting.census; census != nil && f.watch.clears(&census.counted, c) {
 		return true
 	}
-	return f.calm != nil && c.Position <= f.calm.written && !f.watch.holdsUp(&f.calm.endings, c)
+	return f.calm != nil && f.watch.clears(&f.calm.endings, c)
 }

@@ -130,7 +130,8 @@ func (f *Fence) awaitRelease(ctx context.Context, a *alarm, kind string, r *rele
 			}
 		}
 		r.renewed = late
-		found, err := f.watch.deadRows(ctx, f.account.catalog.Stamp, nil, nil, []string{kind})
+		stamp, _ := f.account.catalog.Stamp.On(f.watch.server, f.config.Head)
+		found, err := f.watch.deadRows(ctx, stamp, nil, nil, []string{kind})
 		if err != nil {
 			return err
 		}
@@ -156,7 +157,10 @@ func (f *Fence) clearAfresh(ctx context.Context, kinds []string) error {
 	}
 	defer conn.Release()
 	defer conn.Conn().Close(ctx) // Its settings are no use to others.
-	if _, err = conn.Exec(ctx, byIndex+";"+probesSQL); err == nil {
+	if _, err = conn.Exec(ctx, byIndex); err == nil {
+		_, err = conn.Exec(ctx, probesSQL, []uint32{})
+	}
+	if err == nil {
 		_, err = conn.Exec(ctx, deadRowsSQL, []uint32{}, kinds, []string{})
 	}
 	return err

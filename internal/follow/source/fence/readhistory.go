@@ -15,7 +15,7 @@ const mayCountSQL = `SELECT has_function_privilege('currtid2(text, tid)', 'EXECU
 
 // readHistories gathers what history.go judges. It needs indexPlans.
 func (f *finding) readHistories(ctx context.Context, conn *pgx.Conn) error {
-	if f.earlier == nil || len(f.changes[kindRelation])+len(f.changes[kindSettings]) == 0 {
+	if f.earlier == nil || len(f.changes[kindRelation])+len(f.changes[kindSettings])+len(f.changes[kindOwner]) == 0 {
 		return nil
 	}
 	var mayCount bool
@@ -32,6 +32,7 @@ func (f *finding) readHistories(ctx context.Context, conn *pgx.Conn) error {
 	for _, role := range f.changes[kindSettings] {
 		f.presets[role] = f.askPresets(&batch, role)
 	}
+	f.database.ask(&batch, "pg_database", f.earlier.database, f.inventory.database)
 	return conn.SendBatch(ctx, &batch).Close()
 }
 

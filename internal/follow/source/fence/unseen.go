@@ -37,7 +37,7 @@ func readUnseenDeadRows(ctx context.Context, conn *pgx.Conn, known map[string]st
 	if len(s.ids) == 0 {
 		return nil, nil
 	}
-	return s, conn.QueryRow(ctx, runningSQL, uint64(never)).Scan(nil, &s.writers, nil)
+	return s, conn.QueryRow(ctx, runningSQL).Scan(nil, &s.writers, nil, nil)
 }
 
 // recordUnseenDeadRows ends a round, given the transactions that were running at its tick.
@@ -51,7 +51,11 @@ func (f *Fence) recordUnseenDeadRows(ctx context.Context, running []uint32) (err
 			}
 			known[name] = ids
 		}
-		f.account.know(known)
+		until, err := insertPosition(ctx, conn)
+		if err != nil {
+			return err
+		}
+		f.account.know(known, f.account.catalog.Stamp.Ahead.Extended(f.reached(), until))
 		f.unseenDeadRows = nil
 	}
 	if len(f.unexplained) > 0 && f.unseenDeadRows == nil {

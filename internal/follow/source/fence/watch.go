@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -39,6 +40,8 @@ const kindRelations, kindOrders = "relations", "orders"
 var (
 	probedKinds = [...]string{kindRelations, "functions", "operators", "memberships"}
 	readKinds   = [...]string{"settings", "types", "casts", "checks", "collations", kindOrders}
+	// lockingKinds are those of which a transaction adds none without keeping a lock that sql/locked.sql finds.
+	lockingKinds = []string{kindRelations, "memberships", "settings"}
 )
 
 // watch is a session that notices changes to the catalogs. It sees only what happens while it lasts.
@@ -47,8 +50,9 @@ type watch struct {
 	running, probes, roles        *pgconn.StatementDescription
 	written, snapshot, rolledBack *pgconn.StatementDescription
 	server                        catalog.Server
-	// next is that of the last glance's snapshot.
-	next uint64
+	// next is that of the last snapshot.
+	next        uint64
+	forerunners forerunners
 	// pageBytes is the size of the log's pages.
 	pageBytes lsn.Position
 	// versioned is set if the session could read the roles' versions when it last tried.
@@ -58,6 +62,8 @@ type watch struct {
 	stirredRoles map[string]lsn.Position
 	// planned has when the probe of each partitioned table was last planned.
 	planned map[uint32]time.Time
+	// parents lists the tables that have heirs, and are not partitioned.
+	parents []catalog.TableID
 	// late lists the tables whose probes were used up after the last look's snapshot.
 	late []uint32
 	// classesPlanned is when the probe of operator classes was last planned.
@@ -79,7 +85,7 @@ type tick struct {
 	endings
 	// snapshot was taken first.
 	snapshot snapshot
-	// floor is as floorAt gives it. It counts only if the locks were listed.
+	// floor is as floorAt gives it.
 	floor uint32
 	// The rest was read after those.
 	alarm
@@ -122,7 +128,7 @@ func (a *alarm) join(earlier alarm) {
 }
 
 func newWatch(ctx context.Context, conn *pgx.Conn) (w *watch, err error) {
-	w = &watch{conn: conn, stirredRoles: map[string]lsn.Position{}}
+	w = &watch{conn: conn, stirredRoles: map[string]lsn.Position{}, forerunners: forerunners{byID: map[uint32]forerunner{}}}
 	if _, err = conn.Exec(ctx, byIndex+";"+patient); err != nil {
 		return nil, err
 	}
@@ -174,21 +180,18 @@ func (w *watch) rolesSince(commit lsn.Position) (roles []string, known bool) {
 	return slices.Collect(maps.Keys(w.stirredRoles)), w.since < commit
 }
 
-// tick lists the locks.
-func (w *watch) tick(ctx context.Context) (tick, error) { return w.tickPast(ctx, never) }
-
-// tickPast asks a snapshot in place of the locks if the log is past a position.
+// tick lists the locks, and then asks the probes.
 //
 // It runs two transactions, because a session learns of changes when it starts one. The roles' probes come
 // last, when the locks that they need are held, so a tick that gives up on a lock has hardly ever used them up.
-func (w *watch) tickPast(ctx context.Context, position lsn.Position) (t tick, err error) {
+func (w *watch) tick(ctx context.Context) (t tick, err error) {
 	pipeline := w.conn.PgConn().StartPipeline(ctx)
 	send := func(statement *pgconn.StatementDescription, args ...[]byte) {
 		pipeline.SendQueryPrepared(statement.Name, args, nil, []int16{pgx.BinaryFormatCode})
 	}
-	send(w.running, strconv.AppendUint(nil, uint64(position), 10))
+	send(w.running)
 	pipeline.SendPipelineSync()
-	send(w.probes)
+	send(w.probes, arrayOf(w.parents))
 	send(w.roles)
 	pipeline.SendPipelineSync()
 	var counts, droppedBefore, droppedAfter bool
@@ -233,15 +236,35 @@ func (w *watch) tickPast(ctx context.Context, position lsn.Position) (t tick, er
 	return t, nil
 }
 
+// watchHeirsIn has the next ticks read the links of a catalog's parents. Another list gives another digest, and so one more look.
+func (w *watch) watchHeirsIn(cat *catalog.Catalog) {
+	w.parents = nil
+	for _, t := range cat.Tables {
+		if len(t.Children) > 0 && !t.Partitioned {
+			w.parents = append(w.parents, t.ID)
+		}
+	}
+}
+
+// arrayOf prints whole numbers as an array.
+func arrayOf[T ~uint32 | ~uint64](numbers []T) []byte {
+	items := make([]string, len(numbers))
+	for i, n := range numbers {
+		items[i] = strconv.FormatUint(uint64(n), 10)
+	}
+	return []byte("{" + strings.Join(items, ",") + "}")
+}
+
 // scanEndings reads the answer to sql/running.sql.
 func (w *watch) scanEndings(pipeline *pgconn.Pipeline, t *tick) (err error) {
 	var encoded pgtype.UndecodedBytes
-	if err = w.scan(pipeline, (*uint64)(&t.written), &t.running, &encoded); err != nil {
+	var age int32
+	if err = w.scan(pipeline, (*uint64)(&t.written), &t.running, &age, &encoded); err != nil {
 		return err
 	}
-	t.snapshot, err = parseSnapshot(encoded)
-	if t.running == nil {
-		t.endings = t.snapshot.endings(t.written)
+	if t.snapshot, err = parseSnapshot(encoded); err == nil {
+		t.next, w.next = firstTransaction+uint32(age), t.snapshot.next
+		w.forerunners.noteTick(&t.endings)
 	}
 	return err
 }

@@ -3,10 +3,10 @@ package hosts
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -24,7 +24,7 @@ const (
 	identityQuery = `SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time()), oid
 		FROM pg_catalog.pg_database WHERE datname OPERATOR(pg_catalog.=) pg_catalog.current_database()`
 	systemQuery  = `SELECT system_identifier FROM pg_catalog.pg_control_system()`
-	primaryQuery = `SELECT pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn())`
+	primaryQuery = `SELECT pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()), pg_catalog.pg_wal_lsn_diff(pg_catalog.pg_current_wal_lsn(), '0/0')`
 	standbyQuery = `SELECT greatest(timeline_id, min_recovery_end_timeline) FROM pg_catalog.pg_control_checkpoint(), pg_catalog.pg_control_recovery()`
 	streamsQuery = `SELECT EXISTS (SELECT FROM pg_catalog.pg_stat_wal_receiver)`
 )
@@ -37,6 +37,8 @@ const (
 	stateBadPassword      = "28P01"
 	stateNoPrivilege      = "42501"
 	stateCannotConnectNow = "57P03"
+	// These classes have a start, a shutdown and a standby's conflict with its recovery.
+	classIntervention, classRollback = "57", "40"
 )
 
 var errPromoted = errors.New("the standby was promoted while it was asked")
@@ -79,6 +81,26 @@ func (l *List) logIn(ctx context.Context, config *pgconn.Config) (conn *pgconn.P
 
 // ask gives an Unreachable server, and why, unless the host tells all that the choice needs.
 func (l *List) ask(ctx context.Context, host string, known lsn.Timeline) (choice.Server, error) {
+	conn, found, err := l.visit(ctx, host)
+	if conn != nil {
+		conn.Close(ctx)
+	}
+	if watched, ok := l.watched.Load(host); ok && found.Refuses {
+		found = watched.(choice.Server)
+	}
+	switch {
+	case found.State == choice.Standby:
+		return found, dburl.ErrStandby
+	case err == nil && choice.NeedsFork(known, found):
+		var left fork
+		left, err = l.askFork(ctx, found, known.Number)
+		found.Fork, found.StoppedAt = left.at, left.stoppedAt
+	}
+	return found, err
+}
+
+// visit gives what a host is, and a session there unless it fails. The caller closes that.
+func (l *List) visit(ctx context.Context, host string) (*pgconn.PgConn, choice.Server, error) {
 	config := l.logins[host].Copy()
 	found := choice.Server{Host: host}
 	addresses := 1
@@ -99,16 +121,8 @@ func (l *List) ask(ctx context.Context, host string, known lsn.Timeline) (choice
 		return nil
 	}
 	conn, err := l.logIn(ctx, config)
-	if err == nil {
-		conn.Close(ctx)
-	}
-	switch {
-	case found.State == choice.Standby:
-		return found, dburl.ErrStandby
-	case err == nil && choice.NeedsFork(known, found):
-		found.Fork, err = l.askFork(ctx, found, known.Number)
-	}
-	return found, err
+	found.Refuses = found.State == choice.Unreachable && refuses(err)
+	return conn, found, err
 }
 
 func describe(ctx context.Context, conn *pgconn.PgConn) (choice.Server, error) {
@@ -130,7 +144,7 @@ func describe(ctx context.Context, conn *pgconn.PgConn) (choice.Server, error) {
 			err = unlessWithheld(askRow(ctx, conn, streamsQuery, "%t", &server.Streams))
 		}
 	} else {
-		err = askRow(ctx, conn, primaryQuery, "%8x", &server.Number)
+		err = askRow(ctx, conn, primaryQuery, "%8x%s %d", &server.Number, new(string), &server.Position)
 	}
 	if err != nil {
 		return server, err
@@ -164,35 +178,11 @@ func askRow(ctx context.Context, conn *pgconn.PgConn, sql, format string, into .
 	return err
 }
 
-// askFork gives the position at which a server's history left a timeline, or zero if it never was on it.
-// SQL would need the right to read files for that, so this takes a replication connection.
-func (l *List) askFork(ctx context.Context, server choice.Server, timeline uint64) (lsn.Position, error) {
-	config := l.logins[server.Host].Copy()
-	config.RuntimeParams["replication"] = "database"
-	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error { return isRun(ctx, conn, server.Run) }
-	conn, err := l.logIn(ctx, config)
-	if err != nil {
-		return 0, err
-	}
-	defer conn.Close(ctx)
-	results, err := conn.Exec(ctx, fmt.Sprint("TIMELINE_HISTORY ", server.Number)).ReadAll()
-	if err != nil {
-		return 0, err
-	}
-	for line := range strings.Lines(string(results[0].Rows[0][1])) {
-		if fields := strings.Fields(line); len(fields) > 1 && fields[0] == strconv.FormatUint(timeline, 10) {
-			return lsn.Parse(fields[1])
-		}
-	}
-	return 0, nil
-}
-
-func isRun(ctx context.Context, conn *pgconn.PgConn, run uint64) error {
-	identity, err := Identify(ctx, conn)
-	if err == nil && identity != run {
-		return ErrOutdated
-	}
-	return err
+// refuses tells a server that is up, and turns the login away, from one that is stopped, starting or cut off.
+func refuses(err error) bool {
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	state := sqlState(err)
+	return untrusted || state != "" && !strings.HasPrefix(state, classIntervention) && !strings.HasPrefix(state, classRollback)
 }
 
 func sqlState(err error) string {

@@ -11,11 +11,11 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/wait"
@@ -25,8 +25,6 @@ import (
 const (
 	// CheckEvery is how often the reader must call Check. A choice that nobody has used for that long is made again.
 	CheckEvery = 10 * time.Second
-	// ReturnEvery is how often the reader must call Returned.
-	ReturnEvery = time.Second
 	// promotionWait is how long Name waits for its host to take writes, since a hook may run before the promotion ends.
 	promotionWait, promotionPoll = 10 * time.Second, 250 * time.Millisecond
 	// stoppingWait is how long a host has to say that it is shutting down.
@@ -58,6 +56,11 @@ type List struct {
 	withdrawn func(error)
 	// choosing makes logins share a survey.
 	choosing *semaphore.Weighted
+	// watched has a choice.Server for each host at which Watch has a session.
+	watched sync.Map
+	// forks has a fork for each forkKey that has been answered.
+	forks       sync.Map
+	askingForks singleflight.Group
 
 	mu     sync.Mutex
 	record lsn.Timeline
@@ -69,8 +72,6 @@ type List struct {
 	// doubt is why the last survey chose none, if it takes an operator. News ends it.
 	doubt   error
 	doubtAt time.Time
-	// down has the hosts that were so at the last Check.
-	down []string
 }
 
 // New does not connect.
@@ -109,6 +110,7 @@ func (l *List) Learn(told lsn.Timeline) {
 	if l.rule.Accepts(l.record, told) {
 		l.revise(told, ErrOutdated)
 	}
+	l.record = choice.Merged(l.record, told)
 }
 
 // Contradicts is choice.Rule's, for a peer's Record.
@@ -119,8 +121,15 @@ func (l *List) revise(next lsn.Timeline, why error) {
 	if next.Host != "" && (next.Host != l.record.Host || next.Branch != l.record.Branch) {
 		slog.Info("nodes follow this host of --db", "host", next.Host, "timeline", next.Number)
 	}
-	l.record, l.doubt = next, nil
-	if l.chosen.State == choice.Writable && !l.rule.Holds(next, l.chosen) {
+	l.record, l.doubt = choice.Merged(next, l.record), nil
+	if !l.rule.Holds(next, l.chosen) {
+		l.withdraw(why)
+	}
+}
+
+// withdraw is called with mu held.
+func (l *List) withdraw(why error) {
+	if l.chosen.State == choice.Writable {
 		l.chosen = choice.Server{}
 		l.withdrawn(why)
 	}
@@ -154,8 +163,7 @@ func (l *List) Aim(ctx context.Context, login *pgconn.Config) error {
 	defer l.choosing.Release(1)
 	for {
 		if chosen, stands := l.Chosen(); stands {
-			at := l.logins[chosen.Host].Copy()
-			login.Host, login.Port, login.TLSConfig, login.Fallbacks = at.Host, at.Port, at.TLSConfig, at.Fallbacks
+			l.aimAt(chosen.Host, login)
 			return nil
 		}
 		known := l.Record()
@@ -170,6 +178,20 @@ func (l *List) Aim(ctx context.Context, login *pgconn.Config) error {
 			return err
 		}
 	}
+}
+
+// AimAtChosen is Aim with no survey, at the server that sessions are on. It reports whether there is one.
+func (l *List) AimAtChosen(login *pgconn.Config) bool {
+	chosen, _ := l.Chosen()
+	if chosen.State == choice.Writable {
+		l.aimAt(chosen.Host, login)
+	}
+	return chosen.State == choice.Writable || !l.Several()
+}
+
+func (l *List) aimAt(host string, login *pgconn.Config) {
+	at := l.logins[host].Copy()
+	login.Host, login.Port, login.TLSConfig, login.Fallbacks = at.Host, at.Port, at.TLSConfig, at.Fallbacks
 }
 
 func (l *List) decide(known lsn.Timeline, found answers) error {
@@ -188,6 +210,7 @@ func (l *List) decide(known lsn.Timeline, found answers) error {
 	l.revise(next, explained)
 	if errors.Is(err, choice.ErrUndecided) {
 		l.doubt, l.doubtAt = err, time.Now()
+		l.withdraw(explained)
 	}
 	return explained
 }
@@ -218,8 +241,8 @@ func (l *List) Lost() {
 }
 
 // Check is for the reader, whose stream comes from a server at an address. It asks the other hosts, and withdraws
-// the choice if one takes writes too. It gives those that are standbys.
-func (l *List) Check(ctx context.Context, streamed choice.Server, at net.Addr) (standbys []string, err error) {
+// the choice if one takes writes too, or may. It gives those that are standbys.
+func (l *List) Check(ctx context.Context, streamed choice.Server, at net.Addr) (standbys []choice.Server, err error) {
 	known := l.Record()
 	if !l.rule.Holds(known, streamed) {
 		return nil, ErrOutdated
@@ -242,48 +265,14 @@ func (l *List) Check(ctx context.Context, streamed choice.Server, at net.Addr) (
 	if errors.Is(err, errRecordChanged) {
 		return l.Check(ctx, streamed, at)
 	}
-	var down []string
 	for i, server := range found.servers {
-		if isDown(server, found.failures[i]) {
-			down = append(down, server.Host)
-		}
 		if server.State == choice.Standby {
-			standbys = append(standbys, server.Host)
-		} else if sqlState(found.failures[i]) != "" {
+			standbys = append(standbys, server)
+		} else if server.Refuses && err == nil {
 			slog.Warn("a host in --db refuses the login, so its promotion would go unseen", "host", server.Host, "error", found.failures[i])
 		}
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.down = down
 	return standbys, err
-}
-
-// Returned reports whether a host that was down answers again, so that a Check is due. After a switchover, nothing
-// else can show that the old primary was only restarting.
-func (l *List) Returned(ctx context.Context) bool {
-	l.mu.Lock()
-	down, known := l.down, l.record
-	l.mu.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, shortWait)
-	defer cancel()
-	var asking sync.WaitGroup
-	var returned atomic.Bool
-	for _, host := range down {
-		asking.Go(func() {
-			if !isDown(l.ask(ctx, host, known)) {
-				returned.Store(true)
-				cancel()
-			}
-		})
-	}
-	asking.Wait()
-	return returned.Load()
-}
-
-// isDown tells a host that is stopped, starting or cut off from one that answers, be it with a refusal.
-func isDown(server choice.Server, failure error) bool {
-	return server.State == choice.Unreachable && (sqlState(failure) == "" || sqlState(failure) == stateCannotConnectNow)
 }
 
 func listensAt(ctx context.Context, login *pgconn.Config, at net.Addr) bool {
@@ -306,6 +295,14 @@ func (l *List) Stopping(host string) bool {
 		return false
 	}
 	return sqlState(err) == stateCannotConnectNow || sqlState(err) == "" && ctx.Err() == nil
+}
+
+// Saw notes that a server took writes when its log was at a position.
+func (l *List) Saw(server choice.Server, at lsn.Position) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	server.Position = at
+	l.record = choice.Saw(l.record, server)
 }
 
 // Ended notes that a server has ended its stream in order, with its log at end.

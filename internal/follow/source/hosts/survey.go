@@ -32,11 +32,15 @@ type answers struct {
 }
 
 // survey asks all hosts at once, but for those whose answers are given. After shortWait it stops as soon as it has enough.
+// If the primary's answer is given, it stops as soon as that, since results are live meanwhile. No other server can then be its successor.
 // It fails if the record changes meanwhile, because the answers may then be older than the record.
 func (l *List) survey(ctx context.Context, known lsn.Timeline, given []choice.Server, enough func([]choice.Server) bool) (answers, error) {
 	limited, cancel := context.WithTimeout(ctx, longWait)
 	defer cancel()
-	hosts := l.rule.Hosts
+	hosts, leastWait, left := l.rule.Hosts, shortWait, known
+	if len(given) > 0 {
+		leastWait, left = 0, lsn.Timeline{}
+	}
 	all := answers{make([]choice.Server, len(hosts)), make([]error, len(hosts))}
 	arrivals, awaited := make(chan func(), len(hosts)), 0
 	for i, host := range hosts {
@@ -47,13 +51,13 @@ func (l *List) survey(ctx context.Context, known lsn.Timeline, given []choice.Se
 		all.servers[i].Host, all.failures[i] = host, errNoAnswer
 		awaited++
 		go func() {
-			server, err := l.ask(limited, host, known)
+			server, err := l.ask(limited, host, left)
 			arrivals <- func() { all.servers[i], all.failures[i] = server, err }
 		}()
 	}
 	looks := time.NewTicker(lookEvery)
 	defer looks.Stop()
-	for began := time.Now(); awaited > 0 && limited.Err() == nil && (time.Since(began) < shortWait || !enough(all.servers)); {
+	for began := time.Now(); awaited > 0 && limited.Err() == nil && (time.Since(began) < leastWait || !enough(all.servers)); {
 		select {
 		case note := <-arrivals:
 			note()

@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"context"
 	"net/url"
 	"slices"
 	"testing"
@@ -69,5 +70,25 @@ func TestUcsBasicIsDescribedAlikeOnEveryVersion(t *testing.T) {
 	const want = `{"locale": "C", "provider": "libc"} {"locale": "C", "provider": "builtin"}`
 	if got := queryText(t, pgtest.Connect(t, db), described); got != want {
 		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestNoDefaultIsAssumedForASettingThatTheNodesLoginHides(t *testing.T) {
+	t.Parallel()
+	db, owner := pgtest.Start(t).NewOwnedDatabase(t)
+	pgtest.Exec(t, db, "ALTER ROLE app SET search_path = public, extensions; ALTER ROLE CURRENT_USER SET search_path = public, extensions")
+	if install(t, owner, Options{}) != owner {
+		t.Fatal("nodes have a role of their own")
+	}
+	for login, want := range map[string]bool{owner: true, db: false} {
+		for _, describe := range []func(context.Context, string) (*catalog.Catalog, error){Describe, DescribeInstalled} {
+			cat, err := describe(t.Context(), login)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if got := cat.Settings["search_path"].Withheld; got != want {
+				t.Errorf("for %s, the search path is withheld: %t", login, got)
+			}
+		}
 	}
 }

@@ -133,7 +133,7 @@ func TestATableThatNobodySawUnderItsLeftOutNameStaysOut(t *testing.T) {
 		{"CREATE TABLE g (body text, n int); ALTER TABLE logs ATTACH PARTITION g DEFAULT; COMMIT; ALTER TABLE logs DETACH PARTITION g", "g", true},
 		{"CREATE TABLE h (more int) INHERITS (third.base); ALTER TABLE h NO INHERIT third.base", "h", true},
 		{"CREATE TABLE i (id serial PRIMARY KEY); ALTER TABLE i ADD x int, ENABLE ROW LEVEL SECURITY; GRANT SELECT ON i TO PUBLIC", "i", false},
-		{"CREATE TABLE draft (id int PRIMARY KEY); ALTER TABLE draft RENAME TO j", "j", false},
+		{"CREATE TABLE draft (id int PRIMARY KEY); ALTER TABLE draft RENAME TO j", "j", true},
 		{"CREATE TABLE k (LIKE logs INCLUDING ALL)", "k", false},
 		{"CREATE TABLE k2 (n serial PRIMARY KEY, body text NOT NULL DEFAULT '', more int); GRANT SELECT ON k2 TO PUBLIC", "k2", false},
 		{"CREATE TABLE k3 PARTITION OF logs (n DEFAULT 3, body DEFAULT '') FOR VALUES IN (3); ALTER TABLE logs DETACH PARTITION k3", "k3", true},
@@ -145,6 +145,19 @@ func TestATableThatNobodySawUnderItsLeftOutNameStaysOut(t *testing.T) {
 		{"CREATE TABLE draft (); DROP TABLE report; ALTER TABLE draft RENAME TO report", "report", false},
 		{"CREATE TABLE other.report (); DROP TABLE report; ALTER TABLE other.report SET SCHEMA public", "report", false},
 		{"CREATE TABLE vault.p (); ALTER SCHEMA vault RENAME TO safe", "safe.p", true},
+		{"CREATE TABLE first (id int PRIMARY KEY); ALTER TABLE first RENAME TO cards; ALTER TABLE cards RENAME TO q", "q", true},
+		{`CREATE TABLE r (id int CONSTRAINT "PK_r" PRIMARY KEY, body text); ALTER TABLE r OWNER TO keeper`, "r", false},
+		{"CREATE SCHEMA tenant; CREATE TABLE tenant.jobs (); GRANT USAGE ON SCHEMA tenant TO PUBLIC", "tenant.jobs", false},
+		{"CREATE SCHEMA kept; CREATE TABLE kept.jobs (); ALTER SCHEMA kept OWNER TO keeper", "kept.jobs", false},
+		{"CREATE TABLE cards (); ALTER TABLE cards RENAME TO s; ALTER TABLE s SET SCHEMA other", "other.s", true},
+		{"CREATE SCHEMA vault; CREATE TABLE vault.t (); ALTER SCHEMA vault RENAME TO fourth", "fourth.t", true},
+		{"CREATE SCHEMA fifth; GRANT USAGE ON SCHEMA fifth TO PUBLIC; CREATE TABLE fifth.u ()", "fifth.u", false},
+		{"CREATE TABLE v (id serial PRIMARY KEY, body text); ALTER TABLE v OWNER TO keeper", "v", false},
+		{"CREATE TABLE tags (n int PRIMARY KEY, name text); GRANT SELECT (n, name) ON tags TO PUBLIC", "tags", false},
+		{"CREATE TABLE w (); ALTER TABLE w ADD n int, ADD name text", "w", false},
+		{"CREATE TABLE x PARTITION OF logs DEFAULT; ALTER TABLE logs DETACH PARTITION x; ALTER TABLE logs ADD more date", "x", true},
+		{"CREATE TABLE pairs (a uuid, b uuid); ALTER TABLE pairs ADD PRIMARY KEY (a, b)", "pairs", false},
+		{"CREATE TABLE y PARTITION OF logs DEFAULT; ALTER TABLE logs DETACH PARTITION y; DROP TABLE logs", "y", true},
 	} {
 		for _, step := range []string{c.migration, keepOptions} {
 			pgtest.Exec(t, owner, step)
@@ -153,11 +166,84 @@ func TestATableThatNobodySawUnderItsLeftOutNameStaysOut(t *testing.T) {
 			}
 		}
 	}
+}
 
-	pgtest.Exec(t, owner, "CREATE TABLE first (id int PRIMARY KEY); ALTER TABLE first RENAME TO cards; ALTER TABLE cards RENAME TO q")
+func TestARenameThatANewOwnerHidesIsNoticed(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t).URL()
+	install(t, db, Options{LeaveOut: []string{"public.cards"}})
+	pgtest.Exec(t, db, "CREATE TABLE cards (id int); ALTER TABLE cards RENAME TO a; ALTER TABLE a OWNER TO anon")
 	var published error
-	if !slices.Contains(strings.Fields(leftOut(t, db)), "q") {
-		published = errors.New("a table whose second name of three matched is not left out")
+	if leftOut(t, db) != "a" {
+		published = errors.New("a table that was made under a matching name is not left out")
 	}
-	testkit.KnownBug(t, "traceless-left-out", published)
+	testkit.KnownBug(t, "known-7", published)
+}
+
+func TestARestoreForgetsNoTableThatIsLeftOut(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	db, other := server.NewDatabase(t), server.NewDatabase(t)
+	dump := func(db string) string {
+		return server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", "--exclude-schema=auth", db))
+	}
+	wantAfter := func(file, want string) {
+		t.Helper()
+		server.Run(t, "pg_restore", "--clean", "--if-exists", "--dbname="+db, file)
+		for range 2 {
+			if got := leftOut(t, db) + textOf(t, db, "SELECT concat(fanlight.option('settings'))"); got != want {
+				t.Errorf("the tables and settings are %s, want %s", got, want)
+			}
+			pgtest.Exec(t, db, keepOptions)
+		}
+	}
+	for _, each := range []string{db, other} {
+		pgtest.Exec(t, each, "CREATE TABLE cards (n int) PARTITION BY LIST (n); CREATE TABLE logs ()")
+	}
+	install(t, db, Options{LeaveOut: []string{"public.cards", "public.pins"}, Claims: map[string]string{"app.user": "sub"}})
+	pgtest.Exec(t, db, "CREATE TABLE pins (id int PRIMARY KEY); ALTER TABLE pins RENAME TO unseen")
+	older := dump(db)
+	for _, step := range []string{"CREATE TABLE part PARTITION OF cards DEFAULT", "ALTER TABLE cards DETACH PARTITION part", "ALTER TABLE part ALTER n SET DEFAULT 1"} {
+		pgtest.Exec(t, db, step+";"+keepOptions)
+	}
+	wantAfter(older, "cards part unseen{app.user=sub}")
+
+	install(t, other, Options{LeaveOut: []string{"public.logs"}, Claims: map[string]string{"app.user": "email"}})
+	wantAfter(dump(other), "cards logs part unseen{app.user=sub}")
+	install(t, db, Options{LeaveOut: []string{"public.pins"}})
+	if got := leftOut(t, db); got != "unseen" {
+		t.Errorf("after a setup with a shorter list, left out %s", got)
+	}
+}
+
+func TestOptionsComeBackFromANodeUnlessASetupHasChangedThem(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	db := server.NewDatabase(t)
+	pgtest.Exec(t, db, "CREATE TABLE secrets (); CREATE TABLE logs ()")
+	install(t, db, olderLists)
+	dump := server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", db))
+	install(t, db, newerLists)
+	recall := "SELECT concat(fanlight.recall_options(" + literal(textOf(t, db, "SELECT concat(fanlight.options_to_remember())")) + ", false))"
+	restore := func() {
+		pgtest.Exec(t, server.URL(), "DROP DATABASE test1 WITH (FORCE)")
+		server.Run(t, "pg_restore", "--create", "--dbname="+server.URL(), dump)
+	}
+	for when, before := range map[string]func(){"at once": func() {}, "after a plain setup": func() { install(t, db, Options{}) }} {
+		restore()
+		before()
+		if got := textOf(t, db, recall) + textOf(t, db, recall); got != "tf" {
+			t.Errorf("%s: two calls gave %s, want tf", when, got)
+		}
+		wantNewerLists(t, db, when)
+	}
+	restore()
+	for _, list := range [][]string{{"public.logs"}, nil} {
+		install(t, db, Options{LeaveOut: list})
+		textOf(t, db, recall)
+		if got := leftOut(t, db); strings.Contains(got, "secrets") {
+			t.Errorf("after a setup with %v, left out %s", list, got)
+		}
+		testkit.Check(t, Undo(t.Context(), db))
+	}
 }

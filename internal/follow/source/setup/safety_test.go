@@ -344,6 +344,7 @@ func TestSetupIgnoresTheDatabasesDefaults(t *testing.T) {
 		sql += "CREATE FUNCTION to_own_" + to + "(text) RETURNS " + to + " LANGUAGE plpgsql AS $$ BEGIN RAISE 'ran the cast'; END $$;" +
 			"CREATE CAST (text AS " + to + ") WITH FUNCTION to_own_" + to + ";"
 	}
+	sql += "CREATE FUNCTION has_any(int[]) RETURNS bool LANGUAGE sql RETURN true; CREATE CAST (int[] AS bool) WITH FUNCTION has_any AS IMPLICIT;"
 	sql += "CREATE VIEW seen WITH (security_invoker) AS SELECT 'a' COLLATE \"C\" AS a; GRANT SELECT ON seen TO anon;"
 	for _, setting := range []string{"standard_conforming_strings = off", "default_transaction_read_only = on", "statement_timeout = 1", "client_encoding = LATIN1"} {
 		sql += "ALTER DATABASE postgres SET " + setting + ";"

@@ -3,6 +3,7 @@ package setup
 import (
 	"embed"
 	"regexp"
+	"strconv"
 	"strings"
 )
 
@@ -18,15 +19,15 @@ func InstallScript(options Options) (string, error) {
 
 // creation makes the schema and all that is in it.
 func creation() string {
-	return concatenate("objects", "reach") + description() + concatenate("publish", "choose", "control", "engine")
+	return concatenate("objects", "reach") + description() + concatenate("trust", "publish", "choose", "recall", "control", "sessions", "engine")
 }
 
 var created = regexp.MustCompile(`(?m)^CREATE (?:OR REPLACE |UNLOGGED )?(\w+) (?:IF NOT EXISTS )?fanlight\.(\w+)`)
 
 // listOwn tells strangers.sql the kind and name of each object that a setup makes.
 func listOwn() string {
-	own := []string{"view described_settings", "view setting_claims", "function settings_stamp"} // Earlier releases made these.
-	for _, option := range []string{"engine", "home", "left_out", "record", "roles", "settings", "tables", "uncapped"} {
+	own := []string{"view described_settings", "view setting_claims", "function settings_stamp", "function unseen_tables"} // Earlier releases made these.
+	for _, option := range []string{"engine", "home", "left_out", "origin", "others_slots", "record", "roles", "settings", "tables", "uncapped"} {
 		own = append(own, "function option_"+option)
 	}
 	for _, match := range created.FindAllStringSubmatch(creation(), -1) {
@@ -44,6 +45,9 @@ func UncappedScript(accepted bool) string {
 	}
 	return begin() + `SELECT FROM fanlight.choose('{"uncapped": ` + list + "}');\nCOMMIT;\n"
 }
+
+// LoginCheck is the SQL that fails a node's session if the schema could have it run another role's code.
+func LoginCheck() string { return concatenate("check-login") }
 
 // UndoScript is the SQL that Undo runs.
 func UndoScript() string {
@@ -67,7 +71,7 @@ DO $$
 ` + concatenate("spare-triggers") + "$$;\n\n"
 }
 
-// concatenate joins files, and replaces each line "-- include NAME" with that file.
+// concatenate joins files, and replaces each line "-- include NAME" with that file, and EDITION with its value.
 func concatenate(names ...string) string {
 	var all strings.Builder
 	for _, name := range names {
@@ -79,7 +83,7 @@ func concatenate(names ...string) string {
 			if included, ok := strings.CutPrefix(line, "-- include "); ok {
 				line = concatenate(strings.TrimSpace(included))
 			}
-			all.WriteString(line)
+			all.WriteString(strings.ReplaceAll(line, "EDITION", strconv.Itoa(edition)))
 		}
 	}
 	return all.String()

@@ -84,7 +84,7 @@ func Install(ctx context.Context, ownerURL string, options Options) (engineURL s
 	switch {
 	case role == nil:
 		slog.Info("nodes will use this login, since it may not make a role with REPLICATION, BYPASSRLS and pg_read_all_data")
-		return ownerURL, nil
+		return ownerURL, reportHiddenSettings(ctx, conn)
 	case old && options.KeepPassword && options.Password == "":
 		login = url.User(*role)
 	default:

@@ -48,7 +48,9 @@ func TestInstallAgainChangesNothing(t *testing.T) {
 	conn := pgtest.Connect(t, db)
 	first := install(t, db, Options{KeepPassword: true, LeaveOut: []string{"it's.$list$*"}})
 	pgtest.Exec(t, first, publishAll)
-	const state = "(" + objects + "), fanlight.option('left_out'), ARRAY(SELECT version FROM fanlight.members ORDER BY id)"
+	const state = "(" + objects + "), fanlight.option('left_out'), ARRAY(SELECT version FROM fanlight.members ORDER BY id)," +
+		// A dump that is under way fails if an object that it has listed is gone.
+		"ARRAY(SELECT objid FROM pg_depend WHERE refobjid = 'fanlight'::regnamespace ORDER BY 1)"
 	before := queryText(t, conn, state)
 
 	second := install(t, db, Options{KeepPassword: true})

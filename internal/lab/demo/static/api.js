@@ -2,12 +2,13 @@
 
 /**
  * @typedef {{ id: number, kind: "dispatcher" | "technician", region: number, cleared: boolean, skill?: string }} User
- * @typedef {{ name: string, url: string, running: boolean, ready: boolean }} NodeState
- * @typedef {{ users: User[], nodes: NodeState[], traffic: boolean }} State
+ * @typedef {{ name: string, url: string, dashboard: string, role: string, running: boolean, ready: boolean }} NodeState
+ * @typedef {{ users: User[], nodes: NodeState[], traffic: boolean, trouble: string }} State
  * @typedef {{ rows: number, position: string }} Written
  * @typedef {{ state: State, node: State, traffic: State, token: string }
  *   & Record<"create" | "assign" | "advance" | "access" | "bulk", Written>} Answers
- * @typedef {{ user?: number, job?: string, skill?: string, status?: string, node?: number, on?: boolean }} Request
+ * @typedef {{ user?: number, assignee?: number, job?: string, skill?: string, status?: string, node?: number,
+ *   on?: boolean }} Request
  */
 
 /** The position of this page's latest write. */

@@ -1,10 +1,11 @@
 import { post } from "./api.js";
-import { find, h } from "./dom.js";
+import { find } from "./dom.js";
 import { watchBoard, watchFeed } from "./jobs.js";
-import { confirmWith, reporting, showOutage } from "./notice.js";
+import { nodeChip } from "./nodes.js";
+import { confirmWith, reporting, showTrouble } from "./notice.js";
 import { Pane } from "./pane.js";
 
-/** @import { NodeState, State } from "./api.js" */
+/** @import { State } from "./api.js" */
 
 const pollMs = 1000;
 const start = await post("state");
@@ -38,40 +39,26 @@ traffic.onchange = reporting(async () => {
   return traffic.checked ? "Other users are at work again." : "Only you change anything now.";
 });
 
-/**
- * @param {NodeState} node
- * @param {number} index
- */
-function nodeChip({ name, running, ready }, index) {
-  const status = ready ? "ready" : running ? "behind" : "stopped";
-  const onclick = reporting(async () => {
-    showState(await post("node", { node: index, on: !running }));
-    return running
-      ? `${name} was killed. Its users resume on another node, if one is left.`
-      : `${name} is catching up.`;
-  });
-  const button = h("button", { onclick, disabled: ready && !running }, status === "stopped" ? "Start" : "Stop");
-  return h("li", { id: name, className: status }, h("span", {}, name, h("small", {}, status)), button);
-}
-
+const chips = start.nodes.map((node, i) => nodeChip(node, i, showState));
 let shownState = "";
 
 /** @param {State} state */
 function showState(state) {
-  // Replacing a button between the press and the release would lose the click.
+  // A poll must not undo a click on the checkbox that is still on its way.
   if (JSON.stringify(state) === shownState) return;
   shownState = JSON.stringify(state);
-  find("#nodes").replaceChildren(...state.nodes.map(nodeChip));
+  for (const [i, node] of state.nodes.entries()) chips[i]?.(node);
+  showTrouble(state.trouble);
   traffic.checked = state.traffic;
 }
 
 async function poll() {
   try {
     showState(await post("state"));
-    showOutage(false);
   } catch {
-    showOutage(true);
-    showState({ ...start, traffic: false, nodes: start.nodes.map((n) => ({ ...n, running: false, ready: false })) });
+    shownState = "";
+    for (const chip of chips) chip(undefined);
+    showTrouble(navigator.onLine ? "fanlight dev does not answer." : "This browser is offline.");
   }
   setTimeout(poll, pollMs);
 }

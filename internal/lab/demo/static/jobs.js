@@ -34,14 +34,15 @@ const title = (/** @type {Job} */ job) =>
   );
 
 /**
+ * @param {User} by
  * @param {Job} job
  * @param {User} technician
  */
-async function assign(job, technician) {
+async function assign(by, job, technician) {
   if (job.confidential && !technician.cleared) {
     throw new Error(`“${job.title}” is confidential, and ${nameOf(technician)} is not cleared.`);
   }
-  const { rows } = await post("assign", { user: technician.id, job: String(job.id) });
+  const { rows } = await post("assign", { user: by.id, assignee: technician.id, job: String(job.id) });
   return rows ? `“${job.title}” went to ${nameOf(technician)}.` : `“${job.title}” was already taken.`;
 }
 
@@ -76,7 +77,7 @@ export function watchBoard(pane, technician) {
       h("td", {}, job.skill),
       h("td", { className: "due" }, dayAndTime.format(job.due_at)),
       h("td", { className: "price" }, price(job.price)),
-      h("td", {}, h("button", { onclick: reporting(() => assign(job, technician())) }, "Assign →")),
+      h("td", {}, h("button", { onclick: reporting(() => assign(pane.user, job, technician())) }, "Assign →")),
     );
   pane.watch("board", board, list(find("#board"), row));
 }
@@ -118,6 +119,6 @@ export function watchFeed(pane) {
     SELECT id, title, priority, confidential, price, due_at FROM jobs
     WHERE status = 'open' AND skill = ${user.skill} ORDER BY created_at DESC, id DESC LIMIT 3`;
   const openCard = (/** @type {Job} */ job) =>
-    card(job, `${user.skill} · ${price(job.price)}`, "Take", () => assign(job, user));
+    card(job, `${user.skill} · ${price(job.price)}`, "Take", () => assign(user, job, user));
   pane.watch("feed", feed, list(find("#feed"), openCard));
 }

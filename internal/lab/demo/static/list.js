@@ -3,6 +3,31 @@ import { warn } from "./notice.js";
 /** How long a row must have had its place before a click can be meant for it. */
 const settleMs = 800;
 
+/** How far a row may shift and still have its place. */
+const slackPx = 8;
+
+/**
+ * The rows of every list, since one that grows pushes down those below it.
+ * @type {Map<HTMLElement, { element: HTMLElement, top: number, placedAt: number }[]>}
+ */
+const places = new Map();
+const allPlaces = () => [...places.values()].flat();
+const topOf = (/** @type {HTMLElement} */ element) => element.getBoundingClientRect().top;
+
+const moved = "The list moved under the pointer, so that click did nothing.";
+
+/** Makes a click do nothing on a control that a list has only just pushed to its place. */
+export function keepPlace(/** @type {HTMLElement} */ element) {
+  const place = { element, top: 0, placedAt: -settleMs };
+  places.set(element, [place]);
+  const guard = (/** @type {MouseEvent} */ event) => {
+    if (event.detail === 0 || performance.now() - place.placedAt >= settleMs) return;
+    event.stopImmediatePropagation();
+    warn(moved);
+  };
+  element.addEventListener("click", guard, true);
+}
+
 /** @type {WeakMap<HTMLElement, (event: MouseEvent) => void>} */
 const guards = new WeakMap();
 
@@ -17,7 +42,7 @@ const guards = new WeakMap();
  * @param {(row: Row) => HTMLElement} render
  */
 export function list(container, render) {
-  /** @type {{ row: Row, element: HTMLElement, placedAt: number }[] | undefined} */
+  /** @type {{ row: Row, element: HTMLElement, top: number, placedAt: number }[] | undefined} */
   let shown;
   /** When the visitor last took aim, while a pointer is over the list. */
   let aimedAt = Infinity;
@@ -30,7 +55,7 @@ export function list(container, render) {
     if (unaimed) aimedAt = performance.now();
     if (!unaimed && performance.now() - clicked.placedAt >= settleMs) return;
     event.stopPropagation();
-    if (event.detail === 1) warn("The list moved under the pointer, so that click did nothing.");
+    if (event.detail === 1) warn(moved);
   };
 
   const last = guards.get(container);
@@ -47,16 +72,31 @@ export function list(container, render) {
 
   return (/** @type {readonly Row[]} */ rows) => {
     const before = shown ?? [];
-    const next = rows.map((row, i) => ({
-      row,
-      element: before.find((old) => old.row === row)?.element ?? flash(render(row), !!shown),
-      placedAt: before[i]?.row.id === row.id ? before[i].placedAt : performance.now(),
-    }));
+    const active = document.activeElement;
+    const focused = before.findIndex(({ element }) => element.contains(active));
+    for (const place of allPlaces()) place.top = topOf(place.element);
+    const next = rows.map((row) => {
+      const old = before.find((old) => old.row.id === row.id);
+      const element = old?.row === row ? old.element : flash(render(row), !!shown);
+      return { top: Infinity, placedAt: 0, ...old, row, element };
+    });
     for (const old of before) if (!next.some(({ element }) => element === old.element)) old.element.remove();
     next.forEach(({ element }, i) => {
       if (container.children[i] !== element) container.insertBefore(element, container.children[i] ?? null);
     });
     shown = next;
+    places.set(container, next);
+    for (const place of allPlaces()) {
+      if (Math.abs(topOf(place.element) - place.top) > slackPx) place.placedAt = performance.now();
+    }
+
+    if (focused < 0 || container.contains(document.activeElement)) return;
+    // If the row has gone, its successor gets the focus, but not its button: a key was not meant for that.
+    const same = next.find(({ row }) => row.id === before[focused].row.id)?.element;
+    const successor = next[Math.min(focused, next.length - 1)]?.element;
+    const button = active instanceof HTMLButtonElement ? same?.querySelector("button") : undefined;
+    const heir = button ?? Object.assign(same ?? successor ?? container, { tabIndex: -1 });
+    heir.focus({ preventScroll: true });
   };
 }
 

@@ -1,11 +1,10 @@
-// The line that tells the visitor what came of an action.
+// The lines that tell the visitor what came of an action, and what is wrong. They float, so they move no list.
 
 import { lastWrite } from "./api.js";
 import { find } from "./dom.js";
 
 const shownMs = 8000;
 const confirmMs = 2000;
-const outage = "fanlight dev does not answer.";
 
 /** @type {(position: string, signal: AbortSignal) => Promise<unknown>} */
 let reach = async () => {};
@@ -18,20 +17,38 @@ export function confirmWith(/** @type {typeof reach} */ wait) {
 }
 
 function show(text = "", className = "") {
-  const notice = find("#notice");
-  // It never shrinks, or the lists would jump when it expires.
-  notice.style.minHeight = `${notice.offsetHeight}px`;
-  Object.assign(notice, { textContent: text, className });
+  Object.assign(find("#notice"), { textContent: text, className });
   clearTimeout(timer);
-  if (text && text !== outage) timer = setTimeout(show, shownMs);
+  if (text) timer = setTimeout(show, shownMs);
 }
+
+// It may cover a button.
+find("#notice").onclick = () => show();
 
 export const warn = (/** @type {string} */ text) => show(text, "failed");
 
-/** @param {boolean} down */
-export function showOutage(down) {
-  if (down) warn(outage);
-  else if (find("#notice").textContent === outage) show();
+/** Shows a lasting fault, or none if the text is empty. */
+export function showTrouble(/** @type {string} */ text) {
+  find("#trouble").textContent = text;
+}
+
+/** The actions that have been under way for too long. */
+const overdue = new Set();
+
+/** Says that an action waits, for as long as it does. */
+function sayingIfSlow(/** @type {Promise<string>} */ outcome) {
+  const update = () => {
+    find("#waiting").textContent = overdue.size > 0 ? "The database has not answered yet." : "";
+  };
+  const slow = setTimeout(() => {
+    overdue.add(outcome);
+    update();
+  }, confirmMs);
+  return outcome.finally(() => {
+    clearTimeout(slow);
+    overdue.delete(outcome);
+    update();
+  });
 }
 
 /**
@@ -41,10 +58,9 @@ export function showOutage(down) {
 export const reporting = (action) => async (/** @type {Event} */ event) => {
   // By the second half of a double click, the button may stand for something else.
   if (event instanceof MouseEvent && event.detail > 1) return;
-  const slow = setTimeout(warn, confirmMs, "The database has not answered yet.");
   try {
     const before = lastWrite;
-    const outcome = await action().finally(() => clearTimeout(slow));
+    const outcome = await sayingIfSlow(action());
     const shown = lastWrite === before ? Promise.resolve() : reach(lastWrite, AbortSignal.timeout(confirmMs));
     await shown.then(
       () => show(outcome),

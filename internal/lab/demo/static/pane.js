@@ -1,6 +1,7 @@
 import { nameOf, post } from "./api.js";
 import { find, h } from "./dom.js";
 import { createClient, sql } from "./fanlight.js";
+import { keepPlace } from "./list.js";
 import { logEvent, showQuery } from "./log.js";
 import { reporting } from "./notice.js";
 
@@ -9,7 +10,7 @@ import { reporting } from "./notice.js";
  * @import { Client, ClientEvent, Sql, Subscription } from "./fanlight.js"
  */
 
-/** One user's screen, with a connection of its own. */
+/** One user's screen, with a connection of its own. The tab remembers the user. */
 export class Pane {
   /** @type {Client | undefined} */
   #client;
@@ -33,8 +34,12 @@ export class Pane {
       const traits = [nameOf(user), `region ${user.region}`, user.cleared && "cleared"];
       select.append(h("option", { value: String(user.id) }, traits.filter(Boolean).join(" · ")));
     }
+    const remembered = users.findIndex(({ id }) => String(id) === sessionStorage.getItem(root.id));
+    select.selectedIndex = Math.max(remembered, 0);
+    keepPlace(find(".access", root));
     const signIn = () => {
       this.user = users[select.selectedIndex];
+      sessionStorage.setItem(root.id, select.value);
       this.#connect();
       subscribe(this);
     };
@@ -82,7 +87,7 @@ export class Pane {
     const button = find(".access", this.root);
     const access = /** @type {Sql<{ active: boolean }>} */ (sql`SELECT active FROM region_members`);
     this.watch("access", access, ([membership]) => {
-      button.hidden = !membership;
+      button.style.visibility = membership ? "visible" : "hidden";
       button.textContent = membership?.active ? "Revoke access" : "Restore access";
       button.onclick = reporting(async () => {
         await post("access", { user: user.id, on: !membership?.active });

@@ -49,6 +49,7 @@ func TestMappedSettingsAreReadWhateverTheirLineEnds(t *testing.T) {
 func TestRefusalsNameTheConstruct(t *testing.T) {
 	for script, want := range map[string]string{
 		"CREATE TABLE p (id int) PARTITION BY LIST (id)":                    "partitioning",
+		"CREATE FUNCTION f() RETURNS int SET a.b FROM CURRENT RETURN 1":     "FROM CURRENT",
 		"CREATE TEMP TABLE t (id int)":                                      "TEMPORARY",
 		"CREATE TRIGGER x AFTER INSERT ON t EXECUTE FUNCTION f()":           "CREATE TRIGGER",
 		"CREATE TABLE t (id int, EXCLUDE (id WITH =))":                      "EXCLUSION",

@@ -198,7 +198,9 @@ func setFunctionOptions(f *catalog.Function, options []*pg.Node) error {
 		case "security":
 			f.SecurityDefiner = option.Arg.GetBoolean().GetBoolval()
 		case "set":
-			setFunctionSetting(f, option.Arg.GetVariableSetStmt())
+			if err := setFunctionSetting(f, option.Arg.GetVariableSetStmt()); err != nil {
+				return err
+			}
 		case "cost", "rows", "parallel", "leakproof": // Hints to PostgreSQL's optimizer.
 		default:
 			return sqlerr.Unsupported("the function option %s", strings.ToUpper(option.Defname))
@@ -207,7 +209,7 @@ func setFunctionOptions(f *catalog.Function, options []*pg.Node) error {
 	return nil
 }
 
-func setFunctionSetting(f *catalog.Function, set *pg.VariableSetStmt) {
+func setFunctionSetting(f *catalog.Function, set *pg.VariableSetStmt) error {
 	switch set.Kind {
 	case pg.VariableSetKind_VAR_RESET_ALL:
 		f.Settings = nil
@@ -216,9 +218,12 @@ func setFunctionSetting(f *catalog.Function, set *pg.VariableSetStmt) {
 			f.Settings = map[string]string{}
 		}
 		f.Settings[set.Name] = SettingText(set)
-	default:
+	case pg.VariableSetKind_VAR_RESET, pg.VariableSetKind_VAR_SET_DEFAULT:
 		delete(f.Settings, set.Name)
+	default:
+		return sqlerr.Unsupported("SET FROM CURRENT")
 	}
+	return nil
 }
 
 func (c *change) alterFunction(s *pg.AlterFunctionStmt) error {

@@ -101,6 +101,17 @@ func (c *change) findSchema(schema string) (*catalog.Schema, error) {
 	return nil, sqlerr.New(undefinedSchema, "schema %q does not exist", schema)
 }
 
+// MustExist fails unless the catalog has a relation with these columns.
+func MustExist(cat *catalog.Catalog, relation *pg.RangeVar, names []*pg.Node) error {
+	o, columns, err := (&change{cat: cat}).relation(relationName(relation))
+	for _, column := range words(names) {
+		if err == nil {
+			_, err = findColumn(o, columns, column)
+		}
+	}
+	return err
+}
+
 func findColumn(o *catalog.Object, columns []*catalog.Column, column string) (int, error) {
 	i := slices.IndexFunc(columns, func(c *catalog.Column) bool { return !c.Dropped && c.Name == column })
 	if i < 0 {

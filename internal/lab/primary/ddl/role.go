@@ -120,6 +120,9 @@ func (c *change) join(member *catalog.Role, group string, options []*pg.Node) er
 		return sqlerr.New(invalidGrant, "role %q is a member of role %q", group, member.Name)
 	}
 	inherit := !member.Account.NoInherit
+	if slices.Contains(member.Account.MemberOf, group) && !slices.Contains(member.MayNotInherit, group) {
+		inherit = slices.Contains(member.Inherits, group) // A second grant changes only what it names.
+	}
 	for _, node := range options {
 		if option := node.GetDefElem(); option.Defname != "inherit" {
 			return sqlerr.Unsupported("WITH %s", strings.ToUpper(option.Defname))

@@ -200,7 +200,7 @@ func (t *Table) Acquire(ctx context.Context, o *Owner, name Name, mode Mode) (Gr
 	r := &request{owner: o, name: name, mode: mode, granted: make(chan struct{})}
 	t.enqueue(r, !grant.Fresh)
 	err := ErrDeadlock
-	if !t.waitsFor(o, o, map[*Owner]bool{}) {
+	if t.untangle(o) {
 		t.mu.Unlock()
 		select {
 		case <-r.granted:
@@ -236,18 +236,39 @@ func (t *Table) enqueue(r *request, upgrade bool) {
 	r.owner.waiting = r
 }
 
+// untangle breaks each cycle through o by letting a request pass that only a queue holds back. It reports whether none is left.
+func (t *Table) untangle(o *Owner) bool {
+	for {
+		var cycle []*request
+		if !t.waitsFor(o, o, map[*Owner]bool{}, &cycle) {
+			return true
+		}
+		i := slices.IndexFunc(cycle, func(r *request) bool { return t.locks[r.name].admits(r.owner, r.mode) })
+		if i < 0 {
+			return false
+		}
+		r, s := cycle[i], t.locks[cycle[i].name]
+		s.crowd.queue = slices.Insert(slices.DeleteFunc(s.crowd.queue, func(other *request) bool { return other == r }), 0, r)
+		t.settle(r.name, s)
+	}
+}
+
 // waitsFor reports whether from cannot go on before target does. Whoever is queued ahead waits
 // for the same holders, so following the holders finds every cycle.
-func (t *Table) waitsFor(from, target *Owner, visited map[*Owner]bool) bool {
+func (t *Table) waitsFor(from, target *Owner, visited map[*Owner]bool, path *[]*request) bool {
 	if from.waiting == nil || visited[from] {
 		return false
 	}
 	visited[from] = true
 	s := t.locks[from.waiting.name]
 	blocks := func(holder *Owner) bool {
-		return holder != nil && holder != from && (holder == target || t.waitsFor(holder, target, visited))
+		return holder != nil && holder != from && (holder == target || t.waitsFor(holder, target, visited, path))
 	}
-	return blocks(s.writer) || slices.ContainsFunc(s.crowd.readers, blocks)
+	found := blocks(s.writer) || slices.ContainsFunc(s.crowd.readers, blocks)
+	if found {
+		*path = append(*path, from.waiting)
+	}
+	return found
 }
 
 // settle grants what the holders now leave room for, and stores the state.

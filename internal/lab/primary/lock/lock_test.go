@@ -65,7 +65,7 @@ func TestDeadlocks(t *testing.T) {
 	for name, steps := range map[string][]step{
 		"three rows":      {{0, 1, Exclusive}, {1, 2, Exclusive}, {2, 3, Exclusive}, {0, 2, Exclusive}, {1, 3, Exclusive}, {2, 1, Exclusive}},
 		"two upgrades":    {{0, 1, Shared}, {1, 1, Shared}, {0, 1, Exclusive}, {1, 1, Exclusive}},
-		"through a queue": {{0, 1, Shared}, {2, 2, Exclusive}, {1, 1, Exclusive}, {2, 1, Shared}, {0, 2, Exclusive}},
+		"through a queue": {{0, 1, Shared}, {2, 2, Exclusive}, {1, 1, Exclusive}, {2, 1, Exclusive}, {0, 2, Exclusive}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			table, owners := NewTable(), make([]Owner, 3)
@@ -81,6 +81,26 @@ func TestDeadlocks(t *testing.T) {
 				t.Fatalf("the request that closes the cycle got %v", err)
 			}
 		})
+	}
+}
+
+func TestAReaderPassesTheQueueToBreakACycle(t *testing.T) {
+	table := NewTable()
+	var first, migration, second Owner
+	table.Try(&first, 1, Shared)
+	table.Try(&second, 2, Exclusive)
+	migrated := queued(t.Context(), table, &migration, 1, Exclusive)
+	passed := queued(t.Context(), table, &second, 1, Shared)
+	wrote := queued(t.Context(), table, &first, 2, Exclusive)
+	if len(wrote) > 0 {
+		t.Fatalf("the request that closes the cycle got %v", <-wrote)
+	}
+	err := <-passed
+	table.Release(&second, 0, 0)
+	err = errors.Join(err, <-wrote)
+	table.Release(&first, 0, 0)
+	if err = errors.Join(err, <-migrated); err != nil {
+		t.Fatal(err)
 	}
 }
 

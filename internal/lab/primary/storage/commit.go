@@ -14,8 +14,8 @@ import (
 )
 
 // A commit passes two stages, each with its own goroutine. The first writes all that is queued
-// with one fsync, after which streams may read it. The second applies it to the tables and
-// confirms it. So while a large transaction is applied, later ones already reach the nodes.
+// with one fsync, after which streams may read it, and marks it as synced. The second applies it to the
+// tables and confirms it. So while a large transaction is applied, later ones already reach the nodes.
 
 // syncedBatches bounds the batches between the stages. Each holds a waiting session's commit.
 const syncedBatches = 1024
@@ -152,7 +152,10 @@ func (s *Storage) write(batch []*commit) error {
 		}
 		c.parts, flags = nil, 0
 	}
-	return s.log.Sync()
+	if err := s.log.Sync(); err != nil {
+		return err
+	}
+	return s.writeMark()
 }
 
 func (s *Storage) applyCommits() {

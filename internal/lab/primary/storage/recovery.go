@@ -42,7 +42,11 @@ func (s *Storage) checkTail() error {
 	if err != nil {
 		return err
 	}
-	lost := s.Slots.synced > tail.Head
+	synced, err := s.readMark()
+	if err != nil {
+		return err
+	}
+	lost := synced > tail.Head
 	for _, slot := range s.Slots.saved {
 		lost = lost || slot.Confirmed > tail.Head
 	}
@@ -74,10 +78,13 @@ func (s *Storage) recover() error {
 	if err != nil {
 		return fmt.Errorf("replaying the log: %w", err)
 	}
-	if err := s.Slots.start(skipped); err != nil || !skipped {
+	if err = s.Slots.start(skipped); err == nil && skipped {
+		err = s.Checkpoint() // No later start meets those commits, and drops the slots again.
+	}
+	if err != nil {
 		return err
 	}
-	return s.Checkpoint() // No later start meets those commits, and drops the slots again.
+	return s.startMark()
 }
 
 // replay skips a commit that does not apply. It cannot have been confirmed, as that follows its

@@ -98,7 +98,12 @@ func TestDamageToSyncedRecordsIsRefused(t *testing.T) {
 		flip int64
 		// checkpointed puts the damage in the header of the checkpoint's own record, where no cut can mend it.
 		checkpointed bool
-	}{"amid the log, after a kill": {false, 500, false}, "in the last commit, after a stop": {true, 1, false}, "at a checkpoint": {true, 0, true}} {
+	}{
+		"amid the log, after a kill":       {false, 500, false},
+		"in the last commit, after a kill": {false, 1, false},
+		"in the last commit, after a stop": {true, 1, false},
+		"at a checkpoint":                  {true, 0, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			dir := vfs.NewMemory()
 			s := withSlot(t, dir)

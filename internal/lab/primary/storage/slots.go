@@ -59,7 +59,6 @@ type Slots struct {
 
 	saving sync.Mutex
 	saved  []Slot
-	synced lsn.Position
 
 	mu  sync.Mutex
 	all map[string]*Slot
@@ -69,8 +68,6 @@ type slotsDocument struct {
 	Version int    `json:"version"`
 	System  uint64 `json:"system"`
 	Slots   []Slot `json:"slots"`
-	// Synced is how far the log is known to reach.
-	Synced lsn.Position `json:"synced,omitempty"`
 }
 
 // load only reads. The slots are of use after start.
@@ -83,7 +80,7 @@ func (s *Slots) load(storage *Storage) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	s.system, s.saved, s.synced = document.System, document.Slots, document.Synced
+	s.system, s.saved = document.System, document.Slots
 	for _, slot := range document.Slots {
 		if s.all[slot.Name] = &slot; slot.Catalog != nil {
 			slot.Catalog.Upgrade()
@@ -123,7 +120,7 @@ func (s *Slots) List() []Slot {
 	return slots
 }
 
-// save writes the slots if they or the log have changed. It returns the position after which they need the
+// save writes the slots if they have changed. It returns the position after which they need the
 // log, now or after a crash.
 func (s *Slots) save() (needed lsn.Position, err error) {
 	s.saving.Lock()
@@ -140,21 +137,18 @@ func (s *Slots) save() (needed lsn.Position, err error) {
 	}
 	if !slices.Equal(lasting, s.saved) {
 		err = s.write(lasting)
-	} else if s.synced != s.storage.Position() {
-		_ = s.write(lasting) // Only a later check of the log gains by it.
 	}
 	return needed, err
 }
 
 func (s *Slots) write(slots []Slot) error {
-	synced := s.storage.Position()
 	err := changelog.WriteFile(s.storage.dir, slotsFile, func(w io.Writer) error {
-		return json.NewEncoder(w).Encode(slotsDocument{formatVersion, s.system, slots, synced})
+		return json.NewEncoder(w).Encode(slotsDocument{formatVersion, s.system, slots})
 	})
 	if err != nil {
 		return fmt.Errorf("saving the slots: %w", err)
 	}
-	s.saved, s.synced = slots, synced
+	s.saved = slots
 	return nil
 }
 

@@ -56,6 +56,7 @@ type Storage struct {
 	dir     vfs.Dir
 	options Options
 	log     *changelog.Log
+	mark    vfs.File
 	commits pipeline
 	aheads  aheads
 	// checkpointed is the position and size of the checkpoint on disk. Its writer holds the mutex.
@@ -138,7 +139,7 @@ func (s *Storage) Close() error {
 	s.stop(ErrClosed)
 	s.workers.Wait()
 	_, err := s.Slots.save()
-	return errors.Join(err, s.log.Close())
+	return errors.Join(err, s.log.Close(), s.mark.Close())
 }
 
 func checkVersion(version int) error {

@@ -135,7 +135,7 @@ func (r *run) verify(c keyCheck) error {
 }
 
 func (r *run) verifyUnused(c keyCheck) error {
-	switch child, err := first(r.latest(), c.child.ID, moved(c.key, c.from)); {
+	switch child, err := r.lastingChild(c); {
 	case err != nil || child == "":
 		return err
 	case c.acted && r.checkUnwritten(c.child, child, false) != nil:
@@ -144,6 +144,28 @@ func (r *run) verifyUnused(c keyCheck) error {
 		return sqlerr.New(foreignKeyViolation, "update or delete on table %q violates foreign key constraint %q on table %q", c.parent.Name, c.Name, c.child.Name)
 	default:
 		return c.orphanError()
+	}
+}
+
+// lastingChild finds a row that refers to the key, after waiting for whoever is deleting it.
+func (r *run) lastingChild(c keyCheck) (value.Row, error) {
+	for locked := value.Row(""); ; {
+		child, err := first(r.latest(), c.child.ID, moved(c.key, c.from))
+		if err != nil || child == "" || child == locked || !c.removed {
+			return child, err
+		}
+		s, err := r.tx.shape(r.catalog, c.child.ID, ddl.Superuser)
+		if err != nil {
+			return "", err
+		}
+		name := s.rowSeed
+		if s.table.Key != nil {
+			name = s.identityLock(child)
+		}
+		if _, err := r.tx.lock(r.ctx, name, lock.Joined); err != nil {
+			return "", err
+		}
+		locked = child
 	}
 }
 
@@ -185,6 +207,9 @@ func (r *run) act(ref *reference, key []access.Equal, parent value.Row) (err err
 		ref.actions[updated].acting = ref.child.ID
 	}
 	_, err = r.tx.Run(r.ctx, ref.actions[updated], Call{Role: ref.child.Owner, Params: params, Partial: true})
+	if r.tx.Catalog() != r.catalog && !isLockFailure(err) { // The action may have waited for a migration, whose keys r does not know.
+		return cmp.Or(context.Cause(r.ctx), errStale)
+	}
 	return err
 }
 

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -167,7 +168,16 @@ func (tx *Tx) lockTables(ctx context.Context, s *Statement, step *plan.Step) err
 		}
 	}
 	if step.Table.Key == nil && (step.Action != plan.Insert || step.Conflict != nil && step.Conflict.Row != nil) {
-		_, err = tx.lockAll(ctx, step.Table, []uint64{shape.rowSeed}, plan.Locking{NoWait: step.Locking != nil && step.Locking.NoWait})
+		return tx.lockEveryRow(ctx, shape, *cmp.Or(step.Locking, &plan.Locking{}))
+	}
+	return nil
+}
+
+// lockEveryRow takes the one lock of a table without a primary key, which cannot tell which rows another holds.
+func (tx *Tx) lockEveryRow(ctx context.Context, s *shape, how plan.Locking) error {
+	locked, err := tx.lockAll(ctx, s.table, []uint64{s.rowSeed}, plan.Locking{NoWait: how.NoWait, SkipLocked: how.SkipLocked})
+	if err == nil && !locked {
+		return sqlerr.Unsupported("SKIP LOCKED beside another writer of %q, which has no primary key, on the stand-in,", s.table.Name)
 	}
 	return err
 }

@@ -57,8 +57,6 @@ type Reading struct {
 	Staleness time.Duration
 	// Lag is how far deliveries are behind the tables, and MeanLag the mean over all users.
 	Lag, MeanLag time.Duration
-	// Rebuilding says that a migration has just taken some users' windows.
-	Rebuilding bool
 	// Advisable counts those of Connections that take advice.
 	Connections, Advisable int
 	Stopping               bool
@@ -102,9 +100,6 @@ type Balancer struct {
 	overloaded, asking bool
 	// timelyAt and filledAt are when the node was last neither late, nor short of clients.
 	timelyAt, filledAt, waryUntil time.Duration
-	// recoveredAt is when deliveries were last within recoveredLag, and migrated is set if a migration has had windows rebuilt since.
-	recoveredAt time.Duration
-	migrated    bool
 	// patientUntil is patience after the tables were last fresh.
 	patientUntil time.Duration
 	// owed is the clients that it should have advised, which is less than one.
@@ -176,23 +171,13 @@ func (b *Balancer) Judge(r Reading) Verdict {
 }
 
 func (b *Balancer) judgeLateness(r Reading) {
-	if b.lateByMigration(r) || r.Lag < protocol.StaleAfter || !r.Fresh { // Catching up with the log is not the clients' doing.
+	if r.Lag < protocol.StaleAfter || !r.Fresh { // Catching up with the log is not the clients' doing.
 		b.timelyAt = r.Now
 	}
 	b.overloaded = r.Now-b.timelyAt >= overloadAfter || b.overloaded && r.Lag > recoveredLag
 	if b.overloaded && r.Connections > leastShort {
 		b.waryUntil = r.Now + waryFor
 	}
-}
-
-// lateByMigration reports whether any lateness began with windows that a migration had rebuilt. All nodes do that at once, so
-// failing their checks would leave clients nowhere to go. It ends after half the history, or once other nodes could take the clients.
-func (b *Balancer) lateByMigration(r Reading) bool {
-	if r.Lag <= recoveredLag {
-		b.recoveredAt, b.migrated = r.Now, false
-	}
-	b.migrated = b.migrated || r.Rebuilding
-	return b.migrated && r.Now-b.recoveredAt < b.History/2 && !haveSpare(r.Peers)
 }
 
 // haveSpare reports whether at least half of some peers are calm.

@@ -201,23 +201,18 @@ func TestNobodyIsSentToANodeWithoutKeys(t *testing.T) {
 	}
 }
 
-func TestAMigrationThatMakesAllNodesLateLeavesThemReady(t *testing.T) {
-	for name, c := range map[string]struct {
-		migrates, peerIsCalm bool
-		readyFor             time.Duration
-	}{
-		"without one":                {false, false, overloadAfter},
-		"with one":                   {true, false, 30 * time.Second},
-		"beside a node that is calm": {true, true, overloadAfter},
+func TestALateNodeIsNotReadyWhateverItsPeersAre(t *testing.T) {
+	for name, peers := range map[string][]member.Load{
+		"alone":                      nil,
+		"beside a node that is late": {{Known: true, Ready: true}},
+		"beside a node that is calm": {{Known: true, Ready: true, Calm: true}},
 	} {
-		b := Balancer{History: time.Minute}
-		r := Reading{Fresh: true, Peers: []member.Load{{Known: true, Ready: true, Calm: c.peerIsCalm}}}
-		for !b.Judge(r).Overloaded && r.Now < time.Minute {
-			r.Now += Every
-			r.Lag, r.Rebuilding = 5*time.Second, c.migrates && r.Now < time.Second
+		b, r := Balancer{History: time.Minute}, Reading{Fresh: true, Peers: peers}
+		for b.Judge(r).Load.Ready && r.Now < time.Minute {
+			r.Now, r.Lag = r.Now+Every, 5*time.Second
 		}
-		if r.Now < c.readyFor || r.Now > c.readyFor+time.Second {
-			t.Errorf("%s, it was ready for %v, want %v", name, r.Now, c.readyFor)
+		if r.Now != overloadAfter {
+			t.Errorf("%s, it was ready for %v, want %v", name, r.Now, overloadAfter)
 		}
 	}
 }

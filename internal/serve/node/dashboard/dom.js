@@ -98,7 +98,12 @@ export function fillTable(id, columns, rows, keyOf, whenEmpty) {
   }
   const head = element("tr", "", ...columns.map((c) => element("th", c.className ?? "", c.title)));
   const body = rows.map((row) => {
-    const line = element("tr", "", ...columns.map((c) => element("td", c.className ?? "", c.cell(row))));
+    const cells = columns.map((c) => {
+      const cell = element("td", c.className ?? "", c.cell(row));
+      cell.dataset.title = c.title; // A narrow page has no head, and labels each cell.
+      return cell;
+    });
+    const line = element("tr", "", ...cells);
     line.dataset.key = keyOf(row);
     return line;
   });

@@ -24,7 +24,7 @@ function linkTo({ address, admin }) {
 
 /** @type {Column<Node>[]} */
 const nodeColumns = [
-  { title: "Node", className: "words", cell: linkTo },
+  { title: "Node", className: "name", cell: linkTo },
   { title: "State", className: "words", cell: (n) => element("span", `badge ${n.state}`, n.state) },
   {
     title: "Role",
@@ -38,23 +38,28 @@ const nodeColumns = [
   figure("Windows", (n) => count(n.windows)),
   figure("Children", (n) => count(n.child_windows)),
   figure("Deliveries/s", (n) => count(n.deliveries_per_s)),
-  figure("Cores", (n) => n.cores.toFixed(2)),
-  figure("Memory", (n) => size(n.memory_bytes)),
-  figure("Log", (n) => size(n.log_bytes)),
-  figure("Disk reads/s", (n) => count(n.disk_reads_per_s)),
-  figure("Each", (n) => measured(n.disk_read_ms)),
   figure("Pool", (n) => count(n.db_connections)),
   figure("Up", (n) => age(n.uptime_s)),
   figure("Version", (n) => n.version ?? ""),
-  { title: "Clients at", className: "words", cell: (n) => n.url ?? "–" },
+  { title: "Clients at", className: "name", cell: (n) => n.url ?? "–" },
+];
+
+/** @type {Column<Node>[]} */
+const resourceColumns = [
+  { title: "Node", className: "name", cell: linkTo },
+  figure("Cores", (n) => n.cores.toFixed(2)),
+  figure("Memory", (n) => size(n.memory_bytes)),
+  figure("Disk reads/s", (n) => count(n.disk_reads_per_s)),
+  figure("Each read", (n) => measured(n.disk_read_ms)),
+  figure("Log", (n) => size(n.log_bytes)),
 ];
 
 /** @type {Column<Table>[]} */
 const tableColumns = [
-  { title: "Table", className: "words", cell: (t) => t.name },
+  { title: "Table", className: "name", cell: (t) => t.name },
   { title: "Rows", cell: (t) => count(t.rows) },
   { title: "Size", cell: (t) => size(t.bytes) },
-  { title: "Memory, with indexes", cell: (t) => size(t.memory_bytes) },
+  { title: "In memory", cell: (t) => size(t.memory_bytes) },
   { title: "Held", className: "words", cell: (t) => (t.partial ? "in part" : "whole") },
 ];
 
@@ -137,6 +142,7 @@ function draw(c) {
     short,
   );
   fillTable("nodes", nodeColumns, c.nodes, (n) => n.address, "");
+  fillTable("resources", resourceColumns, c.nodes, (n) => n.address, "");
   fillTable("tables", tableColumns, c.tables ?? [], (t) => t.name, "No table has rows.");
   fillTable("queries", queryColumns(c.queries), c.queries, (q) => q.sql, "Nobody is subscribed.");
 }

@@ -90,7 +90,7 @@ func (r *Recorder) Report(n Node, queries []Query) Report {
 	count := func(name string) int { return int(now.values[name]) }
 	n.UptimeS, n.LagMS, n.LogBytes = now.at.Sub(r.started).Seconds(), now.lagMS(), int64(count("fanlight_log_bytes"))
 	if before.serving() {
-		n.Delay, n.CommitsPerS = now.delaySince(before), now.rate(before, "fanlight_commits_applied_total")
+		n.Delay, n.CommitsPerS = now.delaySince(before), now.rate(before, "fanlight_writes_applied_total")
 	}
 	n.DiskReadsPerS = max(0, now.rate(before, "fanlight_disk_reads_total")) // New tables count from zero.
 	if n.DiskReadsPerS > 0 {

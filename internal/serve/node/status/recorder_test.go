@@ -14,7 +14,7 @@ func TestCatchingUpCountsInNoFigure(t *testing.T) {
 		metrics := prometheus.NewRegistry()
 		factory := promauto.With(metrics)
 		ready := factory.NewGauge(prometheus.GaugeOpts{Name: "fanlight_ready"})
-		commits := factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_commits_applied_total"})
+		commits := factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_writes_applied_total"})
 		delay := factory.NewHistogramVec(prometheus.HistogramOpts{Name: "fanlight_commit_delay_seconds"}, []string{"stage"}).WithLabelValues("delivered")
 		r := NewRecorder(metrics, prometheus.NewRegistry())
 		commits.Add(50_000)

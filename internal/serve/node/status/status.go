@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
@@ -68,6 +69,9 @@ type Node struct {
 	Stalled  bool `json:"stalled,omitempty"`
 	Unbacked bool `json:"unbacked,omitempty"`
 	Uncapped bool `json:"uncapped,omitempty"`
+	// Awaited and CopyInS are as in member.View.
+	Awaited []string `json:"awaited,omitempty"`
+	CopyInS float64  `json:"copy_in_s,omitempty"`
 	// Undecided is why the node follows none of the hosts of --db, with the command that settles it.
 	Undecided string `json:"undecided,omitempty"`
 	// Waits is what holds up results on the database's side, each with its remedy.
@@ -244,6 +248,10 @@ func (c *Cluster) diagnose() {
 		advice := "Results are stale, because " + n.Undecided
 		if n.Undecided != "" && n.State != Ready && !slices.Contains(c.Problems, advice) {
 			problem("%s", advice)
+		}
+		if len(n.Awaited) > 0 {
+			problem("%s waits for a node with a longer log. Start %s. Otherwise it copies the tables again in %.0f s, which resets every subscription.",
+				n.Address, strings.Join(n.Awaited, " and "), n.CopyInS)
 		}
 		c.Problems = append(c.Problems, n.Waits...)
 	}

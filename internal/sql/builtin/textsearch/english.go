@@ -36,7 +36,8 @@ func english(word string, tokenBytes int, s *value.Style) string {
 	snowball.Stem(env)
 	stem := env.Current()
 	// Later releases of Snowball keep the double letter of "added", "egging" and "offing".
-	if s.Since(18) && len(stem) == 2 && len(word) > 4 && word[1] == word[2] && strings.IndexByte("aeo", word[0]) >= 0 {
+	if s.Since(18) && len(stem) == 2 && len(word) > 4 && word[1] == word[2] && strings.IndexByte("aeo", word[0]) >= 0 &&
+		(strings.HasPrefix(word[3:], "ed") || strings.HasPrefix(word[3:], "ing")) {
 		return word[:3]
 	}
 	return stem

@@ -17,7 +17,7 @@ import (
 func (s *scope) requireBuiltIn(name resolve.Name, args []resolve.Type) {
 	for _, f := range s.catalog.SignaturesOf(name.Schema, name.Name) {
 		if slices.Equal(identities(f.Args), args) {
-			refuseIf(f.Origin == "", "the replaced function "+f.Name+s.spellAll(args))
+			refuseIf(s.catalog.OriginOf(f) == "", "the replaced function "+f.Name+s.spellAll(args))
 			s.require(!f.Restricted || s.user.May("EXECUTE", &f.Object), "function", f.Name)
 		}
 	}

@@ -109,7 +109,7 @@ func (in *interpreter) handlers(rest []parse.Statement) (all []handler) {
 					h.codes = append(h.codes, codeOf(named.Condition))
 				}
 			}
-			if !takesAll(all) || slices.Contains(h.codes, logical.AssertFailure) {
+			if !takesAll(all) || slices.ContainsFunc(h.codes, logical.EscapesOthers) {
 				all = append(all, h)
 			}
 		}

@@ -26,6 +26,48 @@ func (s *scope) carriedOrder(left, right source) []logical.Sort {
 	return slices.Concat(left.order, turns, right.order)
 }
 
+// callOrder gives the order in which a function's rows come for each of some rows in turn. Where those
+// have a secret key, veil gives the keys that stand for it.
+func callOrder(rows logical.Rel, order []logical.Sort, function *query, veil func(key []expr) []expr) []logical.Sort {
+	if function == nil || len(function.Order) == 0 {
+		return order
+	}
+	key := keyOf(rows, logical.SummarizeRel(function.Rel).Reads)
+	if logical.Summarize(key...).Reads.HasSecret() {
+		key = veil(key)
+	}
+	turns := logical.Each(key, func(e expr) logical.Sort {
+		v, isVar := e.(*logical.Var)
+		down := logical.Descends(order) && (!isVar || !v.Ordinal)
+		return logical.Sort{Expr: e, Descending: down, NullsFirst: down}
+	})
+	turns = slices.DeleteFunc(turns, func(turn logical.Sort) bool { return slices.Contains(logical.Keys(order), turn.Expr) })
+	return slices.Concat(order, turns, function.Order)
+}
+
+// keyOf tells apart the rows of r: by the keys of its tables, or else by the columns that a function reads.
+func keyOf(r logical.Rel, read logical.Set) (key []expr) {
+	switch r := r.(type) {
+	case *logical.Scan:
+		if len(r.Table.Key) > 0 {
+			return logical.Each(r.Table.Key, func(i int) expr { return r.Vars[i] })
+		}
+	case *logical.Select:
+		return slices.Concat(logical.Each(r.Items, func(item logical.Item) []expr { return keyOf(item.Rel, read) })...)
+	case *logical.Compute:
+		return keyOf(r.Input, read)
+	case *logical.Limit:
+		return keyOf(r.Input, read)
+	case *logical.Window:
+		return keyOf(r.Input, read)
+	case *logical.Group:
+		return logical.Each(r.Keys, func(d logical.Def) expr { return d.Var })
+	case *logical.Expand:
+		return []expr{r.Vars[len(r.Vars)-1]}
+	}
+	return logical.Exprs(slices.DeleteFunc(slices.Clone(r.Exposed()), func(v *logical.Var) bool { return !read[v] }))
+}
+
 // applyWindows adds the window functions, and gives the order in which their rows come. A window
 // without an order of its own takes the rows as they come.
 func (s *selection) applyWindows() []logical.Sort {
@@ -74,9 +116,9 @@ type turns struct {
 }
 
 // inTurn gives the order in which a union has the rows of each part in turn, and in that part's order.
-// It adds the columns for that. It gives nil if no part has an order. Rows of different parts
+// It adds the columns for that. It gives nil if no part has an order, unless the turns are written out. Rows of different parts
 // differ in the first key, so the parts share the columns of the others.
-func (b *Binder) inTurn(union *logical.Union, parts []*query) []logical.Sort {
+func (b *Binder) inTurn(union *logical.Union, parts []*query, written bool) []logical.Sort {
 	order, turn := []logical.Sort{{}}, 0
 	keys := make([][]expr, len(parts))
 	for i, part := range parts {
@@ -96,7 +138,7 @@ func (b *Binder) inTurn(union *logical.Union, parts []*query) []logical.Sort {
 			}
 		}
 	}
-	if len(order) == 1 {
+	if len(order) == 1 && !written {
 		return nil
 	}
 	// The ties of all parts follow the last key, so that descends only if it does in each.

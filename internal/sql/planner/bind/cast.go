@@ -99,6 +99,7 @@ func (b *Binder) castFunction(o operand, to value.Type, context builtin.CastCont
 	}
 	f, err := builtin.Cast(o.typ, to, context)
 	if err != nil {
+		refuseIf(o.typ.Nondeterministic, "a cast of "+o.typ.String()+", which is nondeterministic,")
 		refuse("a cast from %s to %s", b.spell(from), b.spell(target))
 	}
 	return f

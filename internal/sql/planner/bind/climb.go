@@ -26,20 +26,22 @@ type climb struct {
 	next          expr
 	// counters has the variables that are never NULL.
 	counters logical.Set
+	starts   map[*logical.Var]int64
 	unfit    bool
 }
 
 // asClimb gives the place of an exit, and the condition under which a loop takes it. That is nil unless the loop is a climb.
 func (in *interpreter) asClimb(l *loop, body expr) (place int, taken expr) {
 	returned := slices.Index(l.state, in.returned)
-	c := &climb{loop: l, counters: logical.Set{}}
+	c := &climb{loop: l, counters: logical.Set{}, starts: map[*logical.Var]int64{}}
 	c.goal = 1 + slices.IndexFunc(l.exits, func(e *exit) bool { return logical.Is(e.variables[returned].expr, value.True) })
 	if sum := logical.Summarize(body); c.goal == 0 || l.over == logical.Elements || sum.Explicit || sum.Volatile {
 		return 0, nil
 	}
 	for i, first := range l.first {
 		if v, _ := logical.Constant(first.expr); v.Kind() == value.KindInt && i != returned {
-			c.counters[l.entry[i].expr.(*logical.Var)] = true
+			counter := l.entry[i].expr.(*logical.Var)
+			c.counters[counter], c.starts[counter] = true, v.Int()
 		}
 	}
 	if c.follow(body, nil); c.unfit || len(c.onward) != 1 {
@@ -59,8 +61,9 @@ func (c *climb) follow(e expr, conditions []expr) {
 			if c.unfit = c.unfit || logical.FailsByRow(c.uncounted(condition)); logical.IsForce(condition) {
 				continue
 			}
-			// If the goal is reached anyway, it does no harm to go on as well.
-			if c.follow(choice.Results[i], slices.Concat(conditions, logical.Conjuncts(condition))); !c.leaves(choice.Results[i], c.goal) {
+			// If the goal is reached anyway, it does no harm to go on as well, unless that loses a bound on the rounds.
+			c.follow(choice.Results[i], slices.Concat(conditions, logical.Conjuncts(condition)))
+			if !c.leaves(choice.Results[i], c.goal) || c.bounds(c.unless(condition)) {
 				conditions = slices.Concat(conditions, logical.Conjuncts(c.unless(condition)))
 			}
 		}
@@ -87,6 +90,18 @@ func (c *climb) increment(e expr) (counter *logical.Var) {
 		return nil
 	}
 	return counter
+}
+
+// bounds reports whether a condition for going on ends the walk within the depth that a recursion may have.
+func (c *climb) bounds(e expr) bool {
+	test, ok := e.(*plan.Compare)
+	if !ok || test.Op != plan.Less && test.Op != plan.LessOrEqual {
+		return false
+	}
+	counter, _ := c.uncounted(test.Left).(*logical.Var)
+	first, counts := c.starts[counter]
+	limit, _ := logical.Constant(test.Right)
+	return counts && limit.Kind() == value.KindInt && limit.Int() < first+plan.MaxDepth
 }
 
 func (c *climb) uncounted(e expr) expr {
@@ -157,9 +172,13 @@ func (c *climb) condition() expr {
 		}
 		next := call(logical.Must(builtin.Function("+", []value.Type{int8Type, int8Type})), c.items[0], logical.One)
 		carry(c.items[0], c.args[0], next)
+		c.starts[c.items[0]] = first.Int()
 		onward = append(onward, &plan.Compare{Op: plan.Less, Left: c.items[0], Right: c.args[1]})
 	}
 	if cursor == nil || logical.FailsByRow(walk.Step.Exprs[slices.Index(walk.Previous, cursor)]) {
+		return nil
+	}
+	if len(walk.Previous) > 1 && !slices.ContainsFunc(onward, c.bounds) { // With a counter no row repeats, so only a bound ends a cycle.
 		return nil
 	}
 	// Where there is no such row the loop goes on with NULL, and the recursion ends. So NULL must not reach the goal.

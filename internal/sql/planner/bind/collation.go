@@ -157,7 +157,7 @@ func (b *Binder) rowKey(fields []*column) *builtin.Func {
 	}
 }
 
-// comparedWith is o as one side of a comparison. Even equality needs a collation, so it fails if
+// comparedWith is o as one side of a comparison. Even equality needs a collation, except that of citext. So it fails if
 // there is none, unless a side is NULL.
 func (b *Binder) comparedWith(o operand, others ...operand) expr {
 	for _, other := range others {
@@ -166,7 +166,9 @@ func (b *Binder) comparedWith(o operand, others ...operand) expr {
 		}
 		refuseIf(len(o.shape) == len(other.shape) && !slices.EqualFunc(o.shape, other.shape, alike), "comparing rows whose fields differ in collation")
 	}
-	if inputCollation(append([]operand{o}, others...)...).hasCollation() {
+	all := append([]operand{o}, others...)
+	needsOne := func(side operand) bool { return side.typ.Base != value.BaseCIText && side.typ != unknownType }
+	if inputCollation(all...).hasCollation() || !slices.ContainsFunc(all, needsOne) {
 		return o.expr
 	}
 	given := logical.Or(logical.Each(others, func(other operand) expr { return logical.NotNull(other.expr) })...)

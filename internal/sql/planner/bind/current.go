@@ -65,7 +65,7 @@ func (o *ownWrites) call(bind func() (*query, operand)) (*query, operand) {
 	switch {
 	case nested || o.scans == before:
 	case q != nil:
-		q.Rel = fenced(onlyIf(call(anew(boolType), logical.True), atOnce(q)))
+		q.Rel = fenced(logical.Filter(atOnce(q), call(anew(boolType), logical.True)))
 	default:
 		result.expr = call(anew(result.typ), result.expr)
 	}

@@ -35,7 +35,7 @@ func (b *Binder) notePruned(stmt *pg.SelectStmt, how pruning) {
 
 // pruningOf is for an item of a select list. PostgreSQL plans the subqueries of a merged side before it drops any.
 func (b *Binder) pruningOf(stmt *pg.SelectStmt, item *pg.Node) pruning {
-	if b.merged[stmt] && holds[*pg.SubLink](item) {
+	if b.merged[stmt] && holds[*pg.SubLink](b, item) {
 		return pruneNothing
 	}
 	return b.pruned[stmt]

@@ -74,7 +74,8 @@ func (b *Binder) startsWith(e, part expr) bool {
 		anyRow, ok := part.(*logical.Subquery)
 		return e == part || ok && anyRow.Result == nil && readsAlike(e.Rel, anyRow.Rel)
 	case *plan.Call:
-		if isRowCall(e) { // Only the fields that are read will be left of it.
+		// Only the fields that are read will be left of a row. What fails inside a seal is not taken for the user's.
+		if isRowCall(e) || logical.Unsealed(e) != nil {
 			operands = nil
 		}
 	case *plan.Caught:
@@ -116,6 +117,7 @@ func (s *scope) runThrough(q *query) expr {
 // checked makes q evaluate some columns even if nothing reads them, since `FROM assert_member(org), secrets`
 // is a way to guard rows. A guard in its ORDER BY is always evaluated.
 func (s *scope) checked(q *query, computed func(*column) bool) *query {
+	s.tieToRows(q, func(c *column) bool { return (computed(c) || !mergesWithJoin(q.Rel)) && s.mayFail(c.expr) })
 	var forced []expr
 	for _, c := range q.columns {
 		if computed(c) {
@@ -164,7 +166,11 @@ func (b *Binder) evaluating(r logical.Rel, forced []expr) logical.Rel {
 // whole is checked for a query that PostgreSQL runs by itself, before any condition around it. If a column or a
 // guard may fail on some row, a count first goes through all of them. That holds none, and leaves the query its probes.
 func (s *scope) whole(q *query) *query {
-	q = s.checked(q, everyColumn)
+	own := logical.SetOf(q.Rel.Exposed())
+	alike := slices.DeleteFunc(s.failing(exprsOf(q.columns)...), func(e expr) bool { return s.reuse(1, e).Reads.Meets(own) || logical.IsUnit(q.Rel) })
+	if q = s.checked(q, everyColumn); len(alike) > 0 && !logical.SummarizeRel(q.Rel).Volatile {
+		defer s.failOnAnyRow(q, alike, exists(q.Rel))
+	}
 	if _, simple := conditionOf(q.Rel); simple || !s.checksRows(logical.WithoutSizeFailures(q.Rel, false, s.mayFail)) {
 		return q
 	}
@@ -176,6 +182,14 @@ func (s *scope) whole(q *query) *query {
 		q.Rel = forcing(all, q.Rel)
 	}
 	return q
+}
+
+// failOnAnyRow raises the errors of the columns that are alike in all rows, even if a condition around q leaves none.
+func (s *scope) failOnAnyRow(q *query, columns []expr, anyRow expr) {
+	if s.reuse(1, anyRow); s.reuse(1, columns...).Plain() {
+		anyRow = logical.If(&plan.TrueOrFails{Value: logical.Force(columns...)}, anyRow, logical.Null)
+	}
+	q.Rel = onlyIf(logical.After([]expr{anyRow}, logical.True), q.Rel)
 }
 
 // forcing evaluates a check whatever rows r has, and whatever conditions are put on them.

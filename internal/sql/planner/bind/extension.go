@@ -24,15 +24,10 @@ func withoutSchema(t resolve.Type) resolve.Type { return t[strings.LastIndexByte
 // implement notes what computes a callee of such an extension, if anything does. An operator calls a function.
 func (b *Binder) implement(c *callee, calls string) *callee {
 	f := builtin.OfExtension(c.origin, c.Name.Name, logical.Each(c.Args, withoutSchema))
-	if f != nil && (c.origin != "earthdistance" || b.hasUsualEarth(c.Schema)) {
+	if f != nil {
 		c.extension, c.system = f, &resolve.Routine{Result: b.extensionType(c, f.Result), Calls: calls}
 	}
 	return c
-}
-
-// hasUsualEarth is false once earth() has been given another radius, as its manual suggests for other units.
-func (b *Binder) hasUsualEarth(schema string) bool {
-	return slices.ContainsFunc(b.catalog.SignaturesOf(schema, "earth"), func(f *catalog.Signature) bool { return f.Origin == "earthdistance" })
 }
 
 // extensionType adds the schema to a type of the callee's extension, or of one that it builds on.
@@ -85,7 +80,7 @@ func (b *Binder) extensionCast(cast *catalog.Cast) *builtin.ExtensionFunc {
 	}
 	for _, f := range b.catalog.SignaturesOf(cast.Calls.Schema, cast.Calls.Name) {
 		if f.ID == cast.Calls.ID && !f.Restricted {
-			return builtin.OfExtension(f.Origin, f.Name, logical.Each(identities(f.Args), withoutSchema))
+			return builtin.OfExtension(b.catalog.OriginOf(f), f.Name, logical.Each(identities(f.Args), withoutSchema))
 		}
 	}
 	return nil

@@ -139,9 +139,21 @@ func walk(tree proto.Message, visit func(proto.Message)) {
 	})
 }
 
-// holds reports whether a tree has a node of the kind T.
-func holds[T proto.Message](tree proto.Message) (found bool) {
+// walk is the function of that name, for a tree that may be walked again at each level around it. It spends steps.
+func (b *Binder) walk(tree proto.Message, visit func(proto.Message)) {
+	const nodesPerStep = 4
+	visited := 0
 	walk(tree, func(node proto.Message) {
+		if visited++; visited%nodesPerStep == 0 {
+			b.budget.Spend(1)
+		}
+		visit(node)
+	})
+}
+
+// holds reports whether a tree has a node of the kind T.
+func holds[T proto.Message](b *Binder, tree proto.Message) (found bool) {
+	b.walk(tree, func(node proto.Message) {
 		_, is := node.(T)
 		found = found || is
 	})

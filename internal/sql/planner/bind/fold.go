@@ -261,7 +261,7 @@ func (f *folding) foldingChecks() []plan.Expr {
 // postgreSQLs leaves out the errors that are Fanlight's own: its refusals and its limits.
 func postgreSQLs(env *plan.Env, err error) error {
 	if err == nil || env.Meter.Err() != nil || errors.Is(err, value.ErrTooLarge) ||
-		slices.Contains([]sqlerr.Code{sqlerr.FeatureNotSupported, sqlerr.Internal}, sqlerr.From(err).Code) {
+		sqlerr.IsOwn(err, sqlerr.FeatureNotSupported) || sqlerr.IsOwn(err, sqlerr.Internal) {
 		return nil
 	}
 	return err

@@ -120,6 +120,9 @@ func (d *database) Inherits(child, parent resolve.Type) bool {
 	return false
 }
 
+// otherThanText has the built-in types that take a collation, by the names that PostgreSQL prints for them.
+var otherThanText = map[string]resolve.Type{"character varying": "varchar", "character": "bpchar", "name": "name"}
+
 // identify names the type of a declaration, which may be a domain over t.
 func (d *database) identify(t value.Type, domain string) resolve.Type {
 	id := resolve.Type(t.Base)
@@ -127,7 +130,8 @@ func (d *database) identify(t value.Type, domain string) resolve.Type {
 	case domain != "":
 		return resolve.Type(domain)
 	case t.Nondeterministic:
-		id, t.Array = resolve.Text, t.Array || t.Structured
+		id = cmp.Or(otherThanText[strings.TrimSuffix(t.ColumnName(), "[]")], resolve.Text)
+		t.Array = t.Array || t.Structured
 	case t.Base == value.BaseEnum:
 		id = resolve.Type(t.Name)
 	case t.Base == value.BaseOpaque:

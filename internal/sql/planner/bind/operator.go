@@ -163,6 +163,9 @@ func (s *scope) compareRows(op plan.Operator, left, right []operand) expr {
 		if !compares { // One side is the constant NULL.
 			return first
 		}
+		if logical.FailsByRow(rest) { // PostgreSQL stops at a NULL, where OR goes on.
+			rest = logical.If(&plan.Compare{Op: plan.Equal, Left: c.Left, Right: c.Right}, rest, logical.Null)
+		}
 		return logical.And(
 			&plan.Compare{Op: op | plan.Equal, Left: c.Left, Right: c.Right},
 			logical.Or(&plan.Compare{Op: op &^ plan.Equal, Left: c.Left, Right: c.Right}, rest))

@@ -29,9 +29,9 @@ func (s *scope) setProcedure(called expr) *query {
 	for i, part := range in.parts {
 		if guard := in.reached[i]; fails {
 			s.reuse(1, outcome, called)
-			part.Rel = logical.Filter(part.Rel, whenCalled(logical.After([]expr{outcome}, guard)))
+			part.Rel = logical.Guarded(whenCalled(logical.After([]expr{outcome}, guard)), part.Rel)
 		} else {
-			part.Rel = logical.Filter(part.Rel, guard)
+			part.Rel = logical.Guarded(guard, part.Rel)
 		}
 	}
 	sum := logical.Summarize(outcome, called)
@@ -68,7 +68,7 @@ func (in *interpreter) allParts() *query {
 	for _, part := range in.parts {
 		union.Branches = append(union.Branches, logical.Branch{Rel: part.Rel, Exprs: exprsOf(part.columns)})
 	}
-	q.Order = in.inTurn(union, in.parts)
+	q.Order = in.inTurn(union, in.parts, len(in.parts) > 0)
 	return q
 }
 
@@ -136,12 +136,7 @@ func (in *interpreter) emit(q *query, guard expr) {
 		return
 	}
 	in.reuse(1, guard)
-	if in.handles {
-		// What the rows are made from may fail where the guard is false, so they must wait for its answer.
-		gate := &logical.Compute{Input: logical.Filter(&logical.Select{}, logical.After([]expr{logical.Null}, guard)), Defs: []logical.Def{{Var: &logical.Var{}, Expr: logical.Null}}}
-		q.Rel, guard = logical.Join(gate, &logical.Limit{Input: q.Rel, Order: q.Order, Offset: gate.Defs[0].Var}), logical.True
-	}
-	in.parts, in.reached = append(in.parts, q), append(in.reached, guard)
+	in.parts, in.reached = append(in.parts, q), append(in.reached, logical.InTurn(logical.Conjuncts(guard)...))
 }
 
 // emitList is emit for a list of tuples.

@@ -113,7 +113,7 @@ func (s *scope) ownOperators(name string, args []resolve.Type) (own []*callee) {
 	for _, op := range s.catalog.OperatorsNamed(name) {
 		c := &callee{
 			Name: resolve.Name{Schema: op.Schema, Name: name}, Signature: &resolve.Signature{Args: identities(op.Args)},
-			kind: resolve.Operator, id: op.ID, origin: op.Origin,
+			kind: resolve.Operator, id: op.ID,
 		}
 		if len(c.Args) != len(args) || !s.mayMean(c) || !s.mayReach(c, resolve.Call{Args: args}) {
 			continue
@@ -122,7 +122,7 @@ func (s *scope) ownOperators(name string, args []resolve.Type) (own []*callee) {
 		if !slices.ContainsFunc(op.Args, func(t string) bool { return strings.Contains(t, ".") }) && !s.rules.Accepts(args, c.Args) {
 			continue
 		}
-		c.own = s.catalog.Consider(op)
+		c.own, c.origin = s.catalog.Consider(op), s.catalog.OriginOfOperator(op)
 		if c.origin == "intarray" && slices.Equal(c.Args, []resolve.Type{"int4[]", "int4[]"}) && slices.Contains([]string{"&&", "@>", "<@"}, name) {
 			c.system = &resolve.Routine{Result: "bool", Calls: op.Calls.Name}
 		}

@@ -86,7 +86,7 @@ func (in *interpreter) evaluate(sql string) operand {
 	stmt := in.statement("SELECT " + sql).GetSelectStmt()
 	r := in.routine
 	defer func() { r.generic = false }()
-	r.generic = unread(stmt, "target_list", "limit_option", "op") == "" && !holds[*pg.SubLink](stmt)
+	r.generic = unread(stmt, "target_list", "limit_option", "op") == "" && !holds[*pg.SubLink](in.Binder, stmt)
 	q := in.untypedQuery(stmt)
 	if _, simple := conditionOf(q.Rel); !simple {
 		refuseIf(logical.SummarizeRel(q.Rel).Volatile, "a volatile expression")

@@ -47,7 +47,7 @@ func (in *interpreter) raise(st parse.Parts, rest []parse.Statement) expr {
 	if st.Message == nil && st.Condition == "" && len(st.Options) == 0 {
 		if failure := in.caught(rest); failure != nil {
 			again := func(args []value.Value) error {
-				return sqlerr.New(cmp.Or(sqlerr.Code(args[0].Str()), noActiveHandler), "%s", args[1].Str())
+				return sqlerr.Raise(cmp.Or(sqlerr.Code(args[0].Str()), noActiveHandler), args[1].Str())
 			}
 			return logical.RaiseWith("again", again, exprsOf(in.useAll(failure))...)
 		}
@@ -132,7 +132,7 @@ func (r raising) error(args []value.Value) error {
 	if code == "" || code == "00000" {
 		code = raiseException
 	}
-	return sqlerr.New(code, "%.*s", maxMessage, cmp.Or(message.String(), name, string(code)))
+	return sqlerr.Raise(code, fmt.Sprintf("%.*s", maxMessage, cmp.Or(message.String(), name, string(code))))
 }
 
 // codeOf gives the SQLSTATE that a condition is or names, or "".

@@ -91,6 +91,9 @@ func (in *interpreter) overArray(st parse.Parts) rounds {
 		in.checks = append(in.checks, logical.Raise(sqlerr.New(sqlerr.DatatypeMismatch, "FOREACH expression must yield an array, not type %s", array.typ)))
 		array = in.ofType(textType.ArrayOf(), "")
 	}
+	if d := in.declarationOf(st.Variable); d.typ.Array && d.domain == "" {
+		in.checks = append(in.checks, logical.Raise(sqlerr.New(sqlerr.DatatypeMismatch, "FOREACH loop variable must not be of an array type")))
+	}
 	r := rounds{over: logical.Elements, args: []expr{array.expr}, items: logical.NewVars(1), start: takesItem}
 	r.any = total("has elements", func(a []value.Value) value.Value { return value.Bool(a[0].Len() > 0) }, array.expr)
 	rows := in.setFunction("unnest", []operand{array})

@@ -3,7 +3,6 @@ package bind
 import (
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
-	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // This file keeps a caller's conditions from deciding whether a definer's set function fails.
@@ -72,8 +71,5 @@ func (b *Binder) apartFromFixed(r logical.Rel, secret bool) (failing expr, rest 
 
 // onlyIf gives the rows of r if a condition that reads none of them is true.
 func onlyIf(condition expr, r logical.Rel) logical.Rel {
-	if logical.Is(condition, value.True) {
-		return r
-	}
-	return eachPart(r, func(r logical.Rel) logical.Rel { return logical.Join(logical.Filter(&logical.Select{}, condition), r) })
+	return eachPart(r, func(r logical.Rel) logical.Rel { return logical.Guarded(condition, r) })
 }

@@ -2,6 +2,7 @@ package bind
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -82,7 +83,7 @@ func (s *scope) selectsExpression() bool {
 		return false
 	}
 	// A subquery has one of these words, which spares most bodies the walk.
-	return !queryWords.MatchString(strings.TrimSpace(s.routine.Body)) || !holds[*pg.SubLink](stmt)
+	return !queryWords.MatchString(strings.TrimSpace(s.routine.Body)) || !holds[*pg.SubLink](s.Binder, stmt)
 }
 
 var queryWords = regexp.MustCompile(`(?is).(select|values|table)`)
@@ -194,7 +195,7 @@ func (s *scope) isPlainSelect() bool {
 	stmt := s.sqlStatement().GetSelectStmt()
 	plain := unread(stmt, "target_list", "from_clause", "where_clause", "limit_option", "op") == ""
 	for _, target := range stmt.GetTargetList() {
-		walk(target, func(node proto.Message) {
+		s.walk(target, func(node proto.Message) {
 			if c, ok := node.(*pg.FuncCall); ok {
 				_, name := qualified(names(c.GetFuncname()))
 				plain = plain && c.GetOver() == nil && !builtin.IsAggregate(name) && !builtin.IsSetFunc(name)
@@ -215,8 +216,11 @@ func (s *scope) returned(columns []*column) []*column {
 		if !s.converts(o, c.typ, builtin.Assignment) {
 			fail(invalidDefinition, "return type mismatch in function %s: %s is not %s", s.routine.Name, o.typ, c.typ)
 		}
-		c.constants = o.constants
-		c.expr = s.toDomain(s.assign(o, c.typ, "the function's result"), o.domain, c.domain).expr
+		var converted operand
+		c.constants = slices.Concat(o.constants, s.withheld(func() {
+			converted = s.convertedAhead(o, func(o operand) operand { return s.assign(o, c.typ, "the function's result") })
+		}))
+		c.expr = s.toDomain(converted, o.domain, c.domain).expr
 	}
 	return declared
 }
@@ -233,7 +237,7 @@ func (s *scope) firstRow(q *query) []operand {
 	}
 	refuseIf(logical.SummarizeRel(r).Volatile, "a volatile query")
 	if _, simple := conditionOf(r); !simple {
-		r = &logical.Limit{Input: r, Order: q.Order, Count: logical.One}
+		r = &logical.Limit{Input: r, Order: q.Order, Count: logical.One, Listed: q.listed()}
 	}
 	s.reuse(max(len(q.columns)-1, 0), &logical.Subquery{Rel: r})
 	return logical.Each(q.columns, func(c *column) operand { return scalar(r, c.operand) })

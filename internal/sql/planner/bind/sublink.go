@@ -82,7 +82,7 @@ func (s *scope) rowSubquery(schema, name string, left []operand, link *pg.SubLin
 // conditionOf gives the condition of a SELECT without FROM, which needs no subplan.
 func conditionOf(r logical.Rel) (condition expr, ok bool) {
 	if sel, ok := r.(*logical.Select); ok && len(sel.Items) == 0 {
-		return logical.And(sel.Where...), true
+		return logical.InTurn(sel.Where...), true
 	}
 	return nil, false
 }

@@ -197,8 +197,8 @@ func (s *scope) generate(e *entry, c *column) {
 	if err != nil {
 		// PostgreSQL has accepted the expression, so whatever is wrong with it is a limit of the planner.
 		c.onUse = func() { fail(sqlerr.FeatureNotSupported, "%s", err) }
-	} else {
-		c.expr = computed.expr
+	} else if c.expr = computed.expr; s.forSubscriber() && s.reuse(1, c.expr).Reads.HasSecret() {
+		c.expr = s.withholdValue(computed)
 	}
 }
 
@@ -339,7 +339,7 @@ func (s *scope) view(v *catalog.View) *query {
 	}
 	if s.hidesFromSubscriber(body.reader) {
 		withholdInColumns(q)
-		s.tieToRows(q)
+		s.withholdColumns(q)
 	}
 	// A * in the view's text does not take in columns that were added to its table later.
 	q.columns = q.columns[:min(len(v.Columns), len(q.columns))]
@@ -358,7 +358,12 @@ func (s *scope) view(v *catalog.View) *query {
 // hidesFromSubscriber reports whether text that reads with these rights may withhold rows from a subscriber. Even a
 // plain view then needs a barrier. PostgreSQL has none there, but its users do not all send SQL. A policy's errors quote no value.
 func (s *scope) hidesFromSubscriber(reader *catalog.Authority) bool {
-	return (s.mode == Live || s.options.Subscriber) && reader.Name != s.options.Role && !s.inPolicy && len(s.expanding) == 0
+	return s.forSubscriber() && reader.Name != s.options.Role
+}
+
+// forSubscriber reports whether the text in hand is part of a subscriber's query, and not of a policy.
+func (s *scope) forSubscriber() bool {
+	return (s.mode == Live || s.options.Subscriber) && !s.inPolicy && len(s.expanding) == 0
 }
 
 // viewQuery refuses what PostgreSQL prints and its grammar cannot read back, such as the values of CYCLE.

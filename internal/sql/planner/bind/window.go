@@ -72,7 +72,7 @@ func (s *scope) windowCall(c *pg.FuncCall) operand {
 	}
 	refuseIf(s.calls.set != set, "a set-returning function in a window function")
 	types := append(slices.Clip(f.Args), boolType)
-	bound := plan.WindowCall{Name: fmt.Sprint(f.Name, f.Args), Args: s.coerceAll(args, types), Eval: f.Eval}
+	bound := plan.WindowCall{Name: fmt.Sprint(f.Name, f.Args), Args: s.coerceAll(args, types), Eval: f.Eval, Infallible: f.Infallible}
 	if c.GetAggFilter() != nil {
 		last := len(bound.Args) - 1
 		for i, arg := range bound.Args[:last] {

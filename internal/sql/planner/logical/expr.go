@@ -21,6 +21,8 @@ type Var struct {
 	Ordinal bool
 	// Secret marks a column that the statement's user may not read, so that no order may rank it.
 	Secret bool
+	// Withheld marks a column that a view or a function reads for a subscriber with other rights than theirs.
+	Withheld bool
 }
 
 // Literal is a constant that the user wrote. Unlike a plan.Const, it becomes an argument, so that

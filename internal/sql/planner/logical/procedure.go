@@ -13,7 +13,7 @@ import (
 
 // Elements yields the elements of an array, and none for NULL.
 var Elements = &builtin.SetFunc{
-	Name: "elements",
+	Name: "elements", Infallible: true,
 	Eval: func(args []value.Value, yield func([]value.Value) error) error {
 		for element := range args[0].All() {
 			if err := yield([]value.Value{element}); err != nil {
@@ -28,9 +28,14 @@ const (
 	handlesPrefix = "handles "
 	// AnyError stands for OTHERS among the conditions of a handler.
 	AnyError sqlerr.Code = "others"
-	// AssertFailure is the error that OTHERS leaves out, besides those that nothing can catch.
+	// AssertFailure is the error of an ASSERT.
 	AssertFailure sqlerr.Code = "P0004"
 )
+
+// EscapesOthers reports whether only a handler that names an error catches it.
+func EscapesOthers(code sqlerr.Code) bool {
+	return code == AssertFailure || code == sqlerr.QueryCanceled
+}
 
 // Handles is true if a plan.Caught has an error with one of some codes, and otherwise false. A code
 // that ends in 000 stands for its class.
@@ -38,7 +43,7 @@ func Handles(failure Expr, codes []sqlerr.Code) Expr {
 	eval := func(args []value.Value) (value.Value, error) {
 		return value.Bool(!args[0].IsNull() && slices.ContainsFunc(codes, func(code sqlerr.Code) bool {
 			if code == AnyError {
-				return !strings.HasPrefix(args[0].Str(), string(AssertFailure))
+				return !EscapesOthers(sqlerr.Code(args[0].Str()[:len(AssertFailure)]))
 			}
 			return strings.HasPrefix(args[0].Str(), strings.TrimSuffix(string(code), "000"))
 		})), nil

@@ -1,6 +1,35 @@
 package logical
 
-import "slices"
+import (
+	"crypto/sha256"
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/sql/builtin"
+	"github.com/fanlight/fanlight/internal/sql/plan"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// Sealed has the value of e, which is computed from what the user may not read. No rewriting splits it, and no probe looks into it.
+func Sealed(e Expr, t value.Type) Expr {
+	same := func(args []value.Value) (value.Value, error) { return args[0], nil }
+	return &plan.Call{Func: &builtin.Func{Name: plan.Sealed, Result: t, Infallible: true, Eval: same}, Args: []Expr{e}}
+}
+
+// Scrambled is a hash of some values. As a sort key it keeps equal ones together, and ranks none.
+func Scrambled(values ...Expr) Expr { return &plan.Call{Func: scrambled, Args: values} }
+
+var scrambled = &builtin.Func{Name: "scrambled", Infallible: true, Eval: func(args []value.Value) (value.Value, error) {
+	sum := sha256.Sum256([]byte(value.NewRow(args...)))
+	return value.Bytes(string(sum[:16])), nil
+}}
+
+// Unsealed gives what Sealed made e of, or nil.
+func Unsealed(e Expr) Expr {
+	if call, ok := e.(*plan.Call); ok && call.Func.Name == plan.Sealed {
+		return call.Args[0]
+	}
+	return nil
+}
 
 // Disclose settles which Vars of a view or a function are Secret to the user who reads it: whatever
 // it computes from a secret is one too, unless it is among the columns that the user may read. It gives

@@ -75,15 +75,15 @@ func replaceInResult(r Rel, replace func(Expr) Expr) Rel {
 		for i := range defs {
 			defs[i].Expr = Replace(defs[i].Expr, replace)
 		}
-		return &Compute{Input: replaceInResult(r.Input, replace), Defs: defs, Barrier: r.Barrier, View: r.View}
+		return &Compute{Input: replaceInResult(r.Input, replace), Defs: defs, Barrier: r.Barrier, View: r.View, Guard: r.Guard}
 	case *Select:
 		replaced := &Select{Items: slices.Clone(r.Items), Where: Each(r.Where, func(condition Expr) Expr {
-			if choosesRows(condition) {
+			if ChoosesRows(condition) {
 				return condition
 			}
 			return Replace(condition, replace)
 		})}
-		if len(r.Items) == 1 && !slices.ContainsFunc(r.Where, choosesRows) {
+		if len(r.Items) == 1 && !slices.ContainsFunc(r.Where, ChoosesRows) {
 			replaced.Items[0].Rel = replaceInResult(r.Items[0].Rel, replace)
 		}
 		return replaced
@@ -91,8 +91,8 @@ func replaceInResult(r Rel, replace func(Expr) Expr) Rel {
 	return r
 }
 
-// choosesRows is false for a condition that only forces values, and so holds for every row.
-func choosesRows(condition Expr) bool {
+// ChoosesRows is false for a condition that only forces values, and so holds for every row.
+func ChoosesRows(condition Expr) bool {
 	not, ok := condition.(*plan.Not)
 	if !ok {
 		return true

@@ -25,20 +25,47 @@ func (f *frame) attempt(e *plan.Caught) plan.Expr {
 	return &plan.Subquery{Apply: f.pass(sub)}
 }
 
-// unlessCaught is unlessFailing for what an EXCEPTION block protects. There not even a subquery may raise its error.
-func (p prober) unlessCaught(c choice) (safe choice) {
-	for _, one := range p.unlessFailing(c, true) {
-		risky := slices.Clone(one.given)
+// unlessFailing keeps probes from raising an error, for a part of the query that stands behind a branch or a check.
+// If one would, all rows are read instead, and those that get as far raise it.
+func (p prober) unlessFailing(c choice) (safe choice) {
+	for _, one := range c {
+		values, _ := partition(one.operands(), logical.MayFail)
+		queries := slices.Clone(one.given)
 		for _, k := range one.keys {
 			if k.from != nil {
-				risky = append(risky, &logical.Subquery{Rel: logical.Filter(k.from.rel, logical.Force(k.from.result))})
+				queries = append(queries, &logical.Subquery{Rel: logical.Filter(k.from.rel, logical.Force(k.from.result))})
 			}
 		}
-		if risky, _ = partition(risky, logical.MayFail); len(risky) > 0 {
-			succeeds := &plan.IsNull{Value: &plan.Caught{Value: logical.Force(risky...)}}
+		queries, _ = partition(queries, func(query expr) bool { return logical.MayFail(p.withoutRiskyInputs(query, &values)) })
+		if len(values) > 0 {
+			failing := &plan.TrueOrFails{Value: logical.Force(values...)}
+			safe = append(safe, probe{when: append(slices.Clip(one.when), failing)})
+			one.when = append(slices.Clip(one.when), logical.Not(failing))
+		}
+		if len(queries) > 0 {
+			succeeds := &plan.IsNull{Value: &plan.Caught{Value: logical.Force(queries...)}}
 			one.given, safe = slices.Concat([]expr{succeeds}, one.given), append(safe, probe{when: one.when, given: []expr{logical.Not(succeeds)}})
 		}
 		safe = append(safe, one)
 	}
 	return safe
+}
+
+// withoutRiskyInputs moves to a list the values in a subquery that read none of its rows and may fail, such as the
+// cast of a claim. Those are cheaper to try than the subquery is.
+func (p prober) withoutRiskyInputs(query expr, risky *[]expr) expr {
+	outer := p.summarize(query).Reads
+	return logical.Replace(query, func(e expr) expr {
+		sum := p.summarize(e)
+		if !sum.Plain() || !sum.Reads.Within(outer) {
+			return nil
+		}
+		if sum.Explicit || !logical.MayFail(e) {
+			return e
+		}
+		if !slices.ContainsFunc(*risky, func(known expr) bool { return p.same(known, e) }) {
+			*risky = append(*risky, e)
+		}
+		return &plan.Param{}
+	})
 }

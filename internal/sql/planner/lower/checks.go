@@ -37,7 +37,7 @@ func (p prober) checked(e *plan.Case) choice {
 			}
 		}
 	}
-	return p.any([]choice{failing, passing})
+	return p.any([]choice{p.unlessFailing(failing), p.unlessFailing(passing)})
 }
 
 // failsOnValues is MayFail, but for a whole row, which only a limit on its size can fail.
@@ -46,48 +46,6 @@ func failsOnValues(e expr) bool {
 		return slices.ContainsFunc(c.Args, failsOnValues)
 	}
 	return logical.MayFail(e)
-}
-
-// unlessFailing keeps probes from raising the errors of their operands, which an earlier branch may
-// rule out. All rows are read instead, and those that get as far raise them.
-// It may be asked to do the same for the values that the probes' subqueries take.
-func (p prober) unlessFailing(c choice, inSubqueries bool) (safe choice) {
-	for _, one := range c {
-		risky, _ := partition(one.operands(), logical.MayFail)
-		if inSubqueries {
-			risky = append(risky, p.riskyInputs(one)...)
-		}
-		if len(risky) > 0 {
-			failing := &plan.TrueOrFails{Value: logical.Force(risky...)}
-			one.when, safe = append(slices.Clip(one.when), logical.Not(failing)), append(safe, probe{when: []expr{failing}})
-		}
-		safe = append(safe, one)
-	}
-	return safe
-}
-
-// riskyInputs lists the values in a probe's subqueries that read none of their rows and may fail, such as the cast of a claim.
-func (p prober) riskyInputs(one probe) (risky []expr) {
-	queries := slices.Clip(one.given)
-	for _, k := range one.keys {
-		if k.from != nil {
-			queries = append(queries, &logical.Subquery{Rel: k.from.rel, Result: k.from.result})
-		}
-	}
-	for _, query := range queries {
-		outer := p.summarize(query).Reads
-		logical.Replace(query, func(e expr) expr {
-			sum := p.summarize(e)
-			if !sum.Plain() || !sum.Reads.Within(outer) {
-				return nil
-			}
-			if !sum.Explicit && logical.MayFail(e) && !slices.ContainsFunc(risky, func(known expr) bool { return p.same(known, e) }) {
-				risky = append(risky, e)
-			}
-			return e
-		})
-	}
-	return risky
 }
 
 // mayFail is a condition that reads no row, and is true if checks may fail on one.

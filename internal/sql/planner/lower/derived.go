@@ -137,7 +137,9 @@ func (p prober) computed(e expr) choice {
 	case *plan.Compare:
 		subject, found = p.compared(e)
 	case *plan.Call:
-		if prefix, ok := builtin.PrefixOf(e.Func); ok {
+		if logical.Unsealed(e) != nil {
+			subject, found.keys = e, []key{{values: []expr{logical.True}}}
+		} else if prefix, ok := builtin.PrefixOf(e.Func); ok {
 			subject, found.bounds = applied(prefix.Fold, e.Args[0]), []bound{{value: applied(prefix.Of, applied(prefix.Fold, e.Args[1]))}}
 		}
 	}

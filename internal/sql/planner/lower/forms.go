@@ -66,7 +66,7 @@ func (l *Lowerer) inOneForm(e expr, r logical.Rel) bool {
 	}
 	switch e := e.(type) {
 	case *plan.Call:
-		return typeInOneForm(e.Func.Result)
+		return typeInOneForm(e.Func.Result) || logical.Unsealed(e) != nil && all(e.Args...)
 	case *plan.Coalesce:
 		return all(e.Terms...)
 	case *plan.Case:

@@ -14,17 +14,19 @@ type graph struct {
 	*Lowerer
 	members []*member
 	own     logical.Set
-	// where is all conditions as they were given. Each is also in one of the next three.
+	// where is all conditions as they were given. Each is also in one of the next four.
 	where      []expr
 	classes    []*class
 	conditions []condition
-	// last is applied after the last item.
-	last []expr
+	// postponed is applied after the last item, in its order, and then last.
+	postponed, last []expr
 }
 
 type member struct {
 	logical.Item
 	vars, reads logical.Set
+	// awaits lists earlier items that must come first, though it does not read them.
+	awaits []*member
 }
 
 type condition struct {
@@ -58,13 +60,20 @@ func (l *Lowerer) graph(r *logical.Select, where []expr) *graph {
 	if len(r.Items) > 1 {
 		rest = g.findClasses(rest)
 	}
+	overtakes := len(r.Items) > 1
 	for _, e := range rest {
-		if sum := l.summarize(e); sum.Volatile || logical.IsLate(e) {
+		sum := l.summarize(e)
+		switch {
+		case sum.Volatile || logical.IsLate(e):
 			g.last = append(g.last, e)
-		} else {
+		case overtakes && g.mayQuoteWithheld(e, sum):
+			g.postponed, g.conditions = append(g.postponed, e), append(g.conditions, condition{meanwhile(e, sum), sum.Reads})
+		default:
 			g.conditions = append(g.conditions, condition{e, sum.Reads})
 		}
+		overtakes = overtakes || sum.Subquery
 	}
+	g.postponeFunctions()
 	return g
 }
 

@@ -23,7 +23,7 @@ func (s *scope) join(r *logical.Select, want request) stream {
 
 	// needs[i] is what the steps from i on, and the request, read.
 	needs := make([]logical.Set, len(steps)+1)
-	needs[len(steps)] = want.need.With(g.last...)
+	needs[len(steps)] = want.need.With(slices.Concat(g.postponed, g.last)...)
 	for i, st := range slices.Backward(steps) {
 		needs[i] = logical.Set{}
 		maps.Copy(needs[i], needs[i+1].With(st.where...))
@@ -55,6 +55,9 @@ func (s *scope) join(r *logical.Select, want request) stream {
 		identities[st.member] = rows.identity[known:]
 	}
 	rows.identity = slices.Concat(logical.Each(guess, func(st step) []expr { return identities[st.member] })...)
+	for _, e := range g.postponed {
+		rows = s.filter(rows, []expr{e})
+	}
 	late, last := partition(g.last, logical.IsLate)
 	return s.checkLast(s.filter(rows, last), late)
 }
@@ -147,7 +150,9 @@ func (g *graph) arrange(want request) []step {
 
 // candidates lists the items that can come next. An outer one waits for all others that can.
 func (g *graph) candidates(waiting []*member, placed logical.Set, first bool, hints []expr) []step {
-	ready, _ := partition(waiting, func(m *member) bool { return g.available(m.reads, placed, nil) })
+	ready, _ := partition(waiting, func(m *member) bool {
+		return g.available(m.reads, placed, nil) && !slices.ContainsFunc(m.awaits, func(other *member) bool { return slices.Contains(waiting, other) })
+	})
 	if inner, _ := partition(ready, func(m *member) bool { return !m.Outer }); len(inner) > 0 {
 		ready = inner
 	} else {

@@ -33,9 +33,9 @@ func (s *scope) limit(r *logical.Limit, want request) stream {
 	keys := logical.Keys(order)
 	var shown []expr
 	if r.Count != nil || r.Offset != nil {
-		shown = s.visible(r.Input, want.need)
+		shown = s.shownBy(r, want.need)
 	}
-	in := s.relation(r.Input, request{need: want.need.With(keys...), identified: true, limited: r.Count != nil, order: order, shown: shown})
+	in := s.relation(r.Input, request{need: want.need.With(slices.Concat(keys, shown)...), identified: true, limited: r.Count != nil, order: order, shown: shown})
 	ties := s.tiesOf(in, shown)
 	in = s.provide(in, want.need, extended(keys, ties))
 	f := s.over(nil)
@@ -109,6 +109,7 @@ func (l *Lowerer) limitBranches(r *logical.Limit) *logical.Limit {
 	}
 	count, limited := rowsUpToEnd(r), *r
 	limited.Input = &logical.Union{Vars: union.Vars, Branches: logical.Each(union.Branches, func(b logical.Branch) logical.Branch {
+		b = l.tiedBranch(union, b, input.Where)
 		order := slices.Clone(r.Order)
 		for i, key := range forBranch(union, b, logical.Keys(order)) {
 			order[i].Expr = key

@@ -117,6 +117,7 @@ func (p prober) policy() []choice {
 // implied gives probes that hold every row for which a condition is true.
 func (p prober) implied(e expr) choice {
 	e = cmp.Or(hintIn(e), e)
+	e = cmp.Or(postponedIn(e), e)
 	sum := p.summarize(e)
 	switch {
 	case sum.Volatile, logical.Is(e, value.True):
@@ -181,48 +182,33 @@ func (p prober) byCases(e expr) expr {
 }
 
 // branches treats a CASE, or an OR, as a disjunction. A branch with operands that can fail is
-// guarded by the failure of those earlier conditions that read no row, which may be what protects it.
-// A CASE also guards by the conditions that do read the row.
+// guarded by the failure of those earlier conditions that read no row. Behind any other, its probes raise no error.
 func (p prober) branches(conditions, results []expr, otherwise expr, isCase bool) choice {
 	var alternatives []choice
 	var passed probe
-	afterSubquery, afterRow, protected := false, false, false
+	behind := false
 	add := func(parts ...expr) {
-		found := p.implied(p.inOrder(parts))
+		found := p.implied(logical.And(parts...))
 		if len(passed.when) > 0 && !found.trivial() && p.summarize(parts...).Fallible {
 			found = logical.Each(found, func(one probe) probe { return p.merge(passed, one) })
 		}
-		if protected {
-			found = p.unlessCaught(found)
-		} else if afterSubquery || afterRow {
-			found = p.unlessFailing(found, afterRow)
+		if behind {
+			found = p.unlessFailing(found)
 		}
 		alternatives = append(alternatives, found)
 	}
 	for i, condition := range conditions {
-		afterRow = afterRow || isCase && p.reads(condition, p.own)
+		fixed := p.fixed(condition, p.own)
+		behind = behind || isCase && !fixed
 		add(condition, results[i])
-		switch {
-		case p.fixed(condition, p.own):
+		if fixed {
 			passed.when = append(passed.when, logical.Not(logical.IsTrue(condition)))
-		case logical.IsHandles(condition):
-			protected = true
-		case !p.reads(condition, p.own):
-			afterSubquery = true
+		} else if !p.reads(condition, p.own) {
+			behind = true
 		}
 	}
 	add(otherwise)
 	return p.any(alternatives)
-}
-
-// inOrder is the conjunction of a branch's condition and result. If neither reads a row it becomes a
-// guard, whose conjuncts would be reordered, so that a result that fails would do so before a subquery rules it out.
-func (p prober) inOrder(parts []expr) expr {
-	both := logical.And(parts...)
-	if sum := p.summarize(both); sum.Subquery && !sum.Reads.Meets(p.own) && len(parts) > 1 && logical.MayFail(parts[1]) {
-		return &plan.TrueOrFails{Value: both}
-	}
-	return both
 }
 
 // any combines what the terms of a disjunction imply.

@@ -40,13 +40,13 @@ func (l *Lowerer) push(r logical.Rel, own logical.Set, condition expr) expr {
 	case *logical.Union:
 		return condition
 	case *logical.Compute:
-		below := l.inline(condition, r.Defs)
+		below := l.inline(condition, r.Defs, r.Input)
 		if below != nil && (!r.Barrier || r.View && isHint(below) && !l.reads(below, l.queried(r.Input)) || l.passes(r, below, own)) {
 			return below
 		}
 	case *logical.Group:
 		if len(r.Keys) > 0 && !l.reads(l.withoutKeys(condition, keyVars(r.Keys), r), own) {
-			return l.inline(condition, r.Keys)
+			return l.inline(condition, r.Keys, r.Input)
 		}
 	case *logical.Window:
 		if !l.reads(l.withoutKeys(condition, r.By, r), own) {
@@ -68,13 +68,13 @@ func (l *Lowerer) scanTakes(own logical.Set, condition expr, sum logical.Summary
 	return isKey || sum.Plain() && !sum.Fallible
 }
 
-// inline puts definitions in place of their Vars. It gives nil if one must not be computed twice.
-func (l *Lowerer) inline(e expr, defs []logical.Def) expr {
+// inline puts definitions in place of their Vars. It gives nil if one must not be computed twice, or before the input has a row.
+func (l *Lowerer) inline(e expr, defs []logical.Def, input logical.Rel) expr {
 	reads := l.summarize(e).Reads
 	values := map[*logical.Var]expr{}
 	for _, def := range defs {
 		if reads[def.Var] {
-			if !l.summarize(def.Expr).Plain() {
+			if !l.summarize(def.Expr).Plain() || l.waitsForRow(e, def, logical.SetOf(input.Exposed())) {
 				return nil
 			}
 			values[def.Var] = def.Expr

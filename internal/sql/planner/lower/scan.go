@@ -115,7 +115,7 @@ func (s *scope) probes(c choice, order []value.Order) []plan.Probe {
 			lowered.When = f.expr(logical.And(p.when...))
 		}
 		for _, condition := range p.given {
-			lowered.Given = append(lowered.Given, f.query(source{logical.Filter(&logical.Select{}, condition), logical.True}))
+			lowered.Given = append(lowered.Given, f.given(condition))
 		}
 		for _, k := range slices.SortedStableFunc(slices.Values(p.keys), func(a, b key) int { return cmp.Compare(a.column, b.column) }) {
 			lowered.Keys = append(lowered.Keys, f.key(k))

@@ -103,7 +103,11 @@ func (p prober) keysOfRows(sub *logical.Subquery) (found []keyed) {
 		if identifies(p.scan.Table, column) {
 			at = 0
 		}
-		found = slices.Insert(found, at, keyed{p.sourced(column, source{rows, other}), p.rate(rows, nil)})
+		probes := p.sourced(column, source{rows, other})
+		if slices.ContainsFunc(rows.Where, func(e expr) bool { return !isHint(e) && logical.FailsOn(e, inner) }) {
+			probes = p.any([]choice{p.unlessFailing(probes)}) // The source meets rows that the query does not.
+		}
+		found = slices.Insert(found, at, keyed{probes, p.rate(rows, nil)})
 	}
 	slices.SortStableFunc(found, func(a, b keyed) int { return cmp.Compare(b.rating, a.rating) })
 	return found

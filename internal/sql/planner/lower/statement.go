@@ -13,7 +13,7 @@ import (
 func (l *Lowerer) Query(q *logical.Query) *plan.Query {
 	s := l.newScope()
 	q = l.openViews(q)
-	l.canPry = sync.OnceValue(func() bool { return l.failsOnRows(q) })
+	l.canPry = sync.OnceValue(func() bool { return l.FailsOnRows(q) })
 	l.asksUntil = l.budget.Left - askingSteps
 	l.disclose(q.Disclosed)
 	first := s.plan(q)

@@ -49,7 +49,7 @@ func (s *scope) filter(in stream, conditions []expr) stream {
 	}
 	// A subquery costs most, so it goes last. The rest keep their order: one may guard the next.
 	queries, plain := partition(conditions, func(e expr) bool { return s.summarize(e).Subquery })
-	in.node = &plan.Map{Input: in.node, Where: s.over(in.layout).expr(logical.And(append(plain, queries...)...))}
+	in.node = &plan.Map{Input: in.node, Where: s.over(in.layout).expr(logical.InTurn(append(plain, queries...)...))}
 	return in
 }
 

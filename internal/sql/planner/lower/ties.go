@@ -1,8 +1,10 @@
 package lower
 
 import (
+	"maps"
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 )
 
@@ -39,12 +41,52 @@ func (l *Lowerer) visible(r logical.Rel, need logical.Set) (shown []expr) {
 	return shown
 }
 
+// beforeKey is visible for rows inside a query. Of the needed secrets that a view or a function may show in
+// some way that is not known, it adds a hash.
+func (l *Lowerer) beforeKey(r logical.Rel, need logical.Set) []expr {
+	shown := l.visible(r, need)
+	known := l.summarize(shown...).Reads
+	if unknown, _ := partition(r.Exposed(), func(v *logical.Var) bool { return need[v] && v.Secret && v.Withheld && !known[v] }); len(unknown) > 0 {
+		shown = append(shown, logical.Scrambled(logical.Exprs(unknown)...))
+	}
+	return shown
+}
+
+// shownBy is beforeKey for a limit. Several subqueries may each take one column of its rows, and must all get the same rows.
+func (l *Lowerer) shownBy(r *logical.Limit, need logical.Set) []expr {
+	if !hasSecrets(r) {
+		return l.visible(r.Input, need)
+	}
+	all, fragile := logical.Set{}, l.fragile(r.Input)
+	maps.Copy(all, r.Listed)
+	maps.DeleteFunc(all, func(v *logical.Var, _ bool) bool { return fragile[v] })
+	maps.Copy(all, need)
+	return l.beforeKey(r.Input, all)
+}
+
+// groupTies is beforeKey for all the aggregates of a group, so that their lists pair up.
+func (l *Lowerer) groupTies(r *logical.Group) []expr {
+	var inputs []expr
+	for _, a := range r.Aggregates {
+		if a.Sequenced && !a.Distinct {
+			inputs = append(append(inputs, a.Args...), a.Filter)
+		}
+	}
+	return l.beforeKey(r.Input, l.summarize(inputs...).Reads)
+}
+
+// hasSecrets reports whether any table or result in r has a secret column.
+func hasSecrets(r logical.Rel) (found bool) {
+	logical.Rebuild(r, func(input logical.Rel) logical.Rel { found = found || hasSecrets(input); return input }, func(e expr) expr { return e })
+	return found || logical.SetOf(r.Exposed()).HasSecret()
+}
+
 // disclose notes the columns of views and functions that are computed from secrets. To order by one must not raise its errors.
 func (l *Lowerer) disclose(columns []expr) {
 	for _, e := range columns {
 		reads := l.summarize(e).Reads
 		if logical.MayFail(e) {
-			e = logical.If(fails(e), logical.Null, e)
+			e = logical.If(&plan.IsNull{Value: &plan.Caught{Value: e}}, e, logical.Null)
 		}
 		l.disclosed = append(l.disclosed, condition{e, reads})
 	}

@@ -120,6 +120,7 @@ func (o viewOpener) view(r *logical.Compute, threatened bool) logical.Rel {
 	if rows := logical.Join(input); len(rows.Items) == 1 && !rows.Items[0].Outer && !o.summarize(rows.Where...).Volatile {
 		if union, ok := rows.Items[0].Rel.(*logical.Union); ok && len(o.queried(union)) == 0 {
 			return &logical.Union{Vars: union.Vars, Branches: logical.Each(union.Branches, func(b logical.Branch) logical.Branch {
+				b = o.tiedBranch(union, b, rows.Where)
 				b.Rel = logical.AsView(logical.Filter(b.Rel, forBranch(union, b, rows.Where)...))
 				return b
 			})}
@@ -136,7 +137,7 @@ func (o viewOpener) inert(r logical.Rel) bool {
 	case *logical.Select:
 		return o.safe(r.Where...) && !slices.ContainsFunc(r.Items, func(item logical.Item) bool { return !o.inert(item.Rel) })
 	case *logical.Compute:
-		return o.safe(definitions(r.Defs)...) && o.inert(r.Input)
+		return o.safe(append(definitions(r.Defs), r.Guard)...) && o.inert(r.Input)
 	default:
 		return false
 	}

@@ -1,6 +1,7 @@
 package lower
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -98,7 +99,7 @@ func testsRecursion(e expr) bool {
 func (t *turning) flattened(r logical.Rel) *logical.Select {
 	if compute, ok := r.(*logical.Compute); ok && holdsRecursion(r) {
 		t.unfenced = t.unfenced || compute.Barrier
-		return t.flattened(compute.Input)
+		return logical.Filter(t.flattened(compute.Input), cmp.Or(compute.Guard, logical.True))
 	}
 	joined, flat := logical.Join(r), &logical.Select{}
 	for _, item := range joined.Items {

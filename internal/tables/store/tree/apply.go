@@ -20,6 +20,13 @@ func (t *Tree) Apply(edits []Entry, horizon lsn.Position) {
 	if len(edits) == 0 {
 		return
 	}
+	for i := range edits {
+		if e := &edits[i]; e.End == Live {
+			t.keyBytes += len(e.Key)
+		} else if e.Begin == e.End {
+			t.keyBytes -= len(e.Key)
+		}
+	}
 	roots := t.root.Load().apply(edits, t.startPass(horizon))
 	for len(roots) > 1 {
 		roots = t.arena.group(roots)

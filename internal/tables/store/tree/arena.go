@@ -14,11 +14,14 @@ const (
 	// maxWaiting from being used again, the arena stops growing, and new leaves are left to the collector.
 	epochLeaves, maxWaiting = 32, 4096
 	spareNodes              = 16
+	// An arena is compacted once it has minFreeBytes, and all but one part in usedShare is free. Half will do if only
+	// quickBytes must be moved.
+	minFreeBytes, usedShare, quickBytes = 1 << 20, 4, 32 << 20
 )
 
 // arena is the memory of a tree's leaves. It cuts them from large chunks, and uses again those that
 // the writer has replaced. An allocation for each would be most of a node's garbage, and a cache miss
-// for each in every collection. The memory is given back only with the whole tree.
+// for each in every collection. The memory is given back only by moving all leaves: see compact.
 //
 // Each reader is counted under the parity of the epoch that it saw on entering. The writer starts an
 // epoch only when nobody is counted under its parity. So once two have started since a leaf was
@@ -36,6 +39,8 @@ type arena struct {
 	// room is the unused end of the last chunk, and chunkBytes the size of all chunks.
 	room       []byte
 	chunkBytes int
+	// freeBytes adds up free.
+	freeBytes int
 }
 
 // enter protects every leaf that the caller finds, until it subtracts one from the count.
@@ -54,7 +59,7 @@ func (a *arena) collect() {
 	}
 	for _, first := range a.waiting[next] {
 		class := leafAt(first)[classAt]
-		a.free[class] = append(a.free[class], first)
+		a.free[class], a.freeBytes = append(a.free[class], first), a.freeBytes+int(class)*classBytes
 	}
 	a.waiting[next] = a.waiting[next][:0]
 	for _, n := range a.waitingNodes[next] {
@@ -87,7 +92,7 @@ func (a *arena) allocate(bytes int) leaf {
 	for class := wanted; class < min(2*wanted, classes); class++ {
 		if last := len(a.free[class]) - 1; last >= 0 {
 			first := a.free[class][last]
-			a.free[class] = a.free[class][:last]
+			a.free[class], a.freeBytes = a.free[class][:last], a.freeBytes-class*classBytes
 			return leafOfSize(first, bytes)
 		}
 	}
@@ -122,4 +127,28 @@ func (a *arena) allocateNode() (n *node) {
 	}
 	n, a.freeNodes[last], a.freeNodes = a.freeNodes[last], nil, a.freeNodes[:last]
 	return n
+}
+
+// compact moves the leaves of a tree that has shrunk to new chunks. The old ones are never written again, so their
+// readers need no protection, and the collector takes them.
+func (a *arena) compact(root *node) {
+	if a.collect(); a.freeBytes < minFreeBytes || a.chunkBytes-a.freeBytes > max(a.chunkBytes/usedShare, min(a.freeBytes, quickBytes)) {
+		return
+	}
+	a.waiting, a.free, a.room, a.chunkBytes, a.freeBytes = [2][]*byte{}, [classes][]*byte{}, nil, 0, 0
+	a.moveLeaves(root)
+}
+
+func (a *arena) moveLeaves(n *node) {
+	for i := range n.count {
+		if n.height > 0 {
+			a.moveLeaves(n.nodes[i].Load())
+		} else if old := n.leaf(i); old[classAt] != 0 {
+			moved := a.allocate(len(old))
+			class := moved[classAt]
+			copy(moved, old)
+			moved[classAt] = class
+			n.leaves[i].Store(&moved[0])
+		}
+	}
 }

@@ -10,7 +10,7 @@ import (
 // number that it copied. Nodes know when a leaf is worth that, so it visits no other.
 func (t *Tree) Sweep(horizon lsn.Position, budget int) (leaves int) {
 	root := t.root.Load()
-	if root.expiry > horizon {
+	if t.arena.compact(root); root.expiry > horizon {
 		return 0
 	}
 	s := sweep{pass: t.startPass(horizon), budget: budget}

@@ -33,9 +33,13 @@ func Ending(key string, at lsn.Position) Entry { return Entry{Key: key, Begin: a
 // Tree is the index. Apply and Sweep belong to the writer. Both take a horizon, the oldest position
 // that is still read, and forget what only older positions could tell.
 type Tree struct {
-	root  atomic.Pointer[node]
-	arena arena
+	root     atomic.Pointer[node]
+	arena    arena
+	keyBytes int
 }
+
+// KeyBytes adds up the keys of the live entries. It belongs to the writer.
+func (t *Tree) KeyBytes() int { return t.keyBytes }
 
 // New makes an empty tree.
 func New() *Tree {

@@ -9,7 +9,7 @@ WITH slots AS MATERIALIZED (
   SELECT unnest(ARRAY[xmin, catalog_xmin]), true, true FROM slots
   UNION ALL SELECT backend_xmin,
     usesysid IS NOT NULL AND pid NOT IN (SELECT active_pid FROM slots WHERE active_pid IS NOT NULL)
-      AND pid NOT IN (SELECT pid FROM pg_stat_get_progress_info('VACUUM')) AND pg_blocking_pids(pid) = '{}',
+      AND pid NOT IN (SELECT pid FROM pg_stat_get_progress_info('VACUUM')) AND cardinality(pg_blocking_pids(pid)) = 0,
     datid IS NULL OR datid = (SELECT oid FROM pg_database WHERE datname = current_database())
   FROM pg_stat_get_activity(NULL) WHERE age(backend_xmin) > (SELECT max(age(catalog_xmin)) FROM slots WHERE catalog_xmin IS NOT NULL)
     AND backend_xmin IS NOT NULL)

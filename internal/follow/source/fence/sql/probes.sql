@@ -1,7 +1,7 @@
 -- What may have changed since this session last asked. It locks none of the application's tables.
 -- counters.go explains SCANS and DEAD_ROWS.
 WITH settings AS MATERIALIZED (
-  SELECT count(*) AS rows, bit_xor(hashint8extended(int8in(xidout(xmin)), setrole::int8 + setdatabase::int8)) AS digest
+  SELECT count(*) AS rows, bit_xor(hashint8extended(int8in(xidout(xmin)), (setrole::int8 << 32) + setdatabase::int8)) AS digest
   FROM pg_db_role_setting WHERE setdatabase = ANY (ARRAY[0, (SELECT oid FROM pg_database WHERE datname = current_database())])
 ), types AS MATERIALIZED (
   SELECT count(*) AS rows, bit_xor(hashint8extended(int8in(xidout(xmin)), oid::int8)) FILTER (WHERE typrelid = 0 AND typarray <> 0) AS digest
@@ -41,7 +41,11 @@ SELECT
     (SELECT coalesce(digest, 0) # imported.rows FROM collations, imported), (SELECT digest FROM orders)], NULL, 0),
   -- Nothing that comes and goes in these matters by itself.
   concat_ws(' ',
-    (SELECT count(*) FROM pg_roles),
+    (SELECT concat(count(*), ' ', bit_xor(hashtextextended(rolname, oid::int8))) FROM pg_roles),
+    -- To take an heir from a parent without columns invalidates nothing. $1 lists the parents that are not partitioned.
+    $1::oid[], (SELECT bit_xor(hashint8extended(int8in(xidout(xmin)), (inhparent::int8 << 32) + inhrelid::int8)) FROM pg_inherits WHERE inhparent = ANY ($1)),
+    (SELECT bit_xor(hashint8extended(int8in(xidout(xmin)), (classid::int8 << 32) + objid::int8)) FROM pg_depend
+      WHERE refclassid = 'pg_extension'::regclass AND deptype = 'e'),
     (SELECT xmin FROM pg_database WHERE datname = current_database()),
     (SELECT xmin FROM pg_description WHERE (objoid, classoid, objsubid) = (to_regnamespace('fanlight'), 'pg_namespace'::regclass, 0)),
     (SELECT bit_xor(hashint8extended(int8in(xidout(xmin)), oid::int8)) FROM (

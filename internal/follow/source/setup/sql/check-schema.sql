@@ -14,5 +14,11 @@ BEGIN
   ELSIF maker.rolname <> current_user AND NOT (maker.rolsuper AND current_setting('is_superuser') = 'on') THEN
     RAISE insufficient_privilege USING MESSAGE = format('the schema fanlight belongs to %I: log in as that role, or have it run fanlight setup --undo first', maker.rolname)
       || CASE WHEN maker.able THEN '' ELSE format('. For that it may need ALTER ROLE %I LOGIN REPLICATION, or your service''s role for replication', maker.rolname) END;
+  ELSIF (
+-- include edition
+  ) > EDITION THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE =
+      'a later release has prepared this database: to go back, stop the nodes, run that release''s fanlight setup --undo, and give this one all options again';
   END IF;
+-- include check-owners
 END $$;

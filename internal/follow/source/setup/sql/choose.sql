@@ -13,57 +13,72 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_tim
   SELECT fanlight.set_option('roles', ARRAY(SELECT DISTINCT unnest(roles) ORDER BY 1))
 $$;
 
--- The record that would hold with some lists replaced. Beside the lists it has `tables`, which are left out now, and
--- `aliases`, the names that such tables have been given since, which a dump may bring back.
+CREATE OR REPLACE FUNCTION fanlight.clock_number() RETURNS numeric LANGUAGE sql STABLE
+  RETURN to_number(to_char(statement_timestamp() AT TIME ZONE 'UTC', 'YYYYMMDDHH24MISSMS'), '99999999999999999');
+
+-- The record that would follow one, with some lists replaced. Beside the lists it has:
+--   tables   those that are left out now
+--   aliases  their names that neither a pattern nor a parent explains, which a dump may bring back
+--   home     the database that it was made in, and `since`, the number of the first record that was
+--   changed  for each list, the number of the record in which a setup last changed it
 --
 -- It gets a new number unless a publication has its lists and aliases already. A new table that a pattern
 -- names is no reason for that, since there may be one each day.
-CREATE OR REPLACE FUNCTION fanlight.next_record(changes jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION fanlight.next_record(present jsonb, changes jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  present jsonb := fanlight.present_record();
   lists jsonb := (SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM jsonb_each((present -> 'lists') || changes) WHERE value <> '[]');
   patterns text[] := ARRAY(SELECT jsonb_array_elements_text(lists -> 'left_out'));
   next_number numeric := (present -> 'number')::numeric;
   tables jsonb;
   aliases jsonb;
   published jsonb;
+  changed jsonb;
+  at_home boolean := fanlight.is_here(present ->> 'home');
 BEGIN
-  WITH remembered AS MATERIALIZED (SELECT * FROM fanlight.remembered_tables() WHERE pattern = ANY (patterns)),
+  WITH remembered AS MATERIALIZED (
+    SELECT * FROM (
+      SELECT pattern, schema, name, id FROM fanlight.remembered_tables()
+      UNION SELECT * FROM jsonb_to_recordset(present -> 'aliases') a (pattern text, schema name, name name, id int8)) known
+    WHERE pattern = ANY (patterns)),
   held AS MATERIALIZED (
     SELECT pattern, id::int8, nspname AS schema, relname AS name, (SELECT concat(system_identifier) FROM pg_control_system()) AS system
     FROM fanlight.left_out_by(patterns) JOIN pg_class c ON c.oid = id JOIN pg_namespace n ON n.oid = relnamespace),
   renamed AS (
-    SELECT pattern, h.schema, h.name FROM held h JOIN remembered r USING (pattern, id)
-    WHERE (h.schema, h.name) <> (r.schema, r.name) AND (pattern, id) NOT IN (SELECT given, fanlight.tables_like(ARRAY[given]) FROM unnest(patterns) given))
+    SELECT pattern, schema, name FROM held JOIN (
+      SELECT pattern, id FROM held
+      EXCEPT SELECT given, fanlight.tables_like(ARRAY[given])::int8 FROM unnest(patterns) given
+      EXCEPT SELECT pattern, inhrelid::int8 FROM held JOIN pg_inherits ON inhparent = id::oid) unexplained USING (pattern, id))
   SELECT (SELECT jsonb_agg(to_jsonb(held) ORDER BY pattern, id) FROM held), (
     SELECT jsonb_agg(to_jsonb(names) ORDER BY pattern, schema, name) FROM (SELECT pattern, schema, name FROM remembered WHERE id IS NULL UNION TABLE renamed) names)
   INTO tables, aliases;
   SELECT fanlight.read_record(written) INTO published FROM fanlight.records WHERE lasting AND number = next_number;
-  IF (lists <> '{}' OR next_number > 0) AND (published -> 'lists', published -> 'aliases') IS DISTINCT FROM (lists, aliases) THEN
-    next_number := greatest(next_number + 1, to_number(to_char(statement_timestamp() AT TIME ZONE 'UTC', 'YYYYMMDDHH24MISSMS'), '99999999999999999'));
+  IF (lists <> '{}' OR next_number > 0) AND (NOT fanlight.is_here(published ->> 'home')
+    OR (published -> 'lists', published -> 'aliases') IS DISTINCT FROM (lists, aliases)) THEN
+    next_number := greatest(next_number + 1, fanlight.clock_number());
   END IF;
-  RETURN jsonb_strip_nulls(jsonb_build_object('number', next_number, 'lists', lists, 'tables', coalesce(tables, '[]'), 'aliases', aliases));
+  SELECT jsonb_object_agg(list, CASE WHEN coalesce(changes -> list <> coalesce(present -> 'lists' -> list, '[]'), false) THEN to_jsonb(next_number)
+    ELSE coalesce(present -> 'changed' -> list, CASE WHEN lists ? list THEN present -> 'number' END) END)
+  INTO changed FROM unnest('{left_out,settings,fixed_settings}'::text[]) list;
+  RETURN jsonb_strip_nulls(jsonb_build_object('number', next_number, 'lists', lists, 'tables', coalesce(tables, '[]'), 'aliases', aliases,
+    'home', fanlight.here(), 'since', CASE WHEN at_home THEN present -> 'since' ELSE to_jsonb(next_number) END, 'changed', changed));
 END $$;
 
 -- What the schema keeps beside a record: the tables that are left out, and which others were there.
 CREATE OR REPLACE FUNCTION fanlight.noted_tables(chosen jsonb) RETURNS text[] LANGUAGE sql STABLE
   RETURN ARRAY[concat(chosen -> 'tables')] || ARRAY(SELECT concat(fanlight.census()) WHERE chosen -> 'lists' ? 'left_out');
 
--- Replaces some lists, and stores the record. The lock keeps a node from storing old lists over a setup's. Only VACUUM waits for it.
--- The copy has its tables apart, since they may be thousands.
-CREATE OR REPLACE FUNCTION fanlight.choose(changes jsonb) RETURNS void LANGUAGE plpgsql AS $$
+-- Stores the record that follows one. The copy has its tables apart, since they may be thousands.
+CREATE OR REPLACE FUNCTION fanlight.store_record(present jsonb, changes jsonb) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   chosen jsonb;
   noted text[];
   contested text;
 BEGIN
-  PERFORM fanlight.check_caller();
-  LOCK TABLE fanlight.control IN SHARE UPDATE EXCLUSIVE MODE;
-  IF fanlight.present_record() ? 'lost' AND NOT changes ? 'left_out' THEN
+  IF present ? 'lost' AND NOT changes ? 'left_out' THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = 'a restore without comments has lost the options of the last setup: '
       'give fanlight setup its --setting, --fixed-setting and --leave-out again, the last as "" if no table is to be left out';
   END IF;
-  SELECT due, fanlight.noted_tables(due) INTO chosen, noted FROM fanlight.next_record(changes) due; -- Both need one snapshot.
+  SELECT due, fanlight.noted_tables(due) INTO chosen, noted FROM fanlight.next_record(present, changes) due; -- Both need one snapshot.
   SELECT min(name) INTO contested FROM jsonb_array_elements_text(chosen #> '{lists,fixed_settings}') name
   WHERE name IN (SELECT split_part(jsonb_array_elements_text(chosen #> '{lists,settings}'), '=', 1));
   IF contested IS NOT NULL THEN
@@ -77,12 +92,26 @@ BEGIN
   PERFORM fanlight.set_option('record', ARRAY[concat(chosen - 'tables')]), fanlight.set_option('tables', noted);
 END $$;
 
+-- The present record, for one who will store the next. The lock keeps a node from storing old lists over a setup's. Only VACUUM waits for it.
+CREATE OR REPLACE FUNCTION fanlight.locked_record() RETURNS jsonb LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM fanlight.check_caller();
+  LOCK TABLE fanlight.control IN SHARE UPDATE EXCLUSIVE MODE;
+  RETURN fanlight.present_record();
+END $$;
+
+-- Replaces some lists.
+CREATE OR REPLACE FUNCTION fanlight.choose(changes jsonb) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM fanlight.store_record(fanlight.locked_record(), changes);
+END $$;
+
 -- The node that reads the log calls this. It notes the tables that are left out now, and renews what a restore has
 -- left out or put back: the publication, or the schema's copy.
 CREATE OR REPLACE FUNCTION fanlight.keep_options() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET jit = off AS $$
 DECLARE
-  due jsonb := fanlight.next_record('{}');
+  due jsonb := fanlight.next_record(fanlight.present_record(), '{}');
 BEGIN
   IF fanlight.kept('record') || fanlight.kept('tables') <> concat(due - 'tables') || fanlight.noted_tables(due) THEN
     PERFORM fanlight.choose('{}');

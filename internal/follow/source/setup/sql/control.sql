@@ -44,6 +44,27 @@ BEGIN
   RETURN NULL;
 END $$;
 
+-- Leaves the table with the guard as its only trigger. Changing one holds up heartbeats. The condition spares
+-- them the call: members of those roles may use any schema.
+CREATE OR REPLACE FUNCTION fanlight.mend_triggers() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
+DECLARE
+  other name;
+BEGIN
+  LOCK TABLE fanlight.control IN ROW EXCLUSIVE MODE;
+  FOR other IN
+-- include other-triggers
+  LOOP
+    PERFORM fanlight.run(format('DROP TRIGGER %I ON fanlight.control', other));
+    RAISE WARNING 'dropped the trigger % on fanlight.control, which is not Fanlight''s', other;
+  END LOOP;
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass('fanlight.control') AND tgname = 'guard') THEN
+    PERFORM fanlight.run($guard$CREATE TRIGGER guard BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON fanlight.control
+      WHEN (NOT (pg_has_role('pg_read_all_data', 'USAGE') OR pg_has_role('pg_write_all_data', 'USAGE')))
+      EXECUTE FUNCTION fanlight.guard_control()$guard$);
+  END IF;
+END $$;
+
 -- It names the key, so that it fails on a table that a restore has yet to fill.
 CREATE OR REPLACE FUNCTION fanlight.restore_control() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -52,7 +73,7 @@ BEGIN
   INSERT INTO fanlight.control (version, term, beat, document)
   SELECT coalesce(int8in(textout(kept[1])), 0), last_value, 0, coalesce(kept[2], '')
   FROM fanlight.lease, regexp_match(obj_description('fanlight.lease'::regclass, 'pg_class'), '^([0-9]+) (.*)$') kept
-  ON CONFLICT (id) DO NOTHING;
+  WHERE fanlight.safe_to_write() ON CONFLICT (id) DO NOTHING;
   PERFORM set_config('fanlight.restoring_control', '', true);
   DELETE FROM fanlight.control WHERE id IS NULL;
 END $$;
@@ -60,6 +81,7 @@ END $$;
 -- Earlier releases logged the table, and gave it a plain key.
 DO $$
 BEGIN
+  PERFORM fanlight.mend_triggers();
   IF (SELECT relpersistence = 'p' FROM pg_class WHERE oid = 'fanlight.control'::regclass) THEN
     SET LOCAL fanlight.restoring_control = on;
     ALTER TABLE fanlight.control SET UNLOGGED, SET (autovacuum_analyze_threshold = 2147483647, vacuum_truncate = off), DROP id;
@@ -67,10 +89,4 @@ BEGIN
     PERFORM fanlight.keep_control(version, term, document) FROM fanlight.control;
   END IF;
   PERFORM fanlight.restore_control();
-  -- Making it holds up heartbeats. Its condition spares them the call: members of those roles may use any schema.
-  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'fanlight.control'::regclass AND tgname = 'guard') THEN
-    CREATE TRIGGER guard BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON fanlight.control
-    WHEN (NOT (pg_has_role('pg_read_all_data', 'USAGE') OR pg_has_role('pg_write_all_data', 'USAGE')))
-    EXECUTE FUNCTION fanlight.guard_control();
-  END IF;
 END $$;

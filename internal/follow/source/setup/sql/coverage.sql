@@ -29,9 +29,12 @@ SELECT oid AS id, pubname AS name, xmin AS version, puballtables AS all_tables, 
   pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot AND coalesce(to_jsonb(p) ->> 'pubgencols', 's') = 's' AS whole
 FROM pg_publication p WHERE pubname IN ('fanlight', 'fanlight_by_index');
 
+-- The other publication can have a partition's changes sent as its parent's, and its truncation not at all. So a later edit of that one counts too.
 CREATE OR REPLACE VIEW fanlight.members AS
 SELECT prrelid AS id, p.name AS publication, p.whole, p.needs_identity, prqual IS NOT NULL OR prattrs IS NOT NULL AS filtered,
-  concat_ws(' ', p.id, p.version, r.oid, r.xmin) AS version
+  concat_ws(' ', p.id, p.version, r.oid, r.xmin, (SELECT other.xmin FROM pg_publication other
+    WHERE CASE WHEN pubname IN ('fanlight', 'fanlight_by_index') AND other.oid <> p.id AND age(other.xmin) < age(r.xmin)
+      THEN (SELECT relispartition FROM pg_class WHERE oid = prrelid) END)) AS version
 FROM pg_publication_rel r JOIN fanlight.publications p ON p.id = prpubid;
 
 -- What publishing a table takes. PostgreSQL refuses updates of a published table that is not identified.
@@ -122,9 +125,12 @@ BEGIN
     SELECT inhrelid, inhparent, false FROM pg_inherits UNION ALL SELECT *, true FROM fanlight.former_parents(census)
   ), family (given, member) AS (
     SELECT given, fanlight.tables_like(ARRAY[given]) FROM unnest(patterns) given
-    -- An unknown name fits any pattern for its schema, but for a single name that a known table still has.
+    -- An unknown name fits any pattern, but for a single name that a known table or schema still has.
     UNION SELECT given, f.id FROM fanlight.former_names(census) f, unnest(watched) given, fanlight.like_patterns(ARRAY[given]) shape
-    WHERE CASE WHEN f.name IS NOT NULL THEN f.schema || '.' || f.name LIKE shape
+    WHERE CASE WHEN f.schema IS NULL THEN (f.name IS NULL OR f.name LIKE substr(shape, strpos(shape, '.') + 1)) AND (strpos(split_part(given, '.', 1), '*') > 0
+        OR NOT EXISTS (SELECT FROM pg_namespace n, fanlight.like_patterns(ARRAY[given]) reading
+          WHERE nspname LIKE split_part(reading, '.', 1) AND census -> 'schemas' ? concat(n.oid)))
+      WHEN f.name IS NOT NULL THEN f.schema || '.' || f.name LIKE shape
       WHEN f.schema LIKE split_part(shape, '.', 1) THEN strpos(given, '*') > 0
         OR NOT EXISTS (SELECT FROM fanlight.tables_like(ARRAY[given]) holder WHERE census -> 'tables' ? concat(holder)) END
     UNION SELECT r.pattern, namesake FROM remembered r

@@ -1,6 +1,8 @@
 -- The catalog document. Every list is ordered, so an unchanged database gives the same text.
 
 CREATE OR REPLACE FUNCTION fanlight.describe_columns(relation oid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  root CONSTANT oid := pg_partition_root(relation);
 BEGIN
   RETURN (
     SELECT jsonb_agg(CASE WHEN attisdropped
@@ -9,8 +11,11 @@ BEGIN
         'name', attname,
         'type', fanlight.column_type(atttypid, atttypmod, attcollation),
         'domain', fanlight.domain_of(atttypid),
-        'not_null', nullif(attnotnull AND NOT EXISTS (SELECT FROM pg_constraint
-          WHERE conrelid = relation AND contype = 'n' AND NOT convalidated AND attnum = ANY (conkey)), false),
+        -- A description can come before the commits that filled in a column. Its readers are in doubt until then, but not
+        -- those of a partition's ancestors. So a partition's own constraint does not count.
+        'not_null', nullif(attnotnull AND NOT EXISTS (SELECT FROM pg_attribute own
+          WHERE own.attrelid IN (relation, root) AND own.attname = a.attname AND (NOT own.attnotnull OR EXISTS (SELECT FROM pg_constraint
+            WHERE conrelid = own.attrelid AND contype = 'n' AND NOT convalidated AND own.attnum = ANY (conkey)))), false),
         'collation', (SELECT fanlight.describe_collation(to_jsonb(c)) FROM pg_collation c
           WHERE c.oid = attcollation AND c.collprovider <> 'd'),
         'generated', (SELECT fanlight.printed('expression', adrelid, adbin) FROM pg_attrdef
@@ -24,7 +29,7 @@ BEGIN
         'missing', CASE WHEN atthasmissing THEN array_to_string(attmissingval, '') END,
         'grants', CASE WHEN attacl IS NOT NULL THEN fanlight.grants(attacl, NULL) END)
       END ORDER BY attnum)
-    FROM pg_attribute, fanlight.is_computed(attrelid, attgenerated) computed WHERE attrelid = relation AND attnum > 0);
+    FROM pg_attribute a, fanlight.is_computed(attrelid, attgenerated) computed WHERE attrelid = relation AND attnum > 0);
 END $$;
 
 CREATE OR REPLACE FUNCTION fanlight.describe_relation(c pg_class) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
@@ -80,7 +85,7 @@ SELECT c.oid, c.relname AS name, fanlight.describe_relation(c) || jsonb_build_ob
   || coalesce((SELECT jsonb_object_agg(option_name, boolin(textout(option_value))) FROM pg_options_to_table(c.reloptions)
                WHERE option_name IN ('security_invoker', 'security_barrier')), '{}') AS description
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-WHERE c.relkind = 'v' AND fanlight.is_user_schema(n.nspname) AND NOT fanlight.in_extension('pg_class', c.oid);
+WHERE c.relkind = 'v' AND fanlight.is_user_schema(n.nspname);
 
 -- The document's fields for the tables and views with some names, or with NULL for all, and the fields that
 -- are cheap. The caller adds what fanlight.coverage says of each table.

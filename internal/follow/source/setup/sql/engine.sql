@@ -37,18 +37,30 @@ EXCEPTION WHEN insufficient_privilege THEN
 END $$;
 
 -- A dump drops only the functions that it has, and then the schema. So those of the options are there from the start.
-SELECT FROM unnest('{roles,home}'::text[]) name, fanlight.set_option(name, fanlight.option(name));
+SELECT FROM unnest('{roles,home,origin,others_slots}'::text[]) name, fanlight.set_option(name, fanlight.option(name));
+
+-- The other roles that may add a trigger to the control table, or an object to the schema.
+CREATE OR REPLACE FUNCTION fanlight.planters() RETURNS SETOF oid LANGUAGE sql STABLE
+BEGIN ATOMIC
+  SELECT grantee FROM pg_namespace n JOIN pg_class c ON relnamespace = n.oid AND relname = 'control', aclexplode(nspacl || relacl)
+  WHERE nspname = 'fanlight' AND privilege_type IN ('CREATE', 'TRIGGER') AND grantee NOT IN (nspowner, relowner);
+END;
 
 -- Nobody else may use what is in the schema, whatever default privileges the database has. But the database's owner may
 -- read all of it, and anyone the lease, because pg_dump fails without that. Nodes call it after a restore that left out privileges.
 CREATE OR REPLACE FUNCTION fanlight.grant_access() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
 DECLARE
-  engine name := (fanlight.option('engine'))[1];
-  others text := (SELECT concat_ws(', ', 'PUBLIC', string_agg(DISTINCT grantee::regrole::text, ', '))
-                  FROM pg_default_acl, aclexplode(defaclacl) WHERE grantee NOT IN (0, fanlight.publisher()));
+  engine name;
+  others text := (
+    SELECT concat_ws(', ', 'PUBLIC', string_agg(concat(grantee::regrole), ', ')) FROM (
+      SELECT grantee FROM pg_default_acl, aclexplode(defaclacl) UNION SELECT fanlight.planters()) holders
+    WHERE grantee NOT IN (0, fanlight.publisher()));
 BEGIN
-  PERFORM fanlight.run(format('REVOKE ALL ON %s fanlight FROM %s', objects, others))
+-- include check-owners
+  PERFORM fanlight.mend_triggers();
+  engine := (fanlight.option('engine'))[1];
+  PERFORM fanlight.run(format('REVOKE ALL ON %s fanlight FROM %s CASCADE', objects, others))
   FROM unnest('{SCHEMA,ALL TABLES IN SCHEMA,ALL SEQUENCES IN SCHEMA,ALL FUNCTIONS IN SCHEMA}'::text[]) objects;
   PERFORM fanlight.run('GRANT USAGE ON SCHEMA fanlight TO pg_database_owner;
     GRANT SELECT ON ALL TABLES IN SCHEMA fanlight TO pg_database_owner;

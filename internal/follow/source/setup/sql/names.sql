@@ -109,7 +109,7 @@ WHERE p.oid >= 16384 AND p.prokind = 'f' AND t.oid NOT IN ('trigger'::regtype, '
   AND fanlight.is_user_schema(n.nspname) AND NOT fanlight.in_extension('pg_proc', p.oid);
 
 -- Every other routine that can win a call, or whose privileges count. Extensions bring thousands, so this
--- calls no function for each. A built-in function counts as replaced if its body is text, which only
+-- calls a function for few. A built-in function counts as replaced if its body is text, which only
 -- polymorphic ones need.
 CREATE OR REPLACE VIEW fanlight.described_signatures AS
 WITH types AS MATERIALIZED (
@@ -126,11 +126,15 @@ SELECT p.oid, jsonb_build_object(
     ARRAY(SELECT label FROM unnest(proargnames, proargmodes) a (label, mode) WHERE coalesce(mode, 'i') IN ('i', 'b', 'v')) END,
   'defaults', nullif(pronargdefaults, 0),
   'variadic', nullif(provariadic <> 0, false),
-  'origin', CASE WHEN p.oid < 16384 AND NOT replaced THEN 'pg_catalog'
-    -- The manual suggests replacing earth() for other units. A body in the standard's form has the bytes of the radius.
-    WHEN (extname, proname) = ('earthdistance', 'earth') AND concat(prosrc, prosqlbody)
-      !~ $r$^SELECT '6378168'::float8$|:expr [{]CONST [^{}]* 0 0 0 0 (-82|174) 84 88 65 $r$ THEN NULL
-    ELSE extname END,
+  'origin', CASE WHEN p.oid < 16384 AND NOT replaced THEN 'pg_catalog' ELSE extname END,
+  'membership', CASE WHEN extname IS NOT NULL THEN jsonb_build_object('version', extversion, 'untouched', p.xmin = e.xmin,
+    'definition', concat_ws(',', least(prolang, 15), prokind, proisstrict, prosecdef, proretset, (SELECT typname FROM pg_type WHERE oid = prorettype),
+      regexp_replace(probin, '^.*/|-[0-9.]+$', '', 'g'), CASE WHEN prolang IN (12, 13) THEN prosrc END, pg_get_expr(proargdefaults, 0),
+      -- A search path means nothing to a body that is no string, nor to one that it leaves only the function's own schema.
+      (SELECT min(setting) FROM unnest(proconfig) setting WHERE NOT starts_with(setting, 'search_path=') OR prolang = 14 AND prosqlbody IS NULL
+        AND array_remove(array_remove(string_to_array(substr(setting, 13), ', '), 'pg_catalog'), 'pg_temp') <> ARRAY[quote_ident(nspname)])),
+    'body', CASE WHEN prosqlbody IS NOT NULL THEN fanlight.printed('function', p.oid, NULL) WHEN prolang = 14 THEN prosrc
+      WHEN prokind = 'a' THEN (SELECT concat_ws(',', aggtransfn, aggfinalfn) FROM pg_aggregate WHERE aggfnoid = p.oid) END) END,
   'restricted', nullif(restricted, false),
   'grants', CASE WHEN restricted THEN fanlight.grants(proacl, NULL) END) AS description
 FROM types, pg_proc p
@@ -166,11 +170,11 @@ WITH dictionaries AS (
 SELECT cfgname AS name, cfgnamespace AS schema FROM pg_ts_config c
 WHERE cfgname IN ('simple', 'english') AND oid < 16384 AND cfgnamespace = 'pg_catalog'::regnamespace
   AND NOT EXISTS (SELECT FROM pg_ts_config WHERE cfgname = c.cfgname AND oid <> c.oid)
-  AND ARRAY(
+  AND array_eq(ARRAY(
     SELECT CASE WHEN built_in AND definition = CASE WHEN cfgname = 'english' AND maptokentype IN (1, 2, 10, 11, 16, 17)
       THEN $$snowball: language = 'english', stopwords = 'english'$$ ELSE 'simple: ' END THEN maptokentype END
     FROM pg_ts_config_map JOIN dictionaries d ON d.oid = mapdict WHERE mapcfg = c.oid ORDER BY maptokentype
-  ) = '{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 15, 16, 17, 18, 19, 20, 21, 22}'
+  ), '{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 15, 16, 17, 18, 19, 20, 21, 22}')
 UNION ALL
 SELECT dictname, dictnamespace FROM dictionaries d JOIN pg_extension ON (extname, extnamespace) = (dictname, dictnamespace)
 WHERE dictname = 'unaccent' AND definition = $$unaccent: rules = 'unaccent'$$
@@ -194,8 +198,12 @@ BEGIN
         'args', array_remove(ARRAY[(SELECT name FROM fanlight.type_names WHERE oid = oprleft),
           (SELECT name FROM fanlight.type_names WHERE oid = oprright)], NULL),
         'calls', fanlight.reference(oprcode),
-        'origin', fanlight.extension_of('pg_operator', o.oid)) ORDER BY o.oid)
-      FROM pg_operator o JOIN fanlight.named_schemas n ON n.oid = oprnamespace WHERE o.oid >= 16384 AND oprright <> 0),
+        'origin', extname,
+        'membership', CASE WHEN extname IS NOT NULL THEN jsonb_build_object('version', extversion, 'untouched', o.xmin = e.xmin,
+          'definition', (SELECT proname FROM pg_proc WHERE oid = oprcode)) END) ORDER BY o.oid)
+      FROM pg_operator o JOIN fanlight.named_schemas n ON n.oid = oprnamespace
+      LEFT JOIN pg_depend ON classid = 'pg_operator'::regclass AND objid = o.oid AND deptype = 'e' LEFT JOIN pg_extension e ON e.oid = refobjid
+      WHERE o.oid >= 16384 AND oprright <> 0),
     -- PostgreSQL ignores a cast from or to a domain.
     'casts', (
       SELECT jsonb_agg(jsonb_build_object('name', (SELECT name FROM fanlight.type_names WHERE oid = castsource),
@@ -211,17 +219,16 @@ BEGIN
             (SELECT CASE typtype WHEN 'r' THEN rngsubtype ELSE rngtypid END FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)))) END
       ) ORDER BY t.oid)
       FROM pg_type t JOIN fanlight.named_schemas n ON n.oid = typnamespace LEFT JOIN pg_class c ON c.oid = typrelid
-      WHERE t.oid >= 16384 AND typarray <> 0 AND (NOT is_users OR typtype IN ('b', 'r', 'm') OR relkind = 'c'
-        OR relkind = 'v' AND fanlight.in_extension('pg_class', c.oid))),
+      WHERE t.oid >= 16384 AND typarray <> 0 AND (NOT is_users OR typtype IN ('b', 'r', 'm') OR relkind = 'c')),
     -- An index is listed only if it has the name of something that can be read.
     'relations', (
       SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', relname, 'kind', CASE
         WHEN relkind = 'S' THEN 'sequence' WHEN relkind = 'c' THEN 'composite type' WHEN relkind IN ('i', 'I') THEN 'index'
-        WHEN is_users THEN 'extension''s view' ELSE 'system relation' END) ORDER BY c.oid)
+        ELSE 'system relation' END) ORDER BY c.oid)
       FROM pg_class c JOIN fanlight.named_schemas n ON n.oid = relnamespace
       WHERE c.oid >= 16384 AND CASE
         WHEN relkind IN ('i', 'I') THEN relname IN (SELECT relname FROM pg_class WHERE relkind IN ('r', 'p', 'v') AND relpersistence <> 't')
-        ELSE NOT is_users OR relkind IN ('S', 'c') OR relkind = 'v' AND fanlight.in_extension('pg_class', c.oid) END),
+        ELSE NOT is_users OR relkind IN ('S', 'c') END),
     'collations', (
       SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', collname, 'nondeterministic', nullif(NOT collisdeterministic, false),
         'rules', CASE WHEN collprovider <> 'd' THEN fanlight.describe_collation(to_jsonb(c)) END) ORDER BY c.oid)

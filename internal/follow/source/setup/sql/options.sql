@@ -40,16 +40,75 @@ FROM pg_namespace n LEFT JOIN pg_description d ON objoid = n.oid AND classoid = 
   regexp_split_to_table(list, '[\r\n]') WITH ORDINALITY l (line, place), regexp_match(line, '^\s*([^\s=/]+\.[^\s=/]+)=\s*(.*\S)') pair
 WHERE nspname = 'fanlight' AND line ~ '\S';
 
--- The record that holds. It is marked as lost if a restore has left only its name, and then leaves out every table.
+-- Names this very database. Its standbys have the same name, and no database that is restored from its dump has.
+CREATE OR REPLACE FUNCTION fanlight.here() RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  database oid := (SELECT oid FROM pg_database WHERE datname = current_database());
+BEGIN
+  IF NOT has_function_privilege('pg_control_system()', 'EXECUTE') THEN
+    RETURN concat('/', database);
+  END IF;
+  RETURN (SELECT concat(system_identifier, '/', database) FROM pg_control_system());
+END $$;
+
+-- Whether that is a name of this database. A server may keep its identifier from some logins.
+CREATE OR REPLACE FUNCTION fanlight.is_here(home text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  here text := fanlight.here();
+BEGIN
+  RETURN coalesce(home IN (here, substring(here FROM '/.*')) OR here = substring(home FROM '/.*'), false);
+END $$;
+
+-- A record that also leaves out all that another does.
+CREATE OR REPLACE FUNCTION fanlight.leaving_out_both(kept jsonb, other jsonb) RETURNS jsonb LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+  path text[];
+  more jsonb;
+BEGIN
+  FOR path IN VALUES ('{lists,left_out}'::text[]), ('{aliases}'), ('{tables}') LOOP
+    SELECT jsonb_agg(item ORDER BY item) INTO more FROM (SELECT jsonb_array_elements(other #> path) EXCEPT SELECT jsonb_array_elements(kept #> path)) lacking (item);
+    IF more IS NOT NULL THEN
+      kept := jsonb_set(kept, path, coalesce(kept #> path, '[]') || more);
+    END IF;
+  END LOOP;
+  RETURN kept;
+END $$;
+
+-- The newest record that was made in this database, or else the newest of all. What another database's dump has brought since
+-- only adds to what is left out. It is marked as lost if a restore has left only the newest one's name, and then leaves out every table.
+CREATE OR REPLACE FUNCTION fanlight.newest_record() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  highest int8 := (SELECT max(number) FROM fanlight.records);
+  copied jsonb := fanlight.read_record((fanlight.kept('record'))[1]);
+  newest jsonb;
+  own jsonb;
+BEGIN
+  IF highest IS NULL THEN
+    RETURN NULL;
+  ELSIF copied -> 'number' = to_jsonb(highest) THEN -- The copy is the quicker to read.
+    IF fanlight.is_here(copied ->> 'home') THEN
+      RETURN copied;
+    END IF;
+    newest := copied;
+  ELSE
+    SELECT fanlight.read_record(written) INTO newest FROM fanlight.records WHERE number = highest;
+  END IF;
+  IF newest IS NULL THEN
+    RETURN jsonb_build_object('number', highest, 'lost', true, 'lists', '{"left_out": ["*.*"]}'::jsonb);
+  END IF;
+  SELECT parsed INTO own FROM (SELECT fanlight.read_record(written) FROM (SELECT written FROM fanlight.records ORDER BY number DESC OFFSET 0) sorted OFFSET 0) r (parsed)
+  WHERE fanlight.is_here(parsed ->> 'home') LIMIT 1;
+  IF own IS NULL THEN
+    RETURN newest;
+  END IF;
+  RETURN fanlight.leaving_out_both(fanlight.leaving_out_both(own, newest), CASE WHEN NOT fanlight.is_here(copied ->> 'home') THEN copied END)
+    || jsonb_build_object('number', highest);
+END $$;
+
+-- The record that holds.
 CREATE OR REPLACE FUNCTION fanlight.present_record() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN coalesce((
-    WITH records AS MATERIALIZED (SELECT * FROM fanlight.records WHERE number IS NOT NULL)
-    SELECT coalesce( -- The copy is the quicker to read.
-      (SELECT fanlight.read_record(written) FROM records WHERE number = newest AND NOT lasting),
-      (SELECT fanlight.read_record(written) FROM records WHERE number = newest AND lasting LIMIT 1),
-      jsonb_build_object('number', newest, 'lost', true, 'lists', '{"left_out": ["*.*"]}'::jsonb))
-    FROM (SELECT max(number) FROM records) m (newest) WHERE newest IS NOT NULL),
+  RETURN coalesce(fanlight.newest_record(),
     -- What an earlier release has left. The copy of its mappings counts unless the comment is a list and nothing else.
     jsonb_build_object('number', 0, 'lists', jsonb_build_object('left_out', fanlight.kept('left_out'), 'uncapped', fanlight.kept('uncapped'),
       'settings', ARRAY(SELECT DISTINCT ON (setting) concat(setting, '=', claim) FROM fanlight.commented_claims
@@ -61,12 +120,3 @@ CREATE OR REPLACE FUNCTION fanlight.option(option_name text) RETURNS text[] LANG
   RETURN CASE WHEN option_name IN ('left_out', 'settings', 'fixed_settings', 'uncapped')
     THEN ARRAY(SELECT jsonb_array_elements_text(fanlight.present_record() -> 'lists' -> option_name))
     ELSE fanlight.kept(option_name) END;
-
--- An earlier release's dump or setup puts back that release's functions, which know nothing of the records. It leaves
--- this one alone, so nodes call it before they trust the others.
-CREATE OR REPLACE FUNCTION fanlight.check_release() RETURNS void LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  IF EXISTS (SELECT FROM pg_class WHERE relnamespace = to_regnamespace('fanlight') AND relname = 'setting_claims') THEN
-    RAISE object_not_in_prerequisite_state USING MESSAGE = 'a dump or a setup of an earlier release has replaced parts of the schema fanlight';
-  END IF;
-END $$;

@@ -1,8 +1,5 @@
 -- The settings that a login gets, as far as they bear on answers.
 
-DROP VIEW IF EXISTS fanlight.described_settings, fanlight.settings, fanlight.setting_claims;
-DROP FUNCTION IF EXISTS fanlight.settings_stamp;
-
 -- These and custom settings do. The planner has the same list.
 CREATE OR REPLACE FUNCTION fanlight.bearing_settings() RETURNS text[] LANGUAGE sql IMMUTABLE
   RETURN '{search_path, timezone, timezone_abbreviations, datestyle, intervalstyle, extra_float_digits, bytea_output,
@@ -15,7 +12,7 @@ CREATE OR REPLACE FUNCTION fanlight.is_utf8(text) RETURNS boolean LANGUAGE sql S
     ~ '^([0-7].|(c[2-9a-f]|d.|e0[ab].|e[1-9a-cef][89ab].|ed[89].|(f0[9ab].|f[1-3][89ab].|f48.)[89ab].)[89ab].)*$';
 
 -- What ALTER DATABASE and ALTER ROLE have set for sessions here. A role's other settings disturb nobody.
-CREATE VIEW fanlight.settings AS
+CREATE OR REPLACE VIEW fanlight.settings AS
 SELECT setdatabase, setrole, xmin AS version, setconfig FROM pg_db_role_setting
 WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
   AND (setrole = 0 OR EXISTS (SELECT FROM pg_options_to_table(setconfig)

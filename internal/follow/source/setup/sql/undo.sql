@@ -2,6 +2,7 @@
 DO $$
 DECLARE
   engines text[];
+  others_slots text[] := '{}';
   engine name;
   copied boolean;
   builtin regprocedure;
@@ -21,6 +22,7 @@ BEGIN
   END IF;
   IF to_regproc('fanlight.option') IS NOT NULL THEN
     engines := fanlight.option('engine');
+    others_slots := fanlight.option('others_slots');
     copied := (fanlight.option('home'))[1] <> (SELECT concat(oid) FROM pg_database WHERE datname = current_database());
   END IF;
   engines := engines || current_setting('fanlight.engine', true);
@@ -58,7 +60,7 @@ BEGIN
   SET LOCAL ROLE NONE;
   BEGIN
     PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots
-    WHERE database = current_database() AND starts_with(slot_name, 'fanlight_') AND NOT temporary AND (NOT unrecorded OR slot_name ~ slot_form);
+    WHERE database = current_database() AND slot_name ~ slot_form AND plugin = 'pgoutput' AND NOT temporary AND slot_name <> ALL (others_slots);
   EXCEPTION WHEN insufficient_privilege THEN
     RAISE insufficient_privilege USING MESSAGE = format(
       '%s: for Fanlight''s slots this login needs ALTER ROLE %I REPLICATION, or your service''s role for replication', SQLERRM, session_user);

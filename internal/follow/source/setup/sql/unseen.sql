@@ -6,64 +6,97 @@ CREATE OR REPLACE FUNCTION fanlight.census() RETURNS jsonb LANGUAGE sql STABLE
   RETURN jsonb_build_object(
     'system', (SELECT concat(system_identifier) FROM pg_control_system()),
     'schemas', (SELECT jsonb_object_agg(concat(oid), nspname) FROM pg_namespace WHERE nspname !~ '^pg_'),
+    'parents', (SELECT jsonb_agg(concat(oid) ORDER BY oid) FROM pg_class WHERE oid >= 16384 AND (relkind = 'p' OR relkind = 'r' AND relhassubclass) AND relpersistence <> 't'),
     'tables', (SELECT jsonb_object_agg(concat(oid), concat(relnamespace, '.', relname)) FROM pg_class
       WHERE oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence <> 't' AND relnamespace IS DISTINCT FROM (SELECT to_regnamespace('fanlight'))));
 
--- The last census. It is NULL after a restore, which gives new OIDs.
+-- The last census. A restore gives new OIDs, so after one it has the schemas and tables whose names it had.
 CREATE OR REPLACE FUNCTION fanlight.last_census() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
   census jsonb := jsonb_in(textout((fanlight.kept('tables'))[2]));
+  schemas jsonb := census -> 'schemas';
 BEGIN
-  RETURN (SELECT census FROM pg_control_system(), pg_namespace
-    WHERE census ->> 'system' = concat(system_identifier) AND nspname = 'fanlight' AND census -> 'schemas' ->> concat(oid) = nspname);
+  IF census IS NULL OR EXISTS (SELECT FROM pg_control_system(), pg_namespace
+    WHERE census ->> 'system' = concat(system_identifier) AND nspname = 'fanlight' AND schemas ->> concat(oid) = nspname) THEN
+    RETURN census;
+  END IF;
+  RETURN jsonb_build_object('restored', true,
+    'schemas', (SELECT jsonb_object_agg(concat(oid), nspname) FROM pg_namespace WHERE nspname IN (SELECT value FROM jsonb_each_text(schemas))),
+    'tables', (SELECT jsonb_object_agg(concat(c.oid), concat(relnamespace, '.', relname)) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE (nspname, relname) IN (
+        SELECT schemas ->> split_part(value, '.', 1), substr(value, strpos(value, '.') + 1) FROM jsonb_each_text(nullif(census -> 'tables', 'null')))));
 END $$;
 
+-- The command that wrote a catalog's row. A later one is greater.
+CREATE OR REPLACE FUNCTION fanlight.command(transaction xid, command cid) RETURNS int8[] LANGUAGE sql STABLE STRICT
+  RETURN ARRAY[-age(transaction)::int8, int8in(cidout(command))];
+
 -- The tables that a census lacks. `birth` names the command that made one, since nothing writes a system column's row again.
-CREATE OR REPLACE FUNCTION fanlight.unseen_tables(census jsonb) RETURNS TABLE (id oid, birth text) LANGUAGE plpgsql STABLE STRICT AS $$
+CREATE OR REPLACE FUNCTION fanlight.new_tables(census jsonb) RETURNS TABLE (id oid, birth int8[]) LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
   seen jsonb := coalesce(census -> 'tables', '{}');
 BEGIN
-  RETURN QUERY SELECT c.oid, (SELECT concat(a.xmin, ' ', a.cmin) FROM pg_attribute a WHERE attrelid = c.oid AND attnum = -1) FROM pg_class c
+  RETURN QUERY SELECT c.oid, (SELECT fanlight.command(a.xmin, a.cmin) FROM pg_attribute a WHERE attrelid = c.oid AND attnum = -1) FROM pg_class c
   WHERE c.oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence <> 't' AND relnamespace <> (SELECT to_regnamespace('fanlight')) AND NOT seen ? concat(c.oid);
 END $$;
 
--- The names that such tables may have had. One that has moved may come from any schema. A rename writes the table's
--- type again, and its key keeps the first name. Without such a key the name is NULL.
--- A table that takes a known one's name is suspected only of its key's.
+-- The names that such tables may have had, with NULL for any. One that has moved may come from any schema, and so may one whose new
+-- schema was written later, by no grant or new owner. A rename writes the table's type again, and its key keeps the first name.
+--
+-- A new owner writes the type too, and is too common to be taken for a rename. A move is taken for none if no command came between
+-- it and the birth, or if the key bears the table's name. A table that takes a known one's name is wanted as that one was, and is
+-- suspected only of its key's.
 CREATE OR REPLACE FUNCTION fanlight.former_names(census jsonb) RETURNS TABLE (id oid, schema text, name text)
 LANGUAGE plpgsql STABLE STRICT SET enable_nestloop = on AS $$
+DECLARE
+  seen jsonb := nullif(census -> 'tables', 'null');
 BEGIN
   RETURN QUERY WITH traces AS MATERIALIZED (
     SELECT u.id, birth, relnamespace, relname,
-      concat(relnamespace, '.', relname) IN (SELECT value FROM jsonb_each_text(nullif(census -> 'tables', 'null'))) AS replaces,
-      (SELECT concat(t.xmin, ' ', t.cmin) FROM pg_type t WHERE t.oid = reltype) AS typed,
-      (SELECT concat(d.xmin, ' ', d.cmin) FROM pg_depend d
+      concat(relnamespace, '.', relname) IN (SELECT value FROM jsonb_each_text(seen)) AS replaces,
+      (SELECT fanlight.command(t.xmin, t.cmin) FROM pg_type t WHERE t.oid = reltype) AS typed,
+      (SELECT fanlight.command(d.xmin, d.cmin) FROM pg_depend d
         WHERE classid = c.tableoid AND objid = c.oid AND refclassid = 'pg_namespace'::regclass LIMIT 1) AS placed,
-      (SELECT concat(d.xmin, ' ', d.cmin) FROM pg_shdepend d WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
+      (SELECT fanlight.command(d.xmin, d.cmin) FROM pg_shdepend d WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
         AND classid = c.tableoid AND objid = c.oid AND deptype = 'o') AS owned,
-      (SELECT nullif(substring(conname FROM '^(.+)_pkey[0-9]*$'), relname) FROM pg_constraint
+      (SELECT substring(conname FROM '^(.+)_pkey[0-9]*$') FROM pg_constraint
         WHERE conrelid = c.oid AND contype = 'p' AND octet_length(conname) < 60) AS first_name -- A longer one may have been cut.
-    FROM fanlight.unseen_tables(census) u JOIN pg_class c ON c.oid = u.id
-  ), schemas (number, name) AS (
-    SELECT concat(oid), concat(nspname) COLLATE "C" FROM pg_namespace UNION SELECT * FROM jsonb_each_text(census -> 'schemas'))
-  SELECT t.id, s.name, n.name FROM traces t JOIN schemas s ON placed <> birth AND NOT replaces OR number = concat(relnamespace), LATERAL (
-    SELECT concat(relname) UNION SELECT first_name
-    WHERE typed <> birth AND (first_name IS NOT NULL OR typed <> placed AND typed IS DISTINCT FROM owned AND NOT replaces)) n (name);
+    FROM fanlight.new_tables(census) u JOIN pg_class c ON c.oid = u.id
+  ), schemas (number, name, written) AS (
+    SELECT concat(oid), concat(nspname) COLLATE "C", NULL::int8[] FROM pg_namespace UNION SELECT *, NULL FROM jsonb_each_text(census -> 'schemas')
+    UNION SELECT concat(oid), NULL, fanlight.command(xmin, cmin) FROM pg_namespace n
+    WHERE nspname !~ '^pg_' AND NOT census -> 'schemas' ? concat(oid) AND nspacl IS NULL
+      AND NOT EXISTS (SELECT FROM pg_shdepend d WHERE classid = n.tableoid AND objid = n.oid AND d.xmin = n.xmin AND d.cmin = n.cmin))
+  SELECT t.id, s.name, n.name FROM traces t
+  JOIN schemas s ON (placed <> birth AND NOT replaces OR number = concat(relnamespace)) AND (written IS NULL OR written > birth), LATERAL (
+    SELECT concat(relname) UNION SELECT first_name WHERE first_name IS NOT NULL AND (typed <> birth OR census ? 'restored')
+    UNION SELECT NULL WHERE typed <> birth AND NOT replaces AND typed IS DISTINCT FROM owned
+      AND (typed = placed AND (typed = ARRAY[birth[1], birth[2] + 1] OR first_name = relname)) IS NOT TRUE) n (name);
 END $$;
 
 -- The parents that such tables may have had. Leaving a parent writes the rows of all inherited columns again.
 -- So does a column's default, even in CREATE TABLE, so columns that only their defaults have written prove nothing by themselves.
+--
+-- If all its columns were written, and none by a grant, those that a known parent has had written since do not count, nor any of one that is gone.
 CREATE OR REPLACE FUNCTION fanlight.former_parents(census jsonb) RETURNS TABLE (child oid, parent oid)
 LANGUAGE plpgsql STABLE STRICT SET enable_nestloop = on AS $$
 BEGIN
-  RETURN QUERY WITH orphans AS MATERIALIZED (
-    SELECT id, ARRAY(SELECT concat(atttypid, ' ', attname) FROM pg_attribute a
-      WHERE attrelid = id AND attnum > 0 AND concat(a.xmin, ' ', a.cmin) <> birth) AS columns,
-      ARRAY(SELECT concat(atttypid, ' ', attname) FROM pg_attribute a JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum)
-      WHERE attrelid = id AND concat(a.xmin, ' ', a.cmin) = concat(d.xmin, ' ', d.cmin)) AS defaulted
-    FROM fanlight.unseen_tables(census) WHERE NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = id)
-  ), parents AS MATERIALIZED (
-    SELECT c.oid, ARRAY(SELECT concat(atttypid, ' ', attname) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped) AS columns
-    FROM pg_class c WHERE c.oid >= 16384 AND (relkind = 'p' OR relkind = 'r' AND relhassubclass) AND EXISTS (TABLE orphans))
-  SELECT o.id, p.oid FROM orphans o JOIN parents p ON o.columns @> p.columns AND NOT o.defaulted @> p.columns;
+  RETURN QUERY WITH columns AS (
+    SELECT id, birth, attacl, attname, atttypid, fanlight.command(a.xmin, a.cmin) <> birth AS written,
+      EXISTS (SELECT FROM pg_attrdef d WHERE (adrelid, adnum) = (attrelid, attnum) AND d.xmin = a.xmin AND d.cmin = a.cmin) AS defaulted
+    FROM fanlight.new_tables(census) JOIN pg_attribute a ON attrelid = id AND attnum > 0 WHERE NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = id)
+  ), orphans AS MATERIALIZED (
+    SELECT id, birth, every(written AND attacl IS NULL) AS wholly, array_agg(concat(atttypid, ' ', attname)) FILTER (WHERE written) AS names,
+      array_agg(concat(atttypid, ' ', attname)) FILTER (WHERE defaulted) AS defaults
+    FROM columns GROUP BY id, birth HAVING bool_or(written AND NOT defaulted)
+  ), inherited AS MATERIALIZED (
+    SELECT c.oid, concat(atttypid, ' ', attname) AS name, census -> 'parents' ? concat(c.oid) AS known,
+      fanlight.command(a.xmin, a.cmin) AS written
+    FROM pg_class c JOIN pg_attribute a ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+    WHERE c.oid >= 16384 AND (relkind = 'p' OR relkind = 'r' AND relhassubclass) AND EXISTS (TABLE orphans))
+  SELECT o.id, p.oid FROM orphans o, inherited p, LATERAL (SELECT p.name = ANY (o.names)) m (matches)
+  WHERE o.id <> p.oid GROUP BY o.id, p.oid
+  HAVING every(matches OR o.wholly AND p.known IS TRUE AND p.written > o.birth) AND bool_or(matches AND p.name <> ALL (coalesce(o.defaults, '{}')))
+  UNION ALL SELECT o.id, gone FROM orphans o, jsonb_array_elements_text(nullif(census -> 'parents', 'null')) listed, oidin(textout(listed)) gone
+  WHERE o.wholly AND NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = gone);
 END $$;

@@ -6,6 +6,8 @@ CREATE TABLE people (id int PRIMARY KEY, name varchar(20) COLLATE any_case); INS
 ! any_case ? SELECT id FROM people WHERE name::text = 'ann'
 ! any_case ? SELECT id FROM people WHERE concat(name) = 'ann'
 ! any_case ? SELECT id FROM people WHERE name || '' = 'ann'
+CREATE FUNCTION kind(anyelement) RETURNS text LANGUAGE sql AS $$ SELECT 'other' $$; CREATE FUNCTION kind(varchar) RETURNS text RETURN 'varchar'
+! any_case ? SELECT kind(name) FROM people
 CREATE DOMAIN handle AS text COLLATE any_case
 ! any_case ? SELECT 'Ann'::handle = 'ann'
 ALTER TABLE people ENABLE ROW LEVEL SECURITY; CREATE POLICY others ON people USING (name <> auth.jwt() ->> 'sub')

@@ -27,7 +27,7 @@ CREATE FUNCTION standard() RETURNS int8 LANGUAGE sql SET search_path = informati
 ? SELECT count(*) FROM pairs
 ! pg_catalog.pg_user ? SELECT count(*) FROM pg_user
 ! information_schema.tables ? SELECT standard()
-! view authenticated.masked ? SELECT count(*) FROM masked
+? SELECT count(*) FROM masked
 ? SELECT count(*) FROM public.counts, public.keys, public.pairs, public.pg_user, tables, public.masked
 CREATE TYPE path AS ENUM ('left'); CREATE TYPE level AS ENUM ('low'); CREATE TABLE authenticated.level (n int); CREATE DOMAIN citext AS text; CREATE DOMAIN "integer" AS text
 ! path ? SELECT 'left'::path

@@ -1,0 +1,35 @@
+// Names for claims that leave the client, to a store or with a page. They are hashes, since claims may be private.
+
+import type { Claims } from "./claims.js";
+import { sha256 } from "./sha256.js";
+
+/** Those that say nothing of a token's bearer. `ref` names a project of Supabase. */
+const commonClaims = ["'role", "'iss", "'aud", "'ref"];
+
+function parse(claims: Claims): Record<string, unknown> | undefined {
+  try {
+    return JSON.parse(claims);
+  } catch {
+    return undefined;
+  }
+}
+
+const digest = (text: string) =>
+  Array.from(sha256(new TextEncoder().encode(text)), (byte) => byte.toString(16).padStart(2, "0")).join("");
+
+/** Names a security context. What is not a JWT has the empty name, which matches nothing. */
+export const ownerOf = (claims: Claims): string => (parse(claims) ? digest(claims) : "");
+
+/** Names all contexts of one user. */
+export function userOf(claims: Claims): string {
+  const all = parse(claims);
+  return digest(all?.["'sub"] ? JSON.stringify([all["'iss"], all["'sub"]]) : claims);
+}
+
+/** Whether any visitor may bear these claims. */
+export function arePublic(claims: Claims): boolean {
+  const all = parse(claims);
+  return (
+    !!all && (all["'role"] ?? "'anon") === "'anon" && Object.keys(all).every((name) => commonClaims.includes(name))
+  );
+}

@@ -1,0 +1,103 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { sql } from "../src/index.js";
+import { fakeWorld, reset, tokenOf } from "./fake.js";
+
+const jobs = sql<{ id: bigint; title: string }>`SELECT id, title FROM jobs`;
+
+for (const ending of ["silence", "an accept and a break", "disconnect"]) {
+  test(`a tenant's rows go under another's token, if the session ends by ${ending}`, async (t) => {
+    const world = fakeWorld(t);
+    const client = world.client({ token: tokenOf("ann", { org: "acme" }) });
+    const list = client.subscribe(jobs);
+    const node = await world.connect();
+    node.step(reset(node.ids[0]!, ["1", "acme"]));
+    client.setToken(tokenOf("ann", { org: "globex" }));
+    if (ending === "silence") await world.pass(3000);
+    else if (ending === "disconnect") client.disconnect();
+    else {
+      node.acceptToken();
+      node.onclose();
+    }
+    assert.deepEqual([list.result.state, list.result.rows], ["loading", []]);
+  });
+}
+
+test("under random tokens, outages and writes, only a refresh that a node has yet to answer shows another tenant", async (t) => {
+  const world = fakeWorld(t);
+  let seed = 1;
+  const random = (below: number) => {
+    seed = (seed * 48271) % 2147483647;
+    return seed % below;
+  };
+  let org = "0";
+  const client = world.client({ token: tokenOf("ann", { org }) });
+  let list = client.subscribe(jobs);
+  for (let round = 0; round < 200; round++) {
+    client.reconnect();
+    const node = await world.connect();
+    const answer = () => node.step(reset(node.ids.at(-1)!, ["1", org]));
+    const check = () =>
+      assert.ok(
+        list.result.rows.every(({ title }) => title === org),
+        `round ${round}`,
+      );
+    const switchTenant = () => {
+      org = `${random(3)}`;
+      client.setToken(tokenOf("ann", { org, iat: seed }));
+    };
+    answer();
+    assert.ok(list.result.rows.length > 0);
+    const guess = { id: 2n, title: org };
+    if (random(4) === 0) {
+      void client.mutate({
+        optimistic: ({ patch }) => patch(jobs, (rows) => [...rows, guess]),
+        run: () => new Promise(() => {}),
+      });
+    }
+    check();
+    if (random(2)) {
+      list.close();
+      switchTenant();
+      node.acceptToken();
+      list = client.subscribe(jobs);
+      answer();
+      check();
+    }
+    if (random(2)) switchTenant();
+    client.disconnect();
+    if (random(2)) switchTenant();
+    check();
+  }
+});
+
+test("a row that one edit takes and another brings stays the same object", async (t) => {
+  const world = fakeWorld(t);
+  const list = world.client().subscribe(jobs);
+  const node = await world.connect();
+  const id = node.ids[0]!;
+  node.step(reset(id, ["1", "a"]));
+  const [row] = list.result.rows;
+  node.step((out) =>
+    out.byte(1).uint(id).byte(1).uint(1).row(["1", "a"]).byte(3).uint(0).uint(0).uint(2).string("b", 1).byte(0).byte(0),
+  );
+  assert.deepEqual([list.result.rows[0]!.title, list.result.rows[1] === row], ["b", true]);
+});
+
+test("a new history ends the waits for a position that it lacks", async (t) => {
+  const world = fakeWorld(t);
+  const client = world.client();
+  const list = client.subscribe(jobs);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!));
+  let code: unknown;
+  client
+    .mutate({ optimistic: ({ patch }) => patch(jobs, () => [{ id: 1n, title: "lost" }]), run: () => "0/99" })
+    .catch((error) => (code = error.code));
+  client.subscribe({ sql: "later" }, { after: "0/99" });
+  await world.pass(10);
+  node.restore();
+  node.step(reset(node.ids[0]!));
+  await world.pass(10);
+  assert.deepEqual([code, list.result.rows, node.after], ["08007", [], 0]);
+});

@@ -1,0 +1,70 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/follow/cluster/member"
+	"github.com/fanlight/fanlight/internal/follow/source"
+)
+
+// Every node remembers the setup's options apart from the tables, since any may be the first to meet a restored database.
+const (
+	optionsFile = "options"
+	// tellOptionsFor is how long statuses carry them after a peer was heard to lack them.
+	tellOptionsFor = time.Second
+	// upgradeCheckWait is how long a database that is away delays the first start in an earlier release's directory.
+	upgradeCheckWait = 3 * time.Second
+)
+
+type setupOptions struct {
+	// stored is the Number of those on disk.
+	stored int64
+	// tellUntil is counted from the node's start.
+	tellUntil atomic.Int64
+}
+
+// loadOptions precedes any change to the directory. One with data and no options is an earlier release's, and must stay
+// so if the setup has not been upgraded.
+func (c *Cluster) loadOptions(ctx context.Context) error {
+	options, found, err := readNote[source.SetupOptions](c, optionsFile)
+	if found || err != nil {
+		c.options.stored = options.Number
+		c.database.LearnSetupOptions(options)
+		return err
+	}
+	if names, _ := c.dir.List(); len(names) > 1 { // The next use of the directory reports a failure.
+		ctx, cancel := context.WithTimeout(ctx, upgradeCheckWait)
+		defer cancel()
+		if _, err := c.database.Visit(ctx); errors.Is(err, source.ErrOldSetup) {
+			return fmt.Errorf("cannot use the database: %w", err)
+		}
+	}
+	return c.writeNote(optionsFile, options)
+}
+
+func (c *Cluster) storeOptions() error {
+	known := c.database.SetupOptions()
+	if known.Number == c.options.stored {
+		return nil
+	}
+	c.options.stored = known.Number
+	return c.writeNote(optionsFile, known)
+}
+
+func (c *Cluster) hearOptions(status member.Status) {
+	c.database.LearnSetupOptions(source.SetupOptions{Number: status.OptionsNumber, Record: status.Options})
+	if status.OptionsNumber < c.database.SetupOptions().Number {
+		c.options.tellUntil.Store(int64(time.Since(c.started) + tellOptionsFor))
+	}
+}
+
+func (c *Cluster) tellOptions(status *member.Status) {
+	known := c.database.SetupOptions()
+	if status.OptionsNumber = known.Number; int64(time.Since(c.started)) < c.options.tellUntil.Load() {
+		status.Options = known.Record
+	}
+}

@@ -1,0 +1,68 @@
+package connect
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/fanlight/fanlight/internal/base/dburl"
+	"github.com/fanlight/fanlight/internal/base/wait"
+)
+
+const (
+	// revisitEvery bounds how long open connections can hide that the URL has come to lead to another server.
+	revisitEvery = 2 * time.Second
+	// astrayFor is how long the URL may lead to no primary, in at least astrayVisits, before its last one counts as replaced.
+	astrayFor, astrayVisits = 6 * time.Second, 2
+)
+
+// ErrAstray ends a stream from a server that a new login no longer reaches.
+var ErrAstray = errors.New("the database's address no longer leads to the server whose log is being read")
+
+// WatchAddress is for the reader. It logs in anew now and then, until ctx ends or it fails. A login that reaches another
+// server than the pinned one ends the stream by itself. One that is refused proves nothing, as after a change of the password.
+func (c *Connections) WatchAddress(ctx context.Context) error {
+	var since time.Time
+	for astray := 0; wait.Sleep(ctx, revisitEvery) == nil; {
+		began := time.Now()
+		err := c.revisit(ctx)
+		_, refused := errors.AsType[*pgconn.PgError](err)
+		switch {
+		case errors.Is(err, errNoPlace):
+		case err == nil, refused && !errors.Is(err, dburl.ErrStandby):
+			astray = 0
+		default:
+			if astray++; astray == 1 {
+				since = began
+			}
+			if astray >= astrayVisits && time.Since(since) >= astrayFor {
+				return fmt.Errorf("%w: %w", ErrAstray, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Connections) revisit(ctx context.Context) error {
+	config := &c.Pool.Config().ConnConfig.Config
+	config.AfterConnect = c.noteLogin // It needs no settings.
+	if !c.Hosts.AimAtChosen(config) {
+		return nil // The stream is ending.
+	}
+	if stat := c.Pool.Stat(); stat.TotalConns()-stat.ConstructingConns() == ReaderPlaces {
+		spare, err := c.Pool.Acquire(ctx)
+		if err != nil {
+			return errNoPlace
+		}
+		spare.Conn().Close(ctx)
+		defer spare.Release() // Until then the pool leaves its place free.
+	}
+	conn, err := pgconn.ConnectConfig(ctx, config)
+	if err == nil {
+		conn.Close(ctx)
+	}
+	return err
+}

@@ -1,0 +1,63 @@
+package fence
+
+import (
+	"context"
+	"reflect"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// A look sees the primary's present, which the stream has yet to reach, and which a crash or a failover can undo.
+// So each stamp says what it has from beyond the stream, and catalog.Stamp.On takes that out for any other server.
+
+// edition rises whenever a description or a stamp of the release before must not be trusted as it is.
+const edition = 1
+
+// ahead gives the Ahead of a stamp that was just completed, whose look saw nothing past until. The stream has reached passed.
+func (f *finding) ahead(after *catalog.Catalog, passed, until lsn.Position) *catalog.Ahead {
+	before := f.before.Stamp
+	a := before.Ahead.Extended(passed, until)
+	for key, version := range after.Stamp.Versions {
+		if was, had := before.Versions[key]; !had || was != version {
+			a.Versions = append(a.Versions, key)
+		}
+	}
+	for id, rows := range after.Stamp.Rows {
+		if !sameStorage(before.Rows[id], rows) || f.respells(rows) || f.unwritten[id] {
+			a.Tables = append(a.Tables, id)
+		}
+	}
+	slices.Sort(a.Versions)
+	slices.Sort(a.Tables)
+	a.Versions, a.Tables = slices.Compact(a.Versions), slices.Compact(a.Tables)
+	return a
+}
+
+// sameStorage compares all but what only serves a later look, or the decoder.
+func sameStorage(old, now *catalog.Rows) bool {
+	if old == nil {
+		return false
+	}
+	rest := *now
+	rest.Unique, rest.Earlier, rest.Dropped, rest.Libraries = old.Unique, old.Earlier, old.Dropped, old.Libraries
+	return reflect.DeepEqual(old, &rest)
+}
+
+// readOldLabels finds the enums of which an earlier edition may have kept a label through its rename.
+func (f *finding) readOldLabels(ctx context.Context, conn *pgx.Conn) (err error) {
+	if f.before.Stamp.Edition == 0 {
+		rows, _ := conn.Query(ctx, alteredEnumsSQL)
+		f.mislabelled, err = pgx.CollectRows(rows, pgx.RowTo[uint32])
+	}
+	return err
+}
+
+// distrusts reports whether a table's stored rows may rest on something that never came true.
+func (f *finding) distrusts(id catalog.TableID, rows *catalog.Rows) bool {
+	return f.lost != nil && slices.Contains(f.lost.Tables, id) ||
+		slices.ContainsFunc(rows.Spelled, func(enum uint32) bool { return slices.Contains(f.mislabelled, enum) })
+}

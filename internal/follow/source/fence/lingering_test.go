@@ -1,0 +1,120 @@
+package fence
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+)
+
+// startUnconfirming gives a server on which a synchronous commit is logged, and then waits for good.
+func startUnconfirming(t *testing.T) *pgtest.Server {
+	return pgtest.Start(t, "autovacuum=off", "synchronous_standby_names=absent", "synchronous_commit=local", "max_prepared_transactions=1")
+}
+
+// logOnly runs statements on such a server. The last one's commit is in the log, and ends when end is called.
+func (r *rig) logOnly(conn *pgx.Conn, statements ...string) (end func()) {
+	ctx, last := r.t.Context(), len(statements)-1
+	for _, sql := range append(statements[:last:last], "SET synchronous_commit = on") {
+		_, err := conn.Exec(ctx, sql)
+		check(r.t, err)
+	}
+	result := conn.PgConn().Exec(ctx, statements[last])
+	testkit.Eventually(r.t, "the commit to be logged", func() (waits bool) {
+		check(r.t, r.owner.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE pid = $1 AND wait_event = 'SyncRep')", conn.PgConn().PID()).Scan(&waits))
+		return waits
+	})
+	return func() {
+		_, err := r.owner.Exec(ctx, "SELECT pg_cancel_backend($1)", conn.PgConn().PID())
+		check(r.t, err)
+		check(r.t, result.Close())
+		_, err = conn.Exec(ctx, "RESET synchronous_commit")
+		check(r.t, err)
+	}
+}
+
+// passWrite runs rounds until a new commit is cleared, and tells what is then in doubt.
+func (r *rig) passWrite() string {
+	r.held = []*decode.Commit{r.commitOf("SELECT")}
+	r.commitOf("SELECT")
+	testkit.Eventually(r.t, "the write to pass", func() bool {
+		cleared, err := r.round(r.t.Context())
+		check(r.t, err)
+		return cleared == 1
+	})
+	r.held = nil
+	return r.doubts()
+}
+
+func TestAWriteAfterAMigrationThatIsOnlyLoggedPassesInDoubt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, startUnconfirming(t), true)
+	migrator := pgtest.Connect(t, r.url)
+	r.doubtAfter = 0
+	for _, c := range [][]string{
+		{"", "INSERT INTO private VALUES (1)"},
+		{"", "CREATE INDEX ON teams (code)"},
+		{"notes", "ALTER POLICY seen ON notes USING (false)"},
+		{"notes", "CREATE POLICY bar ON notes AS RESTRICTIVE USING (false)"},
+		{"teams", "BEGIN; SAVEPOINT s; REVOKE SELECT ON teams FROM authenticated; RELEASE s", "COMMIT"},
+		{"shown", "BEGIN; CREATE OR REPLACE FUNCTION shown(id int) RETURNS boolean RETURN false; PREPARE TRANSACTION 'm'", "COMMIT PREPARED 'm'"},
+		{"lower", "CREATE FUNCTION lower(varchar) RETURNS text RETURN ''"},
+		{"md5", "REVOKE EXECUTE ON FUNCTION md5(text) FROM PUBLIC"},
+		{"diary", "CREATE TABLE early.diary ()"},
+		{"mood", "ALTER TYPE mood ADD VALUE 'glad'"},
+		{"code", "ALTER DOMAIN code ADD CHECK (VALUE < 'b')"},
+		{"@auditor", "GRANT barred TO auditor"},
+		{"@clerk", "REVOKE staff FROM clerk"},
+		{"@barred", "ALTER ROLE barred SET search_path = early"},
+		{"everyone", "ALTER ROLE auditor NOBYPASSRLS"},
+	} {
+		end := r.logOnly(migrator, c[1:]...)
+		if got := r.passWrite(); got != c[0] {
+			t.Errorf("after %q, a write passes with %q in doubt, want %q", c[1:], got, c[0])
+		}
+		end()
+		r.settle()
+	}
+}
+
+func TestAWriteDoesNotWaitForAMigrationThatIsSeenToBeOpen(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.doubtAfter = time.Hour
+	_, err := pgtest.Connect(t, r.url).Exec(t.Context(), "BEGIN; REVOKE SELECT ON teams FROM authenticated")
+	check(t, err)
+	for range 3 {
+		if got := r.passWrite(); got != "" {
+			t.Errorf("%q is in doubt", got)
+		}
+	}
+}
+
+// Nothing shows what a prepared transaction is at, as nothing does for a long statement.
+func TestAnOpenMigrationThatCannotAwaitAStandbyDoubtsNobody(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off", "max_prepared_transactions=1"), true)
+	r.doubtAfter = 0
+	r.exec("BEGIN; CREATE ROLE visitor; GRANT SELECT ON teams TO visitor; PREPARE TRANSACTION 'open'")
+	if got := r.passWrite(); got != "" {
+		t.Errorf("%q is in doubt", got)
+	}
+	r.exec("ROLLBACK PREPARED 'open'")
+}
+
+// Transaction 7 is logged between the tick and the first glance, is visible at the second, and still has its lock at the next tick.
+func TestATransactionThatIsVisibleAndHasNotEndedStillHoldsCommitsUp(t *testing.T) {
+	var all forerunners
+	all.noteTick(&endings{written: 10, next: 7})
+	first := endings{written: 20, unseenFrom: 7, next: 8}
+	all.noteGlance(&first)
+	all.noteGlance(&endings{written: 30, unseenFrom: 8, next: 8})
+	last := endings{written: 40, running: []uint32{7}, next: 8}
+	if all.noteTick(&last); first.complete != 10 || last.complete != 10 {
+		t.Errorf("commits pass up to %d at the glance, and %d at the tick", first.complete, last.complete)
+	}
+}

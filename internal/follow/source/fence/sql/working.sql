@@ -1,0 +1,4 @@
+-- Those of the transactions in $1 whose sessions are at something that comes before a commit record. None waits for a lock after that.
+WITH locks AS MATERIALIZED (SELECT locktype, transactionid, mode, granted, pid FROM pg_lock_status())
+SELECT ARRAY(SELECT transactionid FROM locks WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND transactionid = ANY ($1::xid[])
+  AND pid IN (SELECT pid FROM locks WHERE NOT granted UNION ALL SELECT fanlight.working_sessions()))

@@ -1,0 +1,78 @@
+package source
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+)
+
+// planter is a role whose functions count their calls in a sequence, which no rollback undoes.
+const planter = `CREATE ROLE planter; CREATE SCHEMA own AUTHORIZATION planter; SET ROLE planter;
+	CREATE SEQUENCE own.calls; GRANT USAGE ON SCHEMA own TO PUBLIC; GRANT ALL ON own.calls TO PUBLIC;
+	CREATE FUNCTION own.fire() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM nextval('own.calls'); RETURN NULL; END $$`
+
+// asPlanter first gives what a restore gives to the holder of default privileges.
+const asPlanter = "GRANT ALL ON fanlight.control TO planter; GRANT ALL ON SCHEMA fanlight TO planter; SET ROLE planter;"
+
+func TestAnotherRolesTriggerIsDroppedUnfired(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), planter)
+	beat := func() bool {
+		m.source.denial.since = m.source.denial.since.Add(-grantsSettle)
+		m.beat.Number++
+		_, err := m.source.Heartbeat(t.Context(), m.beat)
+		return err == nil
+	}
+	for _, plant := range []string{
+		"CREATE TRIGGER note BEFORE INSERT OR UPDATE OR DELETE ON fanlight.control EXECUTE FUNCTION own.fire()",
+		"CREATE OR REPLACE TRIGGER guard BEFORE INSERT OR UPDATE ON fanlight.control WHEN (nextval('own.calls') > 0) EXECUTE FUNCTION suppress_redundant_updates_trigger()",
+		"RESET ROLE; TRUNCATE fanlight.control; SET ROLE planter; CREATE TRIGGER note AFTER INSERT ON fanlight.control EXECUTE FUNCTION own.fire()",
+	} {
+		for range 10 { // The session keeps its plan from then on.
+			eventually(t, "a heartbeat", beat)
+		}
+		m.exec(asPlanter + plant)
+		eventually(t, "the node to mend the table", beat)
+		m.exec(asPlanter + plant)
+		must(setup.Install(t.Context(), m.ownerURL, setup.Options{KeepPassword: true}))(t)
+		wantEqual(t, "whether it fired, whether another can be made, and the triggers, after "+plant, m.ask(`SELECT concat_ws(' ', (SELECT is_called FROM own.calls),
+			has_table_privilege('planter', 'fanlight.control', 'TRIGGER'), string_agg(tgfoid::regproc::text, ' ')) FROM pg_trigger`), "f f fanlight.guard_control")
+	}
+}
+
+func TestAnotherRolesObjectInTheSchemaIsRefusedByName(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	for name, plant := range map[string]string{
+		"function fanlight.in_extension(text,oid)": asPlanter + "CREATE FUNCTION fanlight.in_extension(text, oid) RETURNS bool LANGUAGE sql RETURN nextval('own.calls') < 0",
+		"table fanlight.control":                   "ALTER TABLE fanlight.control OWNER TO planter, ADD CHECK (nextval('own.calls') > 0) NOT VALID",
+		"belongs to planter": `DROP SCHEMA fanlight CASCADE; CREATE SCHEMA fanlight AUTHORIZATION planter; SET ROLE planter;
+			CREATE FUNCTION fanlight.mark_restart_point() RETURNS int LANGUAGE sql RETURN 1;
+			CREATE VIEW fanlight.control AS SELECT 1 id, nextval('own.calls') AS version, 0 term, 0 beat, '' AS document`,
+	} {
+		m := prepare(t, server.NewDatabase(t), strings.Replace(planter, "CREATE ROLE planter", "DO 'BEGIN CREATE ROLE planter; EXCEPTION WHEN duplicate_object THEN END'", 1))
+		m.source.Close()
+		m.exec(plant)
+		_, bySetup := setup.Install(t.Context(), m.ownerURL, setup.Options{KeepPassword: true})
+		_, byNode := open(t, Config{URL: m.engineURL}).Control(t.Context())
+		for _, err := range []error{bySetup, byNode} {
+			if err == nil || !strings.Contains(err.Error(), name) || !errors.Is(byNode, ErrUnprepared) {
+				t.Errorf("got %v, want a refusal that says %q", err, name)
+			}
+		}
+		wantEqual(t, "whether the code ran, for "+name, m.ask("SELECT concat(is_called) FROM own.calls"), "f")
+	}
+}
+
+func TestTheApplicationsSlotsOutlastNodesAndAnUndo(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), "SELECT pg_create_logical_replication_slot('fanlight_audit_1', 'pgoutput')")
+	m.exec("SELECT pg_create_logical_replication_slot('fanlight_later', 'pgoutput')")
+	m.stream.Close()
+	m.source.Close()
+	check(t, setup.Undo(t.Context(), m.ownerURL))
+	wantEqual(t, "the slots", m.ask("SELECT string_agg(slot_name, ' ' ORDER BY slot_name) FROM pg_replication_slots"), "fanlight_audit_1 fanlight_later")
+}

@@ -1,0 +1,51 @@
+-- Nothing in a database outlasts a restore that makes it anew, or that takes the server back in time. So nodes remember the
+-- options too, and the one that reads the log brings them back before it publishes anything.
+
+-- Where and when a setup found nothing of Fanlight's. Whatever nodes remember from before that is void, and no slot of that time is theirs.
+SELECT fanlight.set_option('origin', ARRAY[fanlight.here(), concat(fanlight.clock_number())]),
+  fanlight.set_option('others_slots', ARRAY(SELECT concat(slot_name) FROM pg_replication_slots WHERE database = current_database()
+    AND starts_with(slot_name, 'fanlight_') AND rtrim(slot_name, '0123456789') <> concat('fanlight_', current_database(), '_')))
+WHERE to_regclass('fanlight.control') IS NULL AND NOT EXISTS (SELECT FROM fanlight.publications);
+
+-- What nodes remember. A later one has a higher number.
+CREATE OR REPLACE FUNCTION fanlight.options_to_remember() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (
+    SELECT present - 'tables' || jsonb_build_object('origin', origin, 'number', greatest((present -> 'number')::int8, int8in(textout(origin[2]))))
+    FROM fanlight.present_record() present, fanlight.kept('origin') origin WHERE fanlight.is_here(present ->> 'home'));
+END $$;
+
+-- Brings back what the database has lost of that, and reports whether there was any. A table stays out unless a setup has
+-- since changed that list in this very database. Settings come back only to a database that stems from the same first setup.
+CREATE OR REPLACE FUNCTION fanlight.recall_options(remembered jsonb, only_look boolean) RETURNS boolean
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET jit = off AS $$
+DECLARE
+  origin text[] := fanlight.kept('origin');
+  from_here boolean := fanlight.is_here(remembered ->> 'home');
+  present jsonb;
+  due jsonb;
+BEGIN
+  IF remembered -> 'lists' = '{}' AND remembered -> 'changed' = '{}'
+    OR fanlight.is_here(origin[1]) AND remembered -> 'origin' <> to_jsonb(origin)
+    OR from_here AND remembered -> 'number' IN (SELECT to_jsonb(number) FROM fanlight.records) THEN
+    RETURN false;
+  END IF;
+  present := CASE WHEN only_look THEN fanlight.present_record() ELSE fanlight.locked_record() END;
+  due := present;
+  IF (fanlight.is_here(present ->> 'home') AND present #> '{changed,left_out}' >= greatest(present -> 'since', remembered -> 'number')) IS NOT TRUE THEN
+    due := fanlight.leaving_out_both(due, remembered);
+  ELSE -- The patterns that are still listed keep their aliases.
+    due := fanlight.leaving_out_both(due, jsonb_build_object('aliases', ARRAY(
+      SELECT a FROM jsonb_array_elements(remembered -> 'aliases') a WHERE present #> '{lists,left_out}' ? (a ->> 'pattern'))));
+  END IF;
+  -- These two go together, since no setting may be in both.
+  IF remembered -> 'origin' = to_jsonb(origin) AND greatest(remembered #> '{changed,settings}', remembered #> '{changed,fixed_settings}')
+    > greatest(present #> '{changed,settings}', present #> '{changed,fixed_settings}', '0') THEN
+    SELECT due || jsonb_object_agg(part, coalesce(due -> part, '{}') - '{settings,fixed_settings}'::text[]
+      || (remembered -> part) - '{left_out,uncapped}'::text[]) INTO due FROM unnest('{lists,changed}'::text[]) part;
+  END IF;
+  IF due <> present AND NOT only_look THEN
+    PERFORM fanlight.store_record(due, '{}');
+  END IF;
+  RETURN due <> present;
+END $$;

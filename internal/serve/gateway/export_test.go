@@ -1,0 +1,13 @@
+package gateway
+
+// HoldPrinting takes a user's turn at printing, and tells how many wait behind it.
+func (g *Gateway) HoldPrinting(payer Payer) (waiting func() int, leave func()) {
+	return func() int {
+		g.printing.mu.Lock()
+		defer g.printing.mu.Unlock()
+		return g.printing.lines[lineKey{user: payer.id}].members - 1
+	}, g.printing.enter(payer, true)
+}
+
+// OnlyPayer is that of the gateway's one connection.
+func (g *Gateway) OnlyPayer() Payer { return g.openConnections()[0].socket.memory.paidBy() }

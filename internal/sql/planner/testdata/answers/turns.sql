@@ -1,0 +1,33 @@
+CREATE TABLE trips (id int PRIMARY KEY, site int, start text, goal text); INSERT INTO trips VALUES (1, 1, 'Oslo', 'Bern'), (2, 1, 'Graz', 'Rome'); GRANT SELECT ON trips TO authenticated
+CREATE TABLE votes (id int PRIMARY KEY, trip int, n int); INSERT INTO votes SELECT i, 1 + i % 2, i FROM generate_series(1, 6) i; GRANT SELECT ON votes TO authenticated
+-- A function's rows come in its order, for each row in turn.
+CREATE FUNCTION best_first(t int) RETURNS SETOF int LANGUAGE sql STABLE AS 'SELECT n FROM votes WHERE trip = t ORDER BY n DESC'
+? SELECT id, best_first(id) FROM trips ORDER BY id LIMIT 4
+= id:integer, best_first:integer | 1, 6 | 1, 4 | 1, 2 | 2, 5
+? SELECT id, best_first(id) FROM trips ORDER BY id DESC
+= id:integer, best_first:integer | 2, 5 | 2, 3 | 2, 1 | 1, 6 | 1, 4 | 1, 2
+? SELECT id, best_first(id) FROM trips ORDER BY site
+= id:integer, best_first:integer | 1, 6 | 1, 4 | 1, 2 | 2, 5 | 2, 3 | 2, 1
+CREATE FUNCTION stops(a text, b text) RETURNS SETOF text LANGUAGE plpgsql STABLE AS $$ DECLARE s text; BEGIN RETURN NEXT a; RETURN NEXT b; FOREACH s IN ARRAY ARRAY[b, a] LOOP RETURN NEXT lower(s); END LOOP; END $$
+? SELECT id, stop FROM (SELECT * FROM trips ORDER BY id DESC LIMIT 5) t, stops(start, goal) stop
+= id:integer, stop:text | 2, Graz | 2, Rome | 2, rome | 2, graz | 1, Oslo | 1, Bern | 1, bern | 1, oslo
+? SELECT id, stop FROM (SELECT * FROM trips ORDER BY id DESC LIMIT 5) t, LATERAL (VALUES (start), (goal)) v (stop)
+= id:integer, stop:text | 2, Graz | 2, Rome | 1, Oslo | 1, Bern
+? SELECT id, stop FROM (SELECT * FROM trips ORDER BY id DESC LIMIT 5) t, LATERAL (SELECT start UNION ALL SELECT goal) v (stop)
+= id:integer, stop:text | 2, Graz | 2, Rome | 1, Oslo | 1, Bern
+? SELECT id, stops(start, goal) FROM trips ORDER BY id DESC
+= id:integer, stops:text | 2, Graz | 2, Rome | 2, rome | 2, graz | 1, Oslo | 1, Bern | 1, bern | 1, oslo
+CREATE FUNCTION passages() RETURNS SETOF text LANGUAGE plpgsql STABLE AS $$ DECLARE r record; BEGIN FOR r IN SELECT id FROM trips WHERE site = 1 LOOP RETURN NEXT 'in'; RETURN NEXT 'out'; END LOOP; END $$
+? SELECT ARRAY(SELECT * FROM passages())
+= array:text[] | {in,out,in,out}
+-- All readers of rows with a hidden key get them in one order.
+CREATE TABLE staff (id int PRIMARY KEY, name text, phone text); INSERT INTO staff VALUES (1, 'ann', '3'), (2, 'bob', '1'), (3, 'cy', '2')
+CREATE VIEW directory AS SELECT name, phone FROM staff; GRANT SELECT ON directory TO authenticated
+? SELECT json_agg(name) AS names, json_agg(phone) AS phones FROM directory
+= names:json, phones:json | ["ann", "bob", "cy"], ["3", "1", "2"]
+CREATE FUNCTION lists(OUT names text[], OUT phones text[]) LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$ BEGIN SELECT array_agg(name), array_agg(phone) INTO names, phones FROM staff; END $$
+? SELECT * FROM lists()
+= names:text[], phones:text[] | {ann,bob,cy}, {3,1,2}
+CREATE FUNCTION anyone() RETURNS text LANGUAGE plpgsql STABLE AS $$ DECLARE who text; number text; BEGIN SELECT name, phone INTO who, number FROM directory; RETURN who || number; END $$
+? SELECT anyone()
+= anyone:text | ann3

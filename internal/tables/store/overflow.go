@@ -1,0 +1,110 @@
+package store
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+)
+
+// rewriteBytes is about the memory that a rewrite takes.
+const rewriteBytes = 64 << 20
+
+// commitBytesFor is what any commit may bring into memory.
+func commitBytesFor(options Options) int64 {
+	bytes := max(options.MaxBytes/2, rewriteBytes)
+	if options.MaxPastBytes > 0 {
+		bytes = min(bytes, options.MaxPastBytes/leastCommits)
+	}
+	return bytes
+}
+
+// growth is what a commit's ops on one table would bring into memory.
+type growth struct{ inserts, updates, deletes, insertedBytes, updatedBytes int }
+
+func (g *growth) add(op *entry.Op) {
+	switch op.Kind {
+	case entry.Insert:
+		g.inserts, g.insertedBytes = g.inserts+1, g.insertedBytes+len(op.New)
+	case entry.Update:
+		g.updates, g.updatedBytes = g.updates+1, g.updatedBytes+len(op.New)
+	case entry.Delete:
+		g.deletes++
+	default:
+	}
+}
+
+// bytes gives what the table would grow by, and what its other versions and cold rows would take. v is nil for a
+// table that the commit creates.
+func (g *growth) bytes(v *view) (added, others int64) {
+	if v == nil {
+		return int64(g.insertedBytes + g.inserts*(rowOverheadBytes+indexedBytes)), 0
+	}
+	stored, fitted := v.meanRowBytes(), v.fittedRowBytes()
+	added = v.memoryFor(g.inserts, g.insertedBytes) + int64(max(0, g.updatedBytes-g.updates*stored))
+	others = int64(g.updates*fitted + g.deletes*(fitted-stored))
+	if cold := g.updates + g.deletes; v.partial.Load() != nil {
+		return 0, added + others + v.memoryFor(cold, cold*stored) + int64((cold+g.inserts)*transitBytes)
+	}
+	return added, others
+}
+
+// fittedRowBytes is about the most that a mean row takes with the defaults of the columns that it lacks.
+func (v *view) fittedRowBytes() int { return v.meanRowBytes() + v.defaultBytes }
+
+func (s *Store) canRewrite() bool {
+	return s.residence.maxBytes > 0 && s.disk.image.Load() != nil && !s.tx.rewriting.givenUp
+}
+
+// overflowing picks the tables that an entry must rewrite, so that the others' changes fit in memory.
+func (s *Store) overflowing(e *entry.Entry) (tables []catalog.TableID) {
+	r := &s.residence
+	if !s.canRewrite() || !e.Packed() && int64(len(e.Ops)*2*(draftOpBytes+r.widestRowBytes)) <= s.commitBytes {
+		return nil
+	}
+	views, bytes := s.schema.Load().views, map[catalog.TableID]int64{}
+	growths, free, total := measure(e), max(threeQuarters(r.maxBytes)-r.wholeBytes, 0), int64(0)
+	ids := slices.Sorted(maps.Keys(growths))
+	for _, id := range ids {
+		added, others := growths[id].bytes(views[id])
+		bytes[id], free = max(added-free, 0)+others, max(free-added, 0)
+		total += bytes[id]
+	}
+	slices.SortStableFunc(ids, func(a, b catalog.TableID) int { return cmp.Compare(bytes[b], bytes[a]) })
+	// A rewrite takes as long as its table is large, and everyone waits. So it is the last resort for a small part of one.
+	mostBytes := max(s.commitBytes, s.history.maxBytes)
+	for _, id := range ids {
+		isMostOfIt := views[id] == nil || bytes[id] >= views[id].rowBytes.Load()
+		if total > mostBytes || isMostOfIt && bytes[id] > s.commitBytes {
+			tables, total = append(tables, id), total-bytes[id]
+		}
+	}
+	return tables
+}
+
+func measure(e *entry.Entry) map[catalog.TableID]*growth {
+	var mu sync.Mutex
+	tables := map[catalog.TableID]*growth{}
+	add := func(ops []entry.Op) {
+		mu.Lock()
+		defer mu.Unlock()
+		for i := range ops {
+			g := tables[ops[i].Table]
+			if g == nil {
+				g = new(growth)
+				tables[ops[i].Table] = g
+			}
+			g.add(&ops[i])
+		}
+	}
+	if add(e.Ops); e.Packed() {
+		onEveryCore(len(e.Parts), func(i int) {
+			ops, _ := e.Parts[i].Peek() // Applying the part finds the error again.
+			add(ops)
+		})
+	}
+	return tables
+}

@@ -1,0 +1,13 @@
+# A write passed a migration that was logged and had not ended
+
+**Found** by a tester. `ALTER POLICY` waited for a standby, and a later write was delivered under the old policy.
+
+**Cause.** Such a migration is not in the stream, and stirs no probe.
+
+**Fix.** A commit waits for each transaction that was running when it was logged, until that has ended, is seen to be idle or at work, or has no uncommitted row in the catalogs. After 0.5 s it passes, with a doubt of what those rows bear on if the transaction may be waiting for a standby. Every tick now lists the locks. The cost in latency was not measured.
+
+**Test.** `TestAWriteAfterAMigrationThatIsOnlyLoggedPassesInDoubt`.
+
+**Still open.** A process that is held up just after its commit record, and not by a standby, looks like a long statement. It is missed after 0.5 s, or after 10 ms if the migration has already held commits that long. We could not stop a backend there in a test. An uncommitted deletion whose `xmax` is a multixact is not seen either.
+
+**What failed.** The first fix doubted in that case too, which was sound, and [reset bystanders of everyday migrations](bug-refix-open-migration-resets-everyone.md). By our reading, `pg_xact_status` and `backend_xmin` cannot tell the two apart. The physical log could, which was not tried.

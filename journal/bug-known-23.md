@@ -1,0 +1,14 @@
+# A former primary stays live while its successor refuses the login
+
+**Found by** a tester who tried the cost of [an earlier fix](bug-refusing-host.md).
+
+**Cause.** A host that refused counted as one that is down, so the recorded server was followed.
+
+**Fix.** Such a host may be the primary, and nodes follow none until it answers or the operator names one. So it is with one that is full, or whose certificate is not trusted.
+The reader's open session there answers for it, or a replaced password would stop the cluster. With `--db-fenced` a server that takes writes has no successor, so nothing changes.
+
+**Cost.** A standby with a wrong `pg_hba.conf` takes one `fanlight follow`.
+
+**What remains.** A drill during a clean stop is a switchover to anyone who cannot reach the primary. It ends [when that is back](bug-known-22.md).
+
+**Tests.** `TestAHostThatRefusesTheLoginMayBeThePrimary`, and three rows of `TestChoose`.

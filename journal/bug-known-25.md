@@ -1,0 +1,26 @@
+# Another role's trigger runs as the superuser who reruns the setup
+
+**Found by** a tester who checked what [an earlier fix](bug-dump-by-other-role.md) had listed as its cost.
+
+**How it showed.** After a restore under `ALTER DEFAULT PRIVILEGES GRANT ALL`, the holder put a trigger on `fanlight.control`. It ran as the nodes' role and as the setup's login.
+
+**Cause.** The privileges were taken back later, but nothing looked for what had been made with them. With a default privilege on schemas, the holder could also add an overload of one of Fanlight's functions.
+
+**Fix.**
+
+| What another role can define | Now |
+|---|---|
+| a trigger, or a replaced `guard` | The setup drops it before it writes. A node's write fails at planning, and the node then drops it. |
+| any object in the schema | The setup, each node's login, each pass of the publisher and each planned write refuse it by name. |
+| a rule, default, constraint, policy or index | Those take the table's owner, and a table of another role's is such an object. |
+| a whole schema `fanlight`, while there is none | A node refuses one whose owner could not have run the setup, and closes a session that found none. |
+| a cast, an operator or a search path | No change. Sessions have only `pg_catalog` on their path, and a cast between built-in types takes a superuser. |
+
+**What would not have worked.** Trusting the name `guard`, or its function: `CREATE OR REPLACE TRIGGER` needs no ownership, and its `WHEN` can call anything. So the whole definition is compared.
+A check in a statement of its own leaves a gap, and one in the `WHERE` comes after statement triggers. An immutable function runs at planning, with the table locked, and again when its triggers change.
+
+**Cost.** One more statement in a login's round trip. A heartbeat's kept plan has no check in it. A role that inherits the schema by `REASSIGN OWNED` needs `REPLICATION` unless it owns the database.
+
+**What remains.** No lock covers `CREATE FUNCTION`. A holder of a default privilege on *schemas* who commits an overload between a check and the next call is not stopped.
+
+**Tests.** `TestAnotherRolesTriggerIsDroppedUnfired`, `TestAnotherRolesObjectInTheSchemaIsRefusedByName`.

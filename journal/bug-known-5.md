@@ -1,0 +1,13 @@
+# `CREATE INDEX CONCURRENTLY` waits for a copy
+
+**Found by** a tester of the operator's tools, and [left open](bug-index-waits-for-copy.md) for its cost.
+
+**Cause.** The statement waits for every older snapshot. A read gave way only to an exclusive lock on its own table.
+
+**Fix.** A read gives way to whoever waits for its lock or its snapshot. So does the first copy's exported snapshot, whose remaining tables are left to the stream. That snapshot also ends before the indexes are built.
+
+**Cost.** The read starts again, and [the third in a row lets the build wait](bug-refix-concurrent-index-starves-copy.md).
+
+**What remains.** Over a Unix socket, a node that is paused while it is sent a large part of the catalogs still keeps its snapshot.
+
+**Test.** `TestACopyGivesWayToAnIndexThatIsBuiltConcurrently`. It replaces the expected failure in `TestALongFirstCopyKeepsItsSnapshot`, which held a snapshot without any copy.

@@ -1,0 +1,23 @@
+# A table that had a left-out name between two looks is published
+
+**Found by** the author of [the first fix](bug-traceless-left-out.md), who left it open.
+
+**Cause.** A trace was taken for the whole story, as when a key's name cleared a renamed table.
+
+**Fixed.** A new table that was renamed may have had any name, and so may one that was moved later, or a new schema that was renamed.
+A former partition is known also if its parent has grown or gone. After a restore, the last census counts by name. A table that the reader had already seen as wanted stays so.
+
+**Cost.** Under a pattern with `*`, or one whose table does not exist, a table that is built and renamed in one migration stays out, unless it takes a known table's name. The test's case `j` said the opposite, and was changed.
+
+**Tried and taken back.** The first fix also suspected whatever could have erased a trace. I guessed that innocent cases would be rare. A tester then had three everyday migrations refused:
+
+| Suspected | Also refused |
+|---|---|
+| a new schema that was written after its table | every new tenant whose `GRANT USAGE` comes last |
+| a new owner, unless the key bears the table's name | `CREATE TABLE` and `OWNER TO`, with a key as some tools name it |
+| columns that fit a left-out parent's by place | a table with grants on its columns |
+
+**Open.** So those still hide a rename or a detach in the same migration, as another parent or new defaults do. The catalogs are then the same as after the innocent one.
+Counting commands was considered, but `CREATE TABLE` itself uses a number of them that leaves no trace.
+
+**Tests.** `TestATableThatNobodySawUnderItsLeftOutNameStaysOut`. `TestARenameThatANewOwnerHidesIsNoticed` is expected to fail.

@@ -1,0 +1,13 @@
+# A disconnected tab's last save brought a revoked row back
+
+**Found by** a tester (a model) of the client's fixes. It is in no release.
+
+**How it showed.** One tab was disconnected, while another heard of a revocation and saved. The first then closed, and the next offline visit had the row.
+
+**Cause.** [An earlier fix](bug-report-closed-tab-keeps-revoked-rows.md) made each last save a full one, however old its rows were.
+
+**Fix.** Unchanged rows replace another tab's only within a second of hearing a node. Otherwise only their position is saved, and only if the store still has them.
+
+**Limit.** Within that second the older rows can still win, since a page that is being left cannot wait for a read.
+
+**Test.** "a tab that has heard no node lately…" in `clients/js/test/offline.test.ts`.
