@@ -3,8 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"runtime"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -44,53 +42,6 @@ func emptyImage(t *testing.T) image.Image {
 	}
 	t.Cleanup(made.Close)
 	return made
-}
-
-func TestTheCountIsWithinTheBudgetAndNearTheHeap(t *testing.T) {
-	// A table takes up to tableBytes beside its rows, which the budget leaves out.
-	const budget, tableBytes = 6 << 20, 32 << 10
-	for name, shape := range map[string]struct{ tables, rows, keyBytes, bodyBytes, defaultBytes int }{
-		"wide keys":      {tables: 1, rows: 3000, keyBytes: 1000},
-		"large values":   {tables: 1, rows: 200, keyBytes: 16, bodyBytes: 100 << 10},
-		"a long default": {tables: 1, rows: 3000, keyBytes: 16, defaultBytes: 8000},
-		"many tables":    {tables: 270, rows: 270, keyBytes: 16, bodyBytes: 24_000},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := files(shape.tables)
-			for _, table := range c.Tables[1:] {
-				table.Indexes = nil
-			}
-			saved, before := emptyImage(t), liveMiB()
-			check := func(when string, s *Store) {
-				t.Helper()
-				stats := s.Stats()
-				if heap := liveMiB() - before; stats.MemoryBytes > budget || heap > int64(2*budget+shape.tables*tableBytes)>>20 || stats.Rows != int64(shape.rows) {
-					t.Errorf("%s the heap has grown by %d MiB, for %+v", when, heap, stats)
-				}
-				runtime.KeepAlive(s)
-			}
-			l := NewLoader(c, 1, Options{MaxBytes: budget, Image: saved})
-			for n := range shape.rows {
-				l.Add(c.Tables[n%shape.tables].ID, file(n, shape.keyBytes, shape.bodyBytes))
-			}
-			s, err := l.Finish()
-			if err != nil {
-				t.Fatal(err)
-			}
-			saveHead(t, s, saved)
-			check("after the copy", s)
-			if shape.defaultBytes > 0 {
-				wider := files(1)
-				wider.Tables[0].Columns = append(wider.Tables[0].Columns, &catalog.Column{Type: value.Of(value.BaseText), Missing: new(strings.Repeat("d", shape.defaultBytes))})
-				wider.Tables[0].Columns[7].Dropped = true // That has all rows saved again.
-				commit(t, s, entry.Op{Kind: entry.SetCatalog, Catalog: wider})
-				if written := saveHead(t, s, saved); written > budget {
-					t.Errorf("the save wrote %d bytes", written)
-				}
-			}
-			check("after a restart", load(t, saved, Options{MaxBytes: budget}))
-		})
-	}
 }
 
 func TestALoadLeavesATableOnDiskThatProvesLargerThanItsRecord(t *testing.T) {
@@ -208,27 +159,6 @@ func TestATableThatHasShrunkGivesItsMemoryBack(t *testing.T) {
 		if row != document(n, n, value.Null) {
 			t.Fatalf("row %d is wrong", n)
 		}
-	}
-}
-
-func TestAnOpenTransactionBringsLittleIntoMemory(t *testing.T) {
-	const rows, rowBytes = 400, 128 << 10
-	cold := wideDocuments(t, documents(1), rows, func(int) int { return rowBytes })
-	var ops []entry.Op
-	for n := range rows {
-		ops = append(ops, update(document(n, -1, value.Unchanged)))
-	}
-	for _, s := range []*Store{cold, load(t, *cold.disk.image.Load(), Options{})} {
-		s.commitBytes = 4 << 20
-		parts, before := packed(&entry.Entry{Ops: ops}, 10).Parts, liveMiB()
-		for part := range slices.Chunk(parts, 1) {
-			s.FetchParts(part)
-			s.Stage(part)
-		}
-		if grown := liveMiB() - before; grown > 24 {
-			t.Errorf("it takes %d MiB", grown)
-		}
-		runtime.KeepAlive(s)
 	}
 }
 

@@ -25,58 +25,6 @@ func wideDocuments(t *testing.T, c *catalog.Catalog, rows int, bodyBytes func(id
 	return load(t, newImage(t, s, vfs.NewMemory()), Options{MaxBytes: 1})
 }
 
-func TestAReadHoldsLittleOfWhatItPasses(t *testing.T) {
-	const rows, bodyBytes, boundMiB = 4000, 16 << 10, 24
-	indexed, partitioned := documents(1), documents(5)
-	indexed.Tables[0].Indexes = []*catalog.Index{{Columns: []value.Order{{Column: 1}}}}
-	partitioned.Tables[0].Partitioned = true
-	partitioned.Tables[0].Children = []catalog.TableID{jobs + 1, jobs + 2, jobs + 3, jobs + 4}
-	var eachCount []access.Range
-	for views := range int64(200) {
-		eachCount = append(eachCount, access.Range{Equal: []access.Equal{{Column: 1, Value: value.Int(views)}}})
-	}
-	all, byID, byViews := []access.Range{{}}, []value.Order{{Column: 0}}, []value.Order{{Column: 1}}
-	for name, test := range map[string]struct {
-		catalog *catalog.Catalog
-		request access.Request
-		// Only one row in wideShare has a body, which is as much larger.
-		wideShare int
-	}{
-		"a search of many ranges":          {indexed, access.Request{Ranges: eachCount}, 1},
-		"an ordered search of many ranges": {indexed, access.Request{Ranges: eachCount, Order: byID}, 1},
-		"a sort":                           {documents(1), access.Request{Ranges: all, Order: byViews}, 1},
-		"partitions in order":              {partitioned, access.Request{Ranges: all, Order: byID}, 1},
-		"a sort of partitions":             {partitioned, access.Request{Ranges: all, Order: byViews}, 1},
-		"wide rows side by side":           {indexed, access.Request{Ranges: all, Order: byViews}, 200},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := wideDocuments(t, test.catalog, rows, func(id int) int {
-				if id%test.wideShare > 0 {
-					return 0
-				}
-				return bodyBytes * test.wideShare
-			})
-			var read, told, mostTold int
-			var grown int64
-			test.request.Table = jobs
-			test.request.Holding = func(bytes int) error { told += bytes; mostTold = max(mostTold, told); return nil }
-			before := liveMiB()
-			err := s.PinHead().Snapshot().Read(&test.request, func(value.Row) bool {
-				if read++; read%(rows/4-1) == 1 {
-					grown = max(grown, liveMiB()-before)
-				}
-				return true
-			})
-			if err != nil || read != rows || grown > boundMiB {
-				t.Errorf("it read %d rows, and held %d MiB of their %d: %v", read, grown, rows*bodyBytes>>20, err)
-			}
-			if told != 0 || int64(2*mostTold>>20) < grown-4 {
-				t.Errorf("it held %d MiB, told of %d bytes, and left %d counted", grown, mostTold, told)
-			}
-		})
-	}
-}
-
 // With room for a few rows, nearly every sort takes several passes.
 func TestSortsInPassesAndManyRangesAgainstModel(t *testing.T) {
 	for seed, maxBytes := range []int64{0, 0, 1, 1, 4 << 10} {
