@@ -72,15 +72,19 @@ func Open(dir vfs.Dir, options Options) (*DB, error) {
 
 // upgrade commits the present edition of an earlier release's catalog. Nodes get it as they get any schema change.
 func upgrade(s *storage.Storage) error {
-	switch edition := s.Catalog().StandIn.Edition; {
-	case edition == ddl.Edition:
-		return nil
+	cat := s.Catalog()
+	switch edition := cat.StandIn.Edition; {
 	case edition > ddl.Edition:
 		return fmt.Errorf("the directory is from a later release: its definitions are of edition %d, and this one reads edition %d", edition, ddl.Edition)
+	case edition < ddl.Edition:
+		var refusals []string
+		cat, refusals = ddl.RefuseUnknown(cat)
+		for _, refusal := range refusals {
+			slog.Warn("refusing " + refusal)
+		}
 	}
-	cat, refusals := ddl.RefuseUnknown(s.Catalog())
-	for _, refusal := range refusals {
-		slog.Warn("refusing " + refusal)
+	if cat = ddl.WithSystemTables(cat); cat == s.Catalog() {
+		return nil
 	}
 	_, err := s.Commit([]entry.Op{{Kind: entry.SetCatalog, Catalog: cat}}, nil, nil)
 	return err

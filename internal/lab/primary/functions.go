@@ -38,6 +38,8 @@ var functions = []function{
 	{"pg_get_serial_sequence", []value.Type{text, text}, text, (*Session).serialSequence},
 	{"set_config", []value.Type{text, text, boolean}, text, (*Session).setConfig},
 	{plan.PresentSetting, []value.Type{text, boolean}, text, (*Session).presentSetting},
+	{plan.RelationName, []value.Type{text}, text, (*Session).relationName},
+	{plan.RelationOID, []value.Type{text}, bigint, (*Session).relationOID},
 	{"pg_current_wal_lsn", nil, ddl.PositionType, (*Session).walPosition},
 	{"pg_current_wal_insert_lsn", nil, ddl.PositionType, (*Session).walPosition},
 	{"pg_current_wal_flush_lsn", nil, ddl.PositionType, (*Session).walPosition},
@@ -87,6 +89,20 @@ func (s *Session) presentSetting(args []value.Value) (value.Value, error) {
 		return value.Null, nil
 	}
 	return value.Null, unknownSetting(args[0].Str())
+}
+
+func (s *Session) relationName(args []value.Value) (value.Value, error) {
+	class, err := ddl.FindClass(s.tx.NewestCatalog(), args[0].Str())
+	if err != nil {
+		return value.Null, err
+	}
+	name, err := class.Text()
+	return value.Text(name), err
+}
+
+func (s *Session) relationOID(args []value.Value) (value.Value, error) {
+	class, err := ddl.FindClass(s.tx.NewestCatalog(), args[0].Str())
+	return value.Int(int64(class.OID)), err
 }
 
 func (s *Session) walPosition([]value.Value) (value.Value, error) {

@@ -23,6 +23,8 @@ func (h host) SystemRows(t *catalog.Table) func(*catalog.Catalog) ([]value.Row, 
 		return roleRows
 	case "pg_tables":
 		return tableRows
+	case "pg_class":
+		return classRows
 	default:
 		return nil
 	}
@@ -63,6 +65,13 @@ func (db *DB) activityRows(*catalog.Catalog) (rows []value.Row, _ error) {
 func roleRows(cat *catalog.Catalog) (rows []value.Row, _ error) {
 	for _, r := range cat.Roles {
 		rows = append(rows, value.NewRow(value.Text(r.Name), value.Bool(r.Superuser), value.Bool(r.Account.Login), value.Bool(r.Account.Replication), value.Bool(r.BypassRLS)))
+	}
+	return rows, nil
+}
+
+func classRows(cat *catalog.Catalog) (rows []value.Row, _ error) {
+	for _, class := range ddl.Classes(cat) {
+		rows = append(rows, value.NewRow(value.Int(int64(class.OID)), value.Text(class.Name), value.Text(class.Kind)))
 	}
 	return rows, nil
 }

@@ -38,6 +38,9 @@ const (
 // PresentSetting names the database's volatile current_setting, for a query that calls set_config.
 const PresentSetting = "present setting"
 
+// RelationName and RelationOID name the database's functions that look up the text of a regclass.
+const RelationName, RelationOID = "relation name", "relation oid"
+
 // FirstStepTable is the least ID that a Step's Output can have. No table of the stand-in has one as large.
 const FirstStepTable catalog.TableID = 0xffff0000
 

@@ -34,4 +34,5 @@ CREATE TABLE pg_catalog.pg_stat_activity (datname name, pid int, usename name, a
 CREATE TABLE pg_catalog.pg_roles (
   rolname name, rolsuper boolean, rolcanlogin boolean, rolreplication boolean, rolbypassrls boolean);
 CREATE TABLE pg_catalog.pg_tables (schemaname name, tablename name, tableowner name, rowsecurity boolean);
-GRANT SELECT ON pg_catalog.pg_replication_slots, pg_catalog.pg_stat_activity, pg_catalog.pg_roles, pg_catalog.pg_tables TO PUBLIC;
+CREATE TABLE pg_catalog.pg_class (oid bigint, relname name, relkind text);
+GRANT SELECT ON pg_catalog.pg_replication_slots, pg_catalog.pg_stat_activity, pg_catalog.pg_roles, pg_catalog.pg_tables, pg_catalog.pg_class TO PUBLIC;

@@ -109,7 +109,7 @@ func (s *scope) invoke(in invocation) (*query, operand) {
 			s.late++
 			s.mutable = true
 			s.own.configures = s.own.configures || in.name == "set_config"
-			return nil, s.apply(f, in.args...)
+			return nil, s.apply(f, logical.Each(in.args, asWritten)...)
 		}
 	}
 	if err != nil {

@@ -52,6 +52,9 @@ func (s *scope) operation(e *pg.A_Expr) operand {
 
 // operator applies an operator to two operands, or a prefix one to one.
 func (s *scope) operator(name string, args ...operand) operand {
+	if _, compares := comparisons[name]; compares && s.options.Function != nil {
+		args = logical.Each(args, s.asOID)
+	}
 	chosen := s.chooseOperator(name, s.identities(args)...)
 	if f := chosen.Of.own; f != nil && !f.ReturnsSet {
 		_, o := s.inline(s.ownCall(chosen, args))

@@ -78,7 +78,7 @@ func (s *scope) elementType(name *pg.TypeName) (value.Type, *catalog.Domain) {
 	switch element, _ := id.Element(); {
 	case id == "":
 		fail(sqlerr.UndefinedObject, "type %q does not exist", dotted(given, bare))
-	case id == "regclass" && s.mode > Live: // The stand-in's nextval takes a name.
+	case id == "regclass" && s.mode > Live: // See namingRelation.
 		return textType, nil
 	case value.Base(element).Known():
 		return logical.Must(value.LookupType(bare, mods)), nil
@@ -122,12 +122,12 @@ func (s *scope) findType(given, name string) resolve.Type {
 
 func (s *scope) typeCast(cast *pg.TypeCast) operand {
 	name, modifiers := s.apartFromModifiers(cast.GetTypeName())
-	return modified(s.castTo(name, func(to value.Type) operand {
+	return s.namingRelation(name, modified(s.castTo(name, func(to value.Type) operand {
 		if array := cast.GetArg().GetAArrayExpr(); array != nil && to.Array {
 			return s.array(array, to)
 		}
 		return s.expr(cast.GetArg())
-	}), modifiers)
+	}), modifiers))
 }
 
 // castTo is an explicit cast of a value, which may be made to suit the type.
