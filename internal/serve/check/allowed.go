@@ -32,6 +32,10 @@ func NewAllowed(path string, files []textfile.File) (*Allowed, error) {
 	if err != nil {
 		return nil, err
 	}
+	for name, query := range a.byName {
+		query.Canonical, _ = parse.Canonical(query.SQL) // What cannot be scanned fails below.
+		a.byName[name] = query
+	}
 	for _, query := range queries {
 		if err := a.add(query); err != nil {
 			return nil, fmt.Errorf("%s:%d: %w", query.Source, query.Line, err)

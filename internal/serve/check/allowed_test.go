@@ -39,3 +39,18 @@ func TestAllowedQueries(t *testing.T) {
 		}
 	}
 }
+
+func TestANamedQueryStaysTheSameHoweverItIsSpelled(t *testing.T) {
+	canonical := func(sql string) string {
+		list, err := allowedIn("-- @name jobs\n" + sql)
+		if err != nil {
+			t.Fatal(err)
+		}
+		query, _ := list.Find("anon", "@jobs")
+		return query.Canonical
+	}
+	first := canonical("SELECT id FROM jobs WHERE a = $1 AND b = $2")
+	if first != canonical("select id -- The key.\r\nfrom jobs where a=$1 and b=$2;") || first == canonical("SELECT id FROM jobs WHERE a = $2 AND b = $1") {
+		t.Errorf("%q follows the spelling, or not the meaning", first)
+	}
+}

@@ -22,6 +22,8 @@ type Query struct {
 	Name   string   `json:"name,omitempty"`
 	Roles  []string `json:"roles,omitempty"`
 	Params []string `json:"params,omitempty"`
+	// Canonical is set if it was found by its name. It stays the same when only the file's spacing, comments or case change.
+	Canonical string `json:"-"`
 }
 
 // Read gathers the statements that a command's arguments stand for. Each is a file, a directory

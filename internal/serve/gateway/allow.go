@@ -12,6 +12,8 @@ type Allow func(role, sent string) (Permit, error)
 // Permit is what a client may run.
 type Permit struct {
 	SQL string
+	// Canonical is what cursors bind in place of SQL, if the client did not spell that itself.
+	Canonical string
 	// ByRole says that another role might be refused.
 	ByRole bool
 }
@@ -20,16 +22,16 @@ type Permit struct {
 var errOtherRole = &delivery.Refusal{Message: "the allowed queries depend on the role, which has changed"}
 
 // resolve puts the SQL to run in a request, unless its query is not allowed. One that is too long is left for the limits.
-func (c *connection) resolve(request *protocol.Request) error {
+func (c *connection) resolve(request *protocol.Request) (Permit, error) {
 	config := &c.gateway.config
 	if config.Allow == nil || len(request.SQL) > config.Limits.SQLBytes {
-		return nil
+		return Permit{}, nil
 	}
 	permit, err := config.Allow(c.holder.role, request.SQL)
 	if err == nil {
 		request.SQL, c.byRole = permit.SQL, c.byRole || permit.ByRole
 	}
-	return err
+	return permit, err
 }
 
 // deny takes back and rejects a subscription whose query is not allowed.

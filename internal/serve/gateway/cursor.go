@@ -75,8 +75,8 @@ func bearerOf(who delivery.Identity) bearer {
 }
 
 // queryDigest also gives the size of the query's SQL and parameters.
-func queryDigest(request *protocol.Request) (digest, int) {
-	query := (&protocol.Request{Kind: protocol.RequestSubscribe, SQL: request.SQL, Params: request.Params}).Append(nil)
+func queryDigest(sql string, params protocol.Row) (digest, int) {
+	query := (&protocol.Request{Kind: protocol.RequestSubscribe, SQL: sql, Params: params}).Append(nil)
 	return sha256.Sum256(query), len(query)
 }
 

@@ -47,9 +47,10 @@ func (c *connection) admit(request *protocol.Request, readErr error) (admitted b
 	if errors.Is(readErr, protocol.ErrTooLong) {
 		excess = overLimit("the query is too long: the limits are %d bytes of SQL and %d of parameters, and %d parameters", limits.SQLBytes, paramBytes, protocol.MaxParams)
 	} else if err = readErr; err == nil {
-		denied = c.resolve(request)
+		var permit Permit
+		permit, denied = c.resolve(request)
 		c.mu.Lock()
-		excess, err = c.subscriptions.add(request, limits)
+		excess, err = c.subscriptions.add(request, permit, limits)
 		c.mu.Unlock()
 	}
 	if excess != nil {

@@ -64,6 +64,29 @@ func TestCursors(t *testing.T) {
 	}
 }
 
+func TestACursorOfANamedQueryOutlivesItsSpelling(t *testing.T) {
+	t.Parallel()
+	listing := func(sql, canonical string) *gt.Node {
+		return gt.Start(t, func(config *gateway.Config) {
+			config.Allow = func(string, string) (gateway.Permit, error) {
+				return gateway.Permit{SQL: sql, Canonical: canonical}, nil
+			}
+		})
+	}
+	p, session := signIn(t, listing("Q", "q"), gt.Token(t, "ann"))
+	p.subscribe(1, "@jobs")
+	session.Answer(100, "a")
+	cursor := p.expect(protocol.RecordStep).Items[0].Cursor
+	for node, want := range map[*gt.Node]delivery.Reason{listing(" q ", "q"): "", listing("R", "r"): delivery.ReasonMismatch} {
+		p := dial(t, node, nil)
+		p.send(protocol.Request{Kind: protocol.RequestHello, Token: gt.Token(t, "ann"), History: gt.History, Position: 100, Resumes: 1})
+		p.send(protocol.Request{Kind: protocol.RequestResume, ID: 1, SQL: "@jobs", Cursor: cursor})
+		if got := node.Session().Options.Resume.Reset; got != want {
+			t.Errorf("got the reason %q, want %q", got, want)
+		}
+	}
+}
+
 func TestACursorSaysThatItsResultIsStale(t *testing.T) {
 	t.Parallel()
 	node := gt.Start(t)

@@ -36,7 +36,7 @@ type subscription struct {
 
 // add records a subscription, or says which limit it is past. A resume that is past what other
 // connections share with it is sent elsewhere, so that a failover loses nothing, unless it would be too much there by itself.
-func (s *subscriptions) add(request *protocol.Request, limits *Limits) (excess *protocol.Error, err error) {
+func (s *subscriptions) add(request *protocol.Request, permit Permit, limits *Limits) (excess *protocol.Error, err error) {
 	if request.ID <= s.lastID {
 		return nil, protocol.Violation("subscription %d follows %d, and ids must rise", request.ID, s.lastID)
 	}
@@ -44,7 +44,10 @@ func (s *subscriptions) add(request *protocol.Request, limits *Limits) (excess *
 	if err := CheckSQLBytes(request.SQL, limits.SQLBytes); err != nil {
 		return overLimit("%v", err), nil
 	}
-	query, bytes := queryDigest(request)
+	query, bytes := queryDigest(request.SQL, request.Params)
+	if permit.Canonical != "" {
+		query, _ = queryDigest(permit.Canonical, request.Params)
+	}
 	switch bytes += bytesPerParam * len(request.Params); {
 	case len(s.live) >= limits.Subscriptions:
 		return overLimit("the limit is %d subscriptions a connection", limits.Subscriptions), nil

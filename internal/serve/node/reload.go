@@ -162,7 +162,7 @@ func followAllowed(ctx context.Context, metrics prometheus.Registerer, path stri
 	logging := rate.NewLimiter(refusalsLoggedPerSecond, refusalsLoggedAtOnce)
 	return func(role, sent string) (gateway.Permit, error) {
 		if query, found := list.Load().Find(role, sent); found {
-			return gateway.Permit{SQL: query.SQL, ByRole: query.Roles != nil}, nil
+			return gateway.Permit{SQL: query.SQL, Canonical: query.Canonical, ByRole: query.Roles != nil}, nil
 		}
 		if logging.Allow() {
 			text, _ := parse.Redact(sent) // Literals may be private. It is empty for what cannot be scanned.
