@@ -480,6 +480,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 
 - [app-owner-search-path-refuses-all](bug-app-owner-search-path-refuses-all.md): `setup` and `check` pass, and nodes refuse every query
 - [app-standin-custom-settings](bug-app-standin-custom-settings.md): The stand-in dropped SET FROM CURRENT, and forgot custom settings
+- [app-standin-pgbench-init](bug-app-standin-pgbench-init.md): PostgreSQL 18's `pgbench -i` failed on the stand-in
 - [app-standin-second-grant-inherits](bug-app-standin-second-grant-inherits.md): On the stand-in, a second GRANT undid INHERIT FALSE
 - [catalog-extension-view-late-reset](bug-catalog-extension-view-late-reset.md): A view that joined an extension was reset later
 - [catalog-extension-view-uncovers-table](bug-catalog-extension-view-uncovers-table.md): A view that joined an extension uncovered a table
@@ -504,15 +505,18 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [client-tenant-switch-in-outage](bug-client-tenant-switch-in-outage.md): One tenant's rows stayed under another's token
 - [client-unchanged-row-is-new-object](bug-client-unchanged-row-is-new-object.md): Unchanged rows became new objects
 - [clients-go-hung-token-blocks-set-token](bug-clients-go-hung-token-blocks-set-token.md): A hung `RefreshToken` kept the Go client offline
+- [clients-keep-previous-crosses-tenants](bug-clients-keep-previous-crosses-tenants.md): `keepPrevious` kept one tenant's rows under another's token
 - [clients-kysely-hook-shows-half-transaction](bug-clients-kysely-hook-shows-half-transaction.md): A hook of Kysely showed half a transaction
 - [clients-kysely-pages-repeat-rows](bug-clients-kysely-pages-repeat-rows.md): An endless list of Kysely repeated a row
 - [clients-kysely-schema-cannot-resume](bug-clients-kysely-schema-cannot-resume.md): A query with `withSchema` could not use rows at hand
 - [clients-late-token-resets-worker](bug-clients-late-token-resets-worker.md): A late token made a worker miss transactions
 - [clients-mapwith-keeps-old-values](bug-clients-mapwith-keeps-old-values.md): An inline `mapWith` that read a store kept its old values
 - [clients-migration-forgets-closed-queries](bug-clients-migration-forgets-closed-queries.md): A migration took closed queries out of the store for good
-- [clients-orm-parameter-differs-from-pg](bug-clients-orm-parameter-differs-from-pg.md): A parameter with `toPostgres` found other rows than under `pg`
+- [clients-old-tab-restores-revoked-row](bug-clients-old-tab-restores-revoked-row.md): A disconnected tab that closed a query brought a revoked row back
+- [clients-orm-parameter-differs-from-pg](bug-clients-orm-parameter-differs-from-pg.md): Some parameters found other rows than under `pg`
 - [clients-patch-hits-other-query](bug-clients-patch-hits-other-query.md): A patch reached a select that it did not name
 - [clients-plain-refresh-drops-patches](bug-clients-plain-refresh-drops-patches.md): A plain refresh dropped all patches
+- [clients-respaced-named-query-resets](bug-clients-respaced-named-query-resets.md): A new line break in a named query made a worker miss transactions
 - [design-function-column-shows-in-error](bug-design-function-column-shows-in-error.md): An error revealed what a definer's result masks
 - [design-generated-column-shows-in-error](bug-design-generated-column-shows-in-error.md): An error revealed the column behind a generated one
 - [disk-batched-load-passes-memory](bug-disk-batched-load-passes-memory.md): A load in small transactions ended the node
@@ -534,6 +538,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [fence-first-copy-stale-function](bug-fence-first-copy-stale-function.md): A function that was replaced during the first copy kept its old body
 - [fence-stale-function-body](bug-fence-stale-function-body.md): A replaced function kept its old body
 - [fence-write-passes-ending-policy](bug-fence-write-passes-ending-policy.md): A write passed a migration that was logged and had not ended
+- [flaky-pebble-heap](bug-flaky-pebble-heap.md): A test of memory failed in half of all runs
 - [gate-check-ignores-annotations](bug-gate-check-ignores-annotations.md): `check` ignored roles and names
 - [gate-column-names-fill-memory](bug-gate-column-names-fill-memory.md): Headings of empty results filled a node
 - [gate-comment-inside-keywords](bug-gate-comment-inside-keywords.md): A comment inside `NOT IN` was a syntax error
@@ -643,16 +648,16 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [refix-definer-loop-keeps-masked-rows](bug-refix-definer-loop-keeps-masked-rows.md): A definer's loop kept a masked value on show
 - [refix-guess-crosses-tenants](bug-refix-guess-crosses-tenants.md): A guess passed to the next tenant after an outage
 - [refix-index-budget-refuses-join](bug-refix-index-budget-refuses-join.md): A narrow table's fifth automatic index was refused
-- [refix-large-result-erases-offline-screens](bug-refix-large-result-erases-offline-screens.md): One large result erased all queries that were kept for offline use
-- [refix-list-comments](bug-refix-list-comments.md): Prose in a list of queries was taken for a retired query
+- [refix-large-result-erases-offline-screens](bug-refix-large-result-erases-offline-screens.md): One large result erased all closed queries
+- [refix-list-comments](bug-refix-list-comments.md): Prose passed for a query that was commented out
 - [refix-new-tables-taken-for-left-out](bug-refix-new-tables-taken-for-left-out.md): Everyday new tables are taken for left-out ones
 - [refix-old-preload-hides-converted-rows](bug-refix-old-preload-hides-converted-rows.md): An old preload hid later rows that a hook had converted
 - [refix-open-migration-resets-everyone](bug-refix-open-migration-resets-everyone.md): An open migration reset everyone
 - [refix-partitions-times-list-kill-node](bug-refix-partitions-times-list-kill-node.md): A list of keys over many partitions ended the node
 - [refix-refresh-hides-guess](bug-refix-refresh-hides-guess.md): A write just after a refresh showed no patch
-- [refix-remounted-hook-loses-guess](bug-refix-remounted-hook-loses-guess.md): A component that mounts during a write lacks its patch
+- [refix-remounted-hook-loses-guess](bug-refix-remounted-hook-loses-guess.md): A hook that mounted during a write lacked its patch
 - [refix-rewrites-multiply-disk](bug-refix-rewrites-multiply-disk.md): Each rewrite left a copy of its table on the disk
-- [refix-settled-swap-repeats-row](bug-refix-settled-swap-repeats-row.md): Two overlapping optimistic reorders showed a row twice
+- [refix-settled-swap-repeats-row](bug-refix-settled-swap-repeats-row.md): A settled patch that sorts repeated a row
 - [refix-sort-passes-refuse-query](bug-refix-sort-passes-refuse-query.md): A sort with a long list of keys was refused
 - [refix-views-and-definers-lose-probes](bug-refix-views-and-definers-lose-probes.md): Narrow queries of some views and definers read the whole table
 - [refix-watch-holds-standby-shutdown](bug-refix-watch-holds-standby-shutdown.md): The reader keeps a listed standby from a smart shutdown

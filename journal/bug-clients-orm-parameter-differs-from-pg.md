@@ -1,11 +1,15 @@
-# A parameter with `toPostgres` found other rows than under `pg`
+# Some parameters found other rows than under `pg`
 
-**How it showed.** A query of Kysely was live with no rows. Found by a tester of the clients (a model).
+**Found by** a tester (a model) of the clients.
 
-**Cause.** The client did not know that hook, and sent `{}`.
+**How it showed.** A query of Kysely was live with no rows, for an object with `toPostgres`, and for a `Buffer` that it compared with a text.
 
-**Fix.** It calls it. A `Buffer` that is compared with a text still differs: `pg` sends it in binary, and this protocol's parameters are text. The manual lists that.
+**Cause.** The client did not know that hook, and sent `{}`. `pg` sends a `Buffer` in binary, where this protocol's parameters are text, so it went as hex.
 
-**Cost.** None.
+**Fix.** The client calls the hook. Bytes that spell a text go as that text, which `bytea` reads as the same bytes.
 
-**Test.** "a parameter may print itself…" in `clients/js/test/sql.test.ts`.
+**Cost.** Saved rows and cursors of a query with such a `Buffer` no longer match it.
+
+**What is left.** With a backslash, no spelling means the same to both types, and the client does not know the type. Those bytes, and U+FFFD, still go as hex.
+
+**Test.** "a parameter may print itself…" and "a Buffer of a library's query…" in `clients/js/test/sql.test.ts`. "known bug…" in `conversions.test.tsx` shows the rest.

@@ -1,9 +1,11 @@
-# A component that mounts during a write lacks its patch
+# A hook that mounted during a write lacked its patch
 
-**Found by** a tester (a model) of the client's fixes. **It is open,** and no fix was tried.
+**How it showed.** After a colleague's commit, it showed a row that the other hooks had removed. Found by a tester of the fixes (a model).
 
-**How it shows.** It has a row that other components of the same query have optimistically removed, until the write settles.
+**Cause.** Since [the double count](bug-known-39.md) was fixed, it had no rows from before the write.
 
-**Likely cause.** Since [known-39](bug-known-39.md), a query that first loads during `mutate` is not patched.
+**Fix.** A patch remembers the rows that it first met for each query, and a later hook counts from those.
 
-**Test.** Its script in `e2e/open`.
+**Cost.** Those rows have the first hook's conversions.
+
+**Test.** "a hook that mounts during a write…" in `clients/js/test/mutate.test.tsx`.

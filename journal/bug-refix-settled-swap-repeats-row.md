@@ -1,11 +1,13 @@
-# Two overlapping optimistic reorders showed a row twice
+# A settled patch that sorts repeated a row
 
-**Found by** a tester (a model) of the client's fixes. **It is partly open.**
+**How it showed.** Two clicks on "move up" gave a list with one row twice. Found by a tester of the fixes (a model).
 
-**Cause.** `mendGuesses` paired the rows that a settled patch took with those that it gave by their order, which a sort breaks.
+**Cause.** The fix of [settled patches](bug-report-settled-patch-stays.md) paired rows by their order.
 
-**Fix.** It runs the patch on each guessed row by itself. No row is then repeated or lost, and the values are right.
+**Fix.** A patch that would change nothing in the real rows applies whole. Any other is run on each guessed row by itself.
 
-**What is left.** The list is not sorted again, so its order is wrong until the earlier write settles.
+**Cost.** In the second case, the order is the earlier guess's until that settles.
 
-**Test.** Its script in `e2e/open`.
+**Wrong turns.** Running it row by row in both cases mended the rows and not their order.
+
+**Test.** "a settled patch that sorts…" in `clients/js/test/mutate.test.tsx`.

@@ -2,11 +2,6 @@
 
 [The README](../README.md#known-issues) lists the open bugs. This has the rest.
 
-## First
-
-`TestAReadHoldsLittleOfWhatItPasses`, in `internal/tables/store`, failed one full run and passed the one before. Two reads grew the heap by 9 and 13 MiB, more than they told of.
-Its case "wide rows side by side" ran first then, and took 270 s, where the whole test had taken 83. The cause is not known. The test measures the whole process's heap, so work in the background may count.
-
 ## Not built
 
 - The catalog's design: one table of all of PostgreSQL's catalogs, a doubt that narrows only by proof, and its generated test. Fixes of needless resets wait for that test.

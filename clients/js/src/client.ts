@@ -172,6 +172,7 @@ export class Client {
         shape,
         params: exact ? JSON.stringify(params) : undefined,
         change: change as Patch["change"],
+        met: new Map(),
         write,
       });
     };

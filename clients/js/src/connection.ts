@@ -52,7 +52,6 @@ export class Connection {
     this.nodes = new Nodes([options.url ?? []].flat());
     this.tokens = new Tokens(options.token, (token) => {
       this.send(refresh(token));
-      // From when a token is set until it is accepted, the user may become another one.
       owner.results.onOutdated?.();
       this.takeClaims(claimsOf(token));
     });
@@ -163,7 +162,6 @@ export class Connection {
       accepted: (lifetimeMs) => {
         tokens.accepted(lifetimeMs);
         owner.results.accept(claimsOf(tokens.judged));
-        owner.results.onOutdated?.();
       },
       ended: (ending) => this.ended(node, ending),
     });

@@ -9,6 +9,16 @@ function parseBuffer(text: string): Uint8Array {
   return Buffer ? Buffer.from(text.slice(2), "hex") : parseBytes(text);
 }
 
+/**
+ * The driver sends a Buffer's bytes, which then count as a text or as a `bytea`. Parameters are text here, and bytes
+ * that spell one without a backslash mean the same as either.
+ */
+export function driverParameter(value: unknown): unknown {
+  if (!(value instanceof Uint8Array)) return value;
+  const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(value);
+  return ["\\", "\0", "\ufffd"].some((special) => text.includes(special)) ? value : text;
+}
+
 /** Reads numbers between brackets and commas, and names them in order. */
 const shape =
   (...names: string[]) =>

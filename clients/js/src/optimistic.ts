@@ -34,6 +34,8 @@ export interface Patch {
   /** As JSON. Without them it is for any. */
   readonly params: string | undefined;
   readonly change: RowPatch<unknown>;
+  /** The rows that it first met, by the key of their query, for a hook or subscription that comes later. */
+  readonly met: Map<string, Rows>;
   readonly write: { origin: Origin; outcome?: "arrived" | "failed" };
 }
 
@@ -47,6 +49,9 @@ export function unsettled(patches: readonly Patch[]): Patch[] {
 }
 
 type Rows = readonly unknown[];
+
+const sameValues = (row: unknown, other: unknown): boolean =>
+  Object.entries(Object(row)).every(([key, value]) => Object.is(value, Object(other)[key]));
 
 /**
  * Applies the patch of a write that the real rows hold already. It may only undo what earlier guesses did to that
@@ -62,6 +67,8 @@ function mendGuesses(real: Rows, guessed: Rows, change: (rows: Rows) => Rows): R
     return wasHidden || gone.length + come.length === 0 ? patched : guessed;
   }
   if (!gone.some((row) => isReal.has(row)) || (come.length > 0 && come.length !== gone.length)) return patched;
+  const again = change(real);
+  if (again.length === real.length && again.every((row, i) => sameValues(row, real[i]))) return patched;
   // The patch may sort, so only a run on one row tells what becomes of that row.
   return guessed.flatMap((row) => (isReal.has(row) || stays.has(row) ? [row] : change([row]).slice(0, 1)));
 }
@@ -76,14 +83,15 @@ export class Overlay {
 
   /** It gives the same object until the result or its own patches change. A patch that throws is its error meanwhile. */
   show<R extends Result<unknown>>(result: R, all: readonly Patch[]): R {
-    const { sql, params, shape } = this.query;
+    const { sql, params, shape, key } = this.query;
     const origin = origins.get(result.rows);
     // A patch starts only on its writer's rows from before the write. Later ones may hold the write already.
     const fits = (patch: Patch) =>
       patch.sql === sql &&
       patch.shape === shape &&
       (!patch.params || patch.params === JSON.stringify(params)) &&
-      (this.#before.has(patch) || (!!origin && mayShow(patch.write.origin, origin.claims, origin)));
+      (this.#before.has(patch) ||
+        (!!origin && mayShow(patch.write.origin, origin.claims, patch.met.has(key) ? undefined : origin)));
     const own = unsettled(all.filter(fits));
     const arrived = own.filter(({ write }) => write.outcome).length;
     if (own.length === 0 || result.state === "loading" || result.error) {
@@ -108,7 +116,7 @@ export class Overlay {
   }
 
   #apply(real: readonly unknown[], patches: Patch[]): readonly unknown[] {
-    const { params } = this.query;
+    const { params, key } = this.query;
     // Later patches met rows with a failed write in them.
     let without: readonly unknown[] | undefined;
     for (const [patch, before] of this.#before) {
@@ -116,12 +124,15 @@ export class Overlay {
         without ??= before;
       } else if (without) {
         this.#before.set(patch, without);
+        patch.met.set(key, without);
         without = patch.change(without, without, params);
       }
       if (!patches.includes(patch)) this.#before.delete(patch);
     }
     return patches.reduce((rows, patch) => {
-      if (!this.#before.has(patch)) this.#before.set(patch, rows);
+      if (!patch.met.has(key)) patch.met.set(key, rows);
+      const early = mayShow(patch.write.origin, patch.write.origin.claims, origins.get(real));
+      if (!this.#before.has(patch)) this.#before.set(patch, early ? rows : patch.met.get(key)!);
       const change = (from: readonly unknown[]) => patch.change(from, this.#before.get(patch)!, params);
       return patch.write.outcome ? mendGuesses(real, rows, change) : change(rows);
     }, real);

@@ -1,7 +1,7 @@
 // One form for the kinds of query that a client takes.
 
 import type { Cell } from "./bytes.js";
-import { kyselyParsers } from "./driver.js";
+import { driverParameter, kyselyParsers } from "./driver.js";
 import { type DrizzleQuery, drizzleParsers, drizzleRows, type Maker, type Shaper } from "./drizzle.js";
 import { compileKysely, type KyselyInstance, type KyselyQuery } from "./kysely.js";
 import type { Column } from "./records.js";
@@ -57,7 +57,7 @@ export function compile(query: Query, { kysely }: RowOptions = {}, forHook?: boo
   if (given.toSQL) {
     const statement = given.toSQL(); // This is also when a subquery gets its decoder.
     const { variant, shaper, maker } = drizzleRows(query as DrizzleQuery, forHook);
-    return { ...compiled(statement, variant, (columns) => shaped(columns, shaper), printDriverDate), maker };
+    return { ...compiled(statement, variant, (columns) => shaped(columns, shaper), true), maker };
   }
   if (given.compile) {
     const { statement, variant, mappers, mapRow, check } = compileKysely(query as KyselyQuery, kysely);
@@ -75,7 +75,7 @@ export function compile(query: Query, { kysely }: RowOptions = {}, forHook?: boo
         return maker ? [() => makeRow(cells)] : mapRow(makeRow(cells));
       };
     };
-    return { ...compiled(statement, variant, rowMaker, printDriverDate), maker };
+    return { ...compiled(statement, variant, rowMaker, true), maker };
   }
   if (typeof given.sql !== "string") {
     throw new TypeError("not a query: want sql`SELECT …`, { sql, params }, or a select of Drizzle or Kysely");
@@ -84,12 +84,13 @@ export function compile(query: Query, { kysely }: RowOptions = {}, forHook?: boo
 }
 
 function compiled(
-  { sql, params = [] }: TextQuery,
+  { sql, params: given = [] }: TextQuery,
   variant: unknown,
   rowMaker: Compiled["rowMaker"],
-  printDate?: (date: Date) => string,
+  asDriver?: boolean,
 ): Compiled {
-  const cells = Array.from(params, (parameter) => toCell(parameter, printDate));
+  const params = asDriver ? given.map(driverParameter) : given;
+  const cells = Array.from(params, (parameter) => toCell(parameter, asDriver ? printDriverDate : undefined));
   const portableParams = () => Array.from(params, (parameter) => toCell(parameter));
   const shape = JSON.stringify(variant);
   return { sql, params: cells, key: JSON.stringify([sql, cells]) + shape, shape, rowMaker, portableParams };

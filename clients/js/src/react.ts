@@ -83,7 +83,7 @@ function useStore<T>(watch: (changed: () => void) => () => void, read: () => T, 
 /** The last result that was not loading. `left` is set once the hook has gone on to another query. */
 interface Last<R> {
   views: Views;
-  era: number;
+  era: symbol;
   key: string;
   result: R;
   left?: boolean;
@@ -91,16 +91,16 @@ interface Last<R> {
 
 /** Rows are kept only across a change of the query, and never for a user who may not see them. */
 function usePrevious<R extends Result<unknown>>(views: Views, key: string, result: R, keep: boolean | undefined): R {
-  const era = useStore(views.watchShared, () => (keep ? views.era : 0));
+  const era = useStore(views.watchShared, () => (keep ? views.era : undefined));
   const last = useRef<Last<R>>(undefined);
   const { current } = last;
-  const holds = keep && current?.views === views && current.era === era && (current.left || current.key !== key);
+  const holds = current?.views === views && current.era === era && (current.left || current.key !== key);
   const previous = holds && result.state === "loading" ? current.result : undefined;
   useEffect(() => {
-    if (keep && result.state !== "loading") last.current = { views, era, key, result };
+    if (era && result.state !== "loading") last.current = { views, era, key, result };
     else if (previous && last.current) last.current.left = true;
     else last.current = undefined;
-  }, [views, era, key, result, previous, keep]);
+  }, [views, era, key, result, previous]);
   return useMemo(
     () => (previous ? { ...result, rows: previous.rows, columns: previous.columns } : result),
     [result, previous],

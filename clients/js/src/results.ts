@@ -166,13 +166,12 @@ export class Results implements Registry {
       for (const { held } of this.all) if (held) held.origin.claims = this.owner;
     }
     this.keeper?.advanced(record);
-    const otherClaims = changes.some(({ reason }) => reason === "claims");
     // Under other claims a patch stays only while no result is replaced. Nobody may have looked at it in between.
     const patchCount = this.patches.length;
     if (patchCount > 0 && items.some(({ kind }) => kind === "reset")) {
       this.patches = this.patches.filter(({ write }) => mayShow(write.origin, this.accepted));
     }
-    if (record.history !== before.history || otherClaims) this.onOutdated?.();
+    if (record.history !== before.history) this.onOutdated?.();
     if (record.kind === "step" && changes.length > 0) {
       this.announce(changes, record);
     } else if (record.position !== before.position || record.history !== before.history) {

@@ -45,8 +45,11 @@ export class Views {
   #timer: Timer | undefined;
   #touched = false;
   #started = -Infinity;
-  /** Rises, together with the results, whenever rows from before may be another user's or another history's. */
-  era = 0;
+  /**
+   * Changes, together with the results, whenever rows from before may be another user's or another history's. There is
+   * none while the rows on show are not known to be the latest token's.
+   */
+  era: symbol | undefined;
   /** @internal They are published with the results, so that none goes before its write is on show. */
   patches: readonly Patch[] = [];
   #outdated = false;
@@ -187,12 +190,11 @@ export class Views {
       view.since = this.#started;
       view.crowded &&= result.state === "loading";
     }
-    const outdated = this.#outdated;
+    const { era, patches } = this;
+    this.era = this.client.results.owned ? (!this.#outdated && era) || Symbol() : undefined;
     this.#outdated = false;
-    if (outdated) this.era++;
-    const { patches } = this;
     this.patches = this.client.results.patches;
     for (const view of changed) view.listeners.emit();
-    if (outdated || patches !== this.patches) this.#listeners.emit();
+    if (era !== this.era || patches !== this.patches) this.#listeners.emit();
   }
 }

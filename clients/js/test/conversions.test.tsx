@@ -498,10 +498,10 @@ test("an effect that loops on rows which cannot be compared ends with the remedy
   assert.match(app.page.textContent, /useCallback/);
 });
 
-test("known bug clients-orm-parameter-differs-from-pg: a Buffer is sent as bytea, also where pg's is read as text", () => {
+test("known bug clients-orm-parameter-differs-from-pg: a Buffer with a backslash counts only as bytea", () => {
   const query = kysely
     .selectFrom("jobs")
     .selectAll()
-    .where("id", "=", Buffer.from("a") as never);
-  assert.deepEqual(compile(query, { kysely }).params, ["\\x61"], "it no longer shows: take it out of the known issues");
+    .where("id", "=", Buffer.from("\\") as never);
+  assert.deepEqual(compile(query, { kysely }).params, ["\\x5c"], "it no longer shows: take it out of the known issues");
 });

@@ -5,7 +5,7 @@ import { integer, pgTable, QueryBuilder } from "drizzle-orm/pg-core";
 import { type Client, type Mutation, sql } from "../src/index.js";
 import { type Page, useLivePages, useLiveQuery } from "../src/react.js";
 import { end, fakeWorld, insert, move, reset, tokenOf } from "./fake.js";
-import { type Job, mount, twoLists } from "./page.js";
+import { type Job, List, mount, twoLists } from "./page.js";
 
 const list = (status: string) => sql<Job>`SELECT id, title FROM jobs WHERE status = ${status}`;
 
@@ -222,7 +222,7 @@ test("a settled patch that sorts repeats no row while an earlier write lasts", a
   node.step(reset(open, ["1", "c"], ["2", "d"]));
   await swap.done;
   await world.pass(40);
-  assert.equal([...app.page.textContent.slice(5, 7)].sort().join(""), "cd");
+  assert.equal(app.page.textContent, "live[cd]live[]");
 });
 
 test("a write amid a refresh shows at once, and until the node replaces the rows", async (t) => {
@@ -234,4 +234,13 @@ test("a write amid a refresh shows at once, and until the node replaces the rows
   node.step(move(node.ids[0]!, 0, 0, "X"));
   node.step(reset(node.ids[0]!, ["1", "other"]));
   assert.deepEqual(seen, ["II", "other"]);
+});
+
+test("a hook that mounts during a write counts from the same rows as the others", async (t) => {
+  const { world, client, app, node, open } = await twoLists(t);
+  begin(client, ({ patch }) => patch(list("open"), (_, [job]) => [{ id: 1n, title: `${job!.title}+` }]));
+  node.step(move(open, 0, 0, "x"));
+  await world.pass(40);
+  app.render(["a", "new"].map((key) => <List key={key} status="open" />));
+  assert.equal(app.page.textContent, "live[a+]live[a+]");
 });

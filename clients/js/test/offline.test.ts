@@ -328,26 +328,30 @@ test("a tab whose rows have not changed replaces what a closed tab saved", async
   assert.deepEqual([has("revoked"), has("boiler")], [false, true]);
 });
 
-test("a tab that has heard no node lately leaves another's save alone when it closes", async (t) => {
-  const { launch, connect, pass, has } = await device(t);
-  const idle = await launch();
-  const first = await connect();
-  first.step();
-  await pass(1100);
-  first.step();
-  idle.client.disconnect();
-  await pass(1500);
-  const { client } = await launch();
-  client.subscribe(sql`SELECT id, title FROM news`);
-  const node = await connect();
-  node.step(reset(node.ids.at(-1)!, ["1", "newest"]));
-  client.close();
-  await pass(10);
-  assert.ok(has("newest"));
-  idle.client.close();
-  await pass(10);
-  assert.ok(has("newest"), "the older rows are back");
-});
+for (const closesQuery of [false, true]) {
+  test(`a tab that has heard no node lately leaves another's save alone: ${closesQuery}`, async (t) => {
+    const { launch, connect, pass, has } = await device(t);
+    const idle = await launch();
+    const first = await connect();
+    first.step();
+    await pass(1100);
+    first.step();
+    idle.client.disconnect();
+    await pass(1500);
+    const { client } = await launch();
+    client.subscribe(sql`SELECT id, title FROM news`);
+    const node = await connect();
+    node.step(reset(node.ids.at(-1)!, ["1", "newest"]));
+    node.step();
+    client.close();
+    await pass(10);
+    assert.ok(has("newest"));
+    if (closesQuery) idle.client.results.all[0]!.close();
+    idle.client.close();
+    await pass(10);
+    assert.ok(has("newest"), "the older rows are back");
+  });
+}
 
 test("the last save waits for no read, since a page that is being left gets no answer", async (t) => {
   const { launch, connect, pass, has, tab, disk } = await device(t);

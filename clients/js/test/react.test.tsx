@@ -5,7 +5,7 @@ import { createRoot } from "react-dom/client";
 import { renderToString } from "react-dom/server";
 import { type FanlightError, sql } from "../src/index.js";
 import { FanlightProvider, useLivePages, useLiveQuery } from "../src/react.js";
-import { end, fakeWorld, insert, move, reset } from "./fake.js";
+import { end, fakeWorld, insert, move, reset, tokenOf } from "./fake.js";
 import { both, type Job, List, mount, renders, twoLists, window } from "./page.js";
 
 test("one transaction is one render of all hooks, and only changed rows render", async (t) => {
@@ -328,7 +328,7 @@ test("keepPrevious shows the last query's rows while the next loads, but never a
 /** Shows ann's row under keepPrevious. */
 async function keptList(t: TestContext) {
   const world = fakeWorld(t);
-  const client = world.client({ token: "ann" });
+  const client = world.client({ token: tokenOf("ann") });
   const { page, render } = mount(t, client);
   const show = (status: string) => render(<List status={status} keepPrevious />);
   show("open");
@@ -349,14 +349,14 @@ test("keepPrevious drops the rows of a former query when the token changes", asy
   const { world, client, page, show } = await keptList(t);
   show("done");
   assert.equal(page.textContent, "loading[ann's]");
-  client.setToken("bob");
+  client.setToken(tokenOf("bob"));
   await world.pass(100);
   assert.equal(page.textContent, "loading[]");
 });
 
 test("keepPrevious drops rows that it kept before a node accepted the token", async (t) => {
   const { world, client, page, show, node } = await keptList(t);
-  client.setToken("bob");
+  client.setToken(tokenOf("bob"));
   await world.pass(100);
   show("done");
   node.acceptToken();
@@ -364,9 +364,18 @@ test("keepPrevious drops rows that it kept before a node accepted the token", as
   assert.equal(page.textContent, "loading[]");
 });
 
+test("keepPrevious keeps no rows of the token before, though the node never answers", async (t) => {
+  const { world, client, page, show } = await keptList(t);
+  client.setToken(tokenOf("ann", { tenant: "globex" }));
+  await world.pass(200);
+  show("done");
+  await world.pass(12_000);
+  assert.equal(page.textContent, "loading[]");
+});
+
 test("keepPrevious keeps rows through several changes of the query, also after a refresh", async (t) => {
   const { world, client, page, show, node } = await keptList(t);
-  client.setToken("ann again");
+  client.setToken(tokenOf("ann", { iat: 2 }));
   node.acceptToken();
   await world.pass(100);
   for (const status of ["done", "late", "open"]) {

@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { sql as drizzle } from "drizzle-orm";
+import { QueryBuilder } from "drizzle-orm/pg-core";
 import { identifier, sql } from "../src/index.js";
 import { compile } from "../src/query.js";
 import { defaultParsers, parserFor } from "../src/values.js";
@@ -68,4 +70,12 @@ test("text forms at the edges", () => {
 test("a parameter may print itself by the hook of pg", () => {
   const pump = { toPostgres: () => "pump" };
   assert.deepEqual(compile(sql`${pump} ${[pump]}`).params, ["pump", '{"pump"}']);
+});
+
+test("a Buffer of a library's query goes as what both a text and a bytea read alike", () => {
+  const sent = (bytes: string) => {
+    const query = new QueryBuilder().select({ one: drizzle`${Buffer.from(bytes, "latin1")}` }).from(drizzle`t`);
+    return compile(query).params[0];
+  };
+  assert.deepEqual(["pump", "\xc3\xa9", "\xe9", "\\", "\0"].map(sent), ["pump", "é", "\\xe9", "\\x5c", "\\x00"]);
 });

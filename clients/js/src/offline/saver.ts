@@ -83,6 +83,7 @@ export class Saver {
 
   /** A save that may be the `last` has no time to look whether the store still has this tab's rows. */
   #save(last: boolean): void {
+    const due = !!this.#timer;
     this.#rest();
     if (!this.results.owned || !this.#begun) return;
     const started = performance.now();
@@ -101,7 +102,7 @@ export class Saver {
     const mayReplace = started - this.#heardAt <= saveEveryMs;
     const written =
       changed || (last && mayReplace)
-        ? this.shelf.save({ claims, place, results: distinct.map(resultOf) })
+        ? this.shelf.save({ claims, place, results: distinct.map(resultOf) }, mayReplace || (last && due))
         : this.shelf.advance(claims, place).then((stands) => {
             if (stands || !mayReplace) return;
             this.forget();

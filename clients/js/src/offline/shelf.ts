@@ -1,6 +1,7 @@
 import type { Cell } from "../bytes.js";
 import type { Claims } from "../claims.js";
 import { crc32 } from "../hash.js";
+import { mayShow } from "../origin.js";
 import { ownerOf, userOf } from "../owner.js";
 import type { Column, Place } from "../records.js";
 import type { Statement } from "../requests.js";
@@ -101,8 +102,11 @@ export class Shelf {
     });
   }
 
-  /** It reads the snapshot before it returns. If that cannot be saved the earlier one goes, since it may hold revoked rows. */
-  async save({ claims, place, results }: Snapshot): Promise<void> {
+  /**
+   * It reads the snapshot before it returns. If that cannot be saved the earlier one goes, since it may hold revoked rows.
+   * Unless it is `news`, it first looks at what other tabs have done.
+   */
+  async save({ claims, place, results }: Snapshot, news: boolean): Promise<void> {
     const owner = ownerOf(claims);
     if (!owner) return;
     this.#used.add(owner);
@@ -118,9 +122,10 @@ export class Shelf {
         this.#setPlace(claims, place),
       ]);
     };
-    const atOnce = this.#era && this.store.peek?.(`${this.#prefix}era`) === this.#era ? put() : undefined;
+    const atOnce = news && this.#era && this.store.peek?.(`${this.#prefix}era`) === this.#era ? put() : undefined;
     atOnce?.catch(() => {}); // It is awaited in its turn.
     await this.#write(owner, !!atOnce, async () => {
+      if (!news && (await this.#isOvertaken(claims, place))) return;
       await (atOnce ?? put());
       await this.#evict(owner);
     });
@@ -158,6 +163,13 @@ export class Shelf {
       await this.store.setItem(`${this.#prefix}era`, `${Date.now()} ${Math.random()}`);
       await this.#eraseAll();
     });
+  }
+
+  /** Whether another tab has erased this one's rows, or saved some that may be later. */
+  async #isOvertaken(claims: Claims, place: Place): Promise<boolean> {
+    const saved = await this.#getPlace(ownerOf(claims));
+    if (saved?.checksum === this.#checksum) return false;
+    return !saved || !mayShow({ ...place, claims }, claims, { ...parsePlace(saved.place), claims });
   }
 
   #inTurn<T>(work: () => Promise<T>): Promise<T> {
