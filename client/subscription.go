@@ -27,8 +27,6 @@ type Subscription struct {
 	retry   *time.Timer   // set while a refusal is waited out
 	// lastStep is the number of the last step that named the subscription.
 	lastStep uint64
-	// lostAfter is set if the history ended before the query's After.
-	lostAfter bool
 }
 
 // Subscribe starts a subscription. Its first result, or its error, arrives later.
@@ -117,7 +115,7 @@ func (s *Subscription) subscribe() {
 	c.lastID++
 	s.id, c.subscriptions[c.lastID] = c.lastID, s
 	request := &protocol.Request{Kind: protocol.RequestSubscribe, ID: s.id, SQL: s.query.SQL, Params: s.query.Params}
-	if s.history == 0 && !s.lostAfter { // A result has passed After, which another history may never reach.
+	if s.history == 0 && c.leftHistory.IsZero() { // Another history may never reach After.
 		request.Position = s.query.After
 	}
 	c.send(request)

@@ -116,7 +116,7 @@ func (c *Client) leaveHistory() {
 		if s.history != 0 || s.query.After <= c.position {
 			continue
 		}
-		if s.lostAfter = true; s.retry == nil {
+		if s.retry == nil {
 			c.send(&protocol.Request{Kind: protocol.RequestUnsubscribe, ID: id})
 			s.subscribe()
 		}

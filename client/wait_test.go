@@ -62,6 +62,12 @@ func TestNothingWaitsForAPositionThatANewHistoryLacks(t *testing.T) {
 			t.Fatalf("it still asks for a result after %s", asked.After)
 		}
 	}
+	c.Subscribe(client.Query{SQL: "later", After: 500})
+	for asked := (delivery.Subscription{}); asked.SQL != "later"; {
+		if asked, _ = gt.Expect[any](session).(delivery.Subscription); asked.After != 0 {
+			t.Fatalf("a later query asks for a result after %s", asked.After)
+		}
+	}
 	waited := make(chan error, 2)
 	go func() { waited <- c.WaitFor(t.Context(), 500) }()
 	go func() { waited <- c.Reach(t.Context(), 500) }()

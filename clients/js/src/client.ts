@@ -182,6 +182,7 @@ export class Client {
       await this.waitFor(await run());
       write.outcome = "arrived";
     } finally {
+      if (!write.outcome && patches.length > 0) results.onOutdated?.();
       write.outcome ??= "failed";
       results.setPatches(unsettled(results.patches));
     }

@@ -77,12 +77,15 @@ export class Pages {
   readonly watch = (changed: () => void): (() => void) => {
     this.#changed = changed;
     this.#shown = this.#open(this.#shown?.cuts ?? []);
+    // A list starts uncut, so that is what a later run looks for among the saved rows.
+    const uncut = this.views.saves ? this.#open([]) : undefined;
     this.#update();
     return () => {
       this.#changed = undefined;
       this.#shown?.stop();
       this.#next?.stop();
       this.#next = undefined;
+      uncut?.stop();
     };
   };
 

@@ -42,7 +42,7 @@ export class Results implements Registry {
   private lastID = 0;
   /** @internal Set if the client has a `storage`. */
   keeper: Keeper | undefined;
-  /** Hears that rows which are no longer kept current may be another user's, or another history's. */
+  /** Hears that rows which are no longer kept current may be another user's, another history's or a failed write's. */
   onOutdated: (() => void) | undefined;
   /** @internal Those of the writes under way, oldest first. */
   patches: readonly Patch[] = [];
@@ -94,7 +94,8 @@ export class Results implements Registry {
     this.byID.delete(subscription.id);
     subscription.id = ++this.lastID;
     this.byID.set(subscription.id, subscription);
-    this.pacer.open(subscription.id, requests.subscribe(subscription.id, subscription.query, subscription.after));
+    const after = this.sawHistoryEnd ? 0n : subscription.after;
+    this.pacer.open(subscription.id, requests.subscribe(subscription.id, subscription.query, after));
   }
 
   remove({ id }: LiveQuery): void {
@@ -105,7 +106,7 @@ export class Results implements Registry {
 
   /** Whether every result is at or past a position. */
   reached(position: bigint): boolean {
-    return position <= this.place.position && !this.all.some((subscription) => subscription.lacks(position));
+    return position <= this.place.position && !this.all.some((one) => one.watched && one.lacks(position));
   }
 
   notifyAll(): void {
@@ -196,7 +197,6 @@ export class Results implements Registry {
   private leaveHistory(): void {
     this.sawHistoryEnd = true;
     for (const subscription of this.all.filter(({ after }) => after > this.place.position)) {
-      subscription.after = 0n;
       this.remove(subscription);
       subscription.restart();
     }

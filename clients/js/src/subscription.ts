@@ -71,6 +71,8 @@ export interface Registry {
 /** @internal The client's side of a subscription. Its listeners hear nothing until `notify`. */
 export class LiveQuery implements Subscription<unknown> {
   id = 0;
+  /** Whether the application has it. */
+  readonly watched: boolean = true;
   held: HeldRows | undefined;
   /** Set while a refusal is waited out. */
   retry: Timer | undefined;

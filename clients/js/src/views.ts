@@ -46,8 +46,8 @@ export class Views {
   #touched = false;
   #started = -Infinity;
   /**
-   * Changes, together with the results, whenever rows from before may be another user's or another history's. There is
-   * none while the rows on show are not known to be the latest token's.
+   * Changes, together with the results, whenever rows from before may be another user's, another history's or a failed
+   * write's. There is none while the rows on show are not known to be the latest token's.
    */
   era: symbol | undefined;
   /** @internal They are published with the results, so that none goes before its write is on show. */
@@ -68,6 +68,11 @@ export class Views {
 
   /** Hears of a change of `era` or `patches`. */
   readonly watchShared = (changed: () => void): (() => void) => this.#listeners.add(changed);
+
+  /** Whether results are saved for a later run. */
+  get saves(): boolean {
+    return !!this.client.results.keeper;
+  }
 
   compile(query: Query): Compiled {
     return compile(query, this.client.results.options, true);

@@ -377,7 +377,8 @@ test("closed queries give way to open ones that meet a limit", async (t) => {
   const node = await connect();
   node.step();
   const large = [1, 2].map((n) => client.subscribe(sql<{ title: string }>`SELECT ${n}`));
-  const refuse = () => node.step(...node.ids.slice(-2).map((id) => end(id, "54000")));
+  const refuse = () =>
+    node.step(...node.ids.slice(-2).map((id) => end(id, "54000", 0, "the limit is 1000 subscriptions a connection")));
   refuse();
   await pass(10);
   assert.deepEqual([large.map(shown), node.requests.includes("unsubscribe")], [["loading", "loading"], true]);
@@ -399,9 +400,24 @@ test("a query that is too large by itself costs no closed one", async (t) => {
   const { launch, connect } = await device(t);
   const { client } = await launch();
   const node = await connect();
-  const all = client.subscribe(sql<{ title: string }>`TABLE jobs`);
-  node.step(end(node.ids.at(-1)!, "54000", 0, "the result has more than the limit of 10000 rows: add a LIMIT"));
-  assert.deepEqual([shown(all), shown(client.subscribe(notes))], ["error", "live gate"]);
+  for (const message of ["the result has more than the limit of 10000 rows", "WITH RECURSIVE goes deeper"]) {
+    const all = client.subscribe(sql<{ title: string }>`TABLE jobs`);
+    node.step(end(node.ids.at(-1)!, "54000", 0, message));
+    assert.equal(shown(all), "error");
+  }
+  assert.equal(shown(client.subscribe(notes)), "live gate");
+});
+
+test("a closed query that a migration holds up delays no write", async (t) => {
+  const { launch, connect, pass } = await device(t);
+  const { client } = await launch();
+  const node = await connect();
+  let reached = false;
+  void client.waitFor("0/2").then(() => (reached = true));
+  await pass(10);
+  node.step(stale(node.ids[1]!));
+  await pass(10);
+  assert.ok(reached);
 });
 
 function recipe(whole: Cell[][], ...numbers: number[]): Uint8Array {

@@ -100,4 +100,6 @@ test("a new history ends the waits for a position that it lacks", async (t) => {
   node.step(reset(node.ids[0]!));
   await world.pass(10);
   assert.deepEqual([code, list.result.rows, node.after], ["08007", [], 0]);
+  client.subscribe({ sql: "still later" }, { after: "0/99" });
+  assert.equal(node.after, 0);
 });

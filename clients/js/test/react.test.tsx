@@ -4,7 +4,10 @@ import { Activity, type ReactNode, StrictMode, useLayoutEffect } from "react";
 import { createRoot } from "react-dom/client";
 import { renderToString } from "react-dom/server";
 import { type FanlightError, sql } from "../src/index.js";
+import { offlineStorage, type Store } from "../src/offline/index.js";
+import { type Page, Pages } from "../src/pages.js";
 import { FanlightProvider, useLivePages, useLiveQuery } from "../src/react.js";
+import { Views } from "../src/views.js";
 import { end, fakeWorld, insert, move, reset, tokenOf } from "./fake.js";
 import { both, type Job, List, mount, renders, twoLists, window } from "./page.js";
 
@@ -371,6 +374,53 @@ test("keepPrevious keeps no rows of the token before, though the node never answ
   show("done");
   await world.pass(12_000);
   assert.equal(page.textContent, "loading[]");
+});
+
+test("keepPrevious keeps no guess of a write that has failed", async (t) => {
+  const { world, client, page, show } = await keptList(t);
+  let fail = () => {};
+  const write = client.mutate({
+    optimistic: ({ patchAll }) =>
+      patchAll(sql`SELECT id, title FROM jobs WHERE status = ${""}`, () => [{ id: 2n, title: "guess" }]),
+    run: () => new Promise((_, reject) => (fail = () => reject(new Error("offline")))),
+  });
+  await world.pass(50);
+  show("done");
+  assert.equal(page.textContent, "loading[guess]");
+  fail();
+  await assert.rejects(write);
+  await world.pass(50);
+  assert.equal(page.textContent, "loading[]");
+});
+
+test("a list that was scrolled far opens offline", async (t) => {
+  const world = fakeWorld(t);
+  const disk = new Map<string, string>();
+  const store: Store = {
+    getItem: (key) => disk.get(key),
+    setItem: (key, value) => disk.set(key, value),
+    removeItem: (key) => disk.delete(key),
+    getAllKeys: () => [...disk.keys()],
+  };
+  const launch = () => {
+    const client = world.client({ token: tokenOf("ann"), storage: offlineStorage({ store, keep: 1 }) });
+    const query = ({ after, through }: Page<Job>) => sql`${after?.id ?? null} ${through?.id ?? null}`;
+    const pages = new Pages(new Views(client), query, 1);
+    pages.watch(() => {});
+    return { client, pages };
+  };
+  const { client, pages } = launch();
+  const node = await world.connect();
+  for (let page = 1, answered = 0; page < 6; page++) {
+    node.step(...node.ids.slice(answered).map((id) => reset(id, [`${page}`, "a"], [`${page + 1}`, "b"])));
+    answered = node.ids.length;
+    await world.pass(1100);
+    pages.result.loadMore();
+  }
+  client.close();
+  const later = launch();
+  await world.pass(50);
+  assert.deepEqual([later.pages.result.state, later.pages.result.rows], ["stale", [{ id: 1n, title: "a" }]]);
 });
 
 test("keepPrevious keeps rows through several changes of the query, also after a refresh", async (t) => {

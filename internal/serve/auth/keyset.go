@@ -52,6 +52,8 @@ type keySet struct {
 	latest *attempt
 	// asOf is when the last fetch that worked began, unless that was the start's.
 	asOf time.Time
+	// sought names the key for which a token last had a fetch of its own.
+	sought string
 }
 
 type fetchedKeys struct {
@@ -277,10 +279,19 @@ func (s *keySet) recheck(ctx context.Context, token *jwt.Token, arrived time.Tim
 	if a, _ := s.beginIfDue(ctx); a != nil && a.wait(ctx) != nil {
 		return false
 	}
-	// The bearers of the replaced key's tokens must hear that they need new ones. The claim is in whole seconds.
-	issued, _ := token.Claims.GetIssuedAt()
-	asOf := s.fetchedAt()
-	return !asOf.Before(arrived) || !s.failing.Load() && (issued == nil || issued.Add(time.Second).Before(asOf))
+	return !s.fetchedAt().Before(arrived) || s.postdates(token, true)
+}
+
+// postdates reports whether the keys were fetched after a token was issued, or gives undated if that does not say when.
+// The bearers of a withdrawn key's tokens must hear that they need new ones, without a fetch for each.
+func (s *keySet) postdates(token *jwt.Token, undated bool) bool {
+	if s.failing.Load() || s.youngerThan(jwksMaxAge) == nil {
+		return false
+	}
+	if issued, _ := token.Claims.GetIssuedAt(); issued != nil {
+		return issued.Add(time.Second).Before(s.fetchedAt()) // The claim is in whole seconds.
+	}
+	return undated
 }
 
 func (s *keySet) fetchedAt() time.Time {
@@ -293,8 +304,10 @@ func (s *keySet) fetchedAt() time.Time {
 func (s *keySet) lookUp(ctx context.Context, token *jwt.Token) error {
 	turn, cancel := context.WithTimeout(ctx, jwksTimeout)
 	defer cancel()
+	id := fmt.Sprint(token.Header[jwkset.HeaderKID])
 	if a, own := s.beginIfDue(ctx); a != nil {
-		if err := a.wait(turn); s.knows(token) {
+		sought := s.seek(id, own)
+		if err := a.wait(turn); s.knows(token) || err == nil && s.postdates(token, sought) {
 			return nil
 		} else if own || errors.Is(err, errStillFetching) {
 			return err
@@ -303,5 +316,17 @@ func (s *keySet) lookUp(ctx context.Context, token *jwt.Token) error {
 	if s.lookups.Wait(turn) != nil {
 		return &delivery.Refusal{Message: "the token's key must be looked up, and the JWKS was asked for a moment ago", RetryAfter: jwksLookupGap}
 	}
-	return s.begin(ctx).wait(ctx)
+	a := s.begin(ctx)
+	s.seek(id, true)
+	return a.wait(ctx)
+}
+
+// seek reports whether the last fetch that a token caused was for a key, as it is if that fetch is the caller's own.
+func (s *keySet) seek(id string, own bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if own {
+		s.sought = id
+	}
+	return s.sought == id
 }

@@ -104,6 +104,23 @@ func TestAKeyIsRefusedForGoodOnlyAfterAFetchThatWorked(t *testing.T) {
 	}
 }
 
+func TestEachBearerOfAWithdrawnKeyHearsSoAtOnce(t *testing.T) {
+	p := provide(t, entry("new", ""))
+	p.verifier.keys.jwks.lookups = rate.NewLimiter(rate.Every(time.Hour), 1)
+	issued := func(id string, at time.Time) string {
+		return signText(t, jwt.SigningMethodEdDSA, privateKey(id), id, fmt.Sprintf(`{"aud":"app","iat":%d}`, at.Unix()))
+	}
+	for range 3 {
+		p.expect("old", "refused")
+		p.expectOf("older", issued("older", time.Now().Add(-time.Minute)), "refused")
+	}
+	p.expect("next", "later")
+	p.expectOf("next", issued("next", time.Now()), "later")
+	if fetches := p.fetches.Load(); fetches != 2 {
+		t.Errorf("it took %d fetches", fetches)
+	}
+}
+
 func TestOnlyKeysForSignaturesVerify(t *testing.T) {
 	p := provide(t, entry("enc", `,"use":"enc"`), entry("wrap", `,"key_ops":["wrapKey"]`), entry("other", `,"alg":"ES256"`),
 		entry("sig", `,"use":"sig","key_ops":["verify"],"alg":"EdDSA"`))

@@ -17,9 +17,12 @@ import (
 // scriptTypes follows the TypeScript client's default parsers. Any other type is a string.
 var scriptTypes = map[string]string{
 	"boolean": "boolean", "smallint": "number", "integer": "number", "real": "number", "double precision": "number",
-	"bigint": "bigint", "json": "unknown", "jsonb": "unknown", "bytea": "Uint8Array",
+	"bigint": "bigint", "bytea": "Uint8Array",
 	"timestamp with time zone": "Date", "timestamp without time zone": "Date",
 }
+
+// jsonParameter is any value but an array, which the client would send as one of PostgreSQL's.
+const jsonParameter = "string | number | bigint | boolean | null | Record<string, unknown> | (object & { [Symbol.iterator]?: never })"
 
 // Module describes a TypeScript module with a function for each named query.
 type Module struct {
@@ -86,7 +89,7 @@ func rowType(planned *plan.Query) (string, error) {
 			return "", fmt.Errorf("two columns are named %q: rename one with AS", column.Name)
 		}
 		seen[column.Name] = true
-		typ := scriptType(column.Type.ColumnName())
+		typ := scriptType(column.Type.ColumnName(), "unknown")
 		if at := planned.Output[i]; at >= len(sure) || !sure[at] {
 			typ += " | null"
 		}
@@ -107,7 +110,7 @@ func arguments(planned *plan.Query, names []string) (declared, values string, er
 		if len(names) > 0 {
 			name, owner = names[i], "params."
 		}
-		fields, reads = append(fields, name+": "+scriptType(param.ColumnName())), append(reads, owner+name)
+		fields, reads = append(fields, name+": "+scriptType(param.ColumnName(), jsonParameter)), append(reads, owner+name)
 	}
 	declared = strings.Join(fields, ", ")
 	if len(names) > 0 {
@@ -116,9 +119,12 @@ func arguments(planned *plan.Query, names []string) (declared, values string, er
 	return declared, strings.Join(reads, ", "), nil
 }
 
-func scriptType(name string) string {
+func scriptType(name, forJSON string) string {
+	if name == "json" || name == "jsonb" {
+		return forJSON
+	}
 	if element, isArray := strings.CutSuffix(name, "[]"); isArray {
-		return "readonly (" + scriptType(element) + " | null)[]"
+		return "readonly (" + scriptType(element, forJSON) + " | null)[]"
 	}
 	return cmp.Or(scriptTypes[name], "string")
 }

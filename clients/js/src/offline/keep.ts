@@ -18,11 +18,13 @@ const restoreLimitMs = 3000;
 /** How long the application has, once it is served, to ask for what was restored before `keep` applies to that. */
 const claimWithinMs = 10_000;
 
-/** How a node words the limits that one query passes by itself. They share their code with those of a user. */
-const ownLimit = /^the (result|query|SQL) /;
+/** How a node words the limits of a connection and of a user. They share their code with the many of one query. */
+const sharedLimit = /^the (limit is|user's queries) /;
 
 /** A query that nobody watches. It stays subscribed, since rows that fell behind the others could not be shown beside them. */
 class KeptQuery extends LiveQuery {
+  override readonly watched = false;
+
   constructor(
     private readonly results: Results,
     { sql, params }: Statement,
@@ -70,7 +72,7 @@ export class ResultKeeper implements Keeper {
     private readonly shelf: Shelf,
     private readonly maxKept: number,
   ) {
-    const current = () => [...this.#kept.values(), ...results.all.filter((one) => !(one instanceof KeptQuery))];
+    const current = () => [...this.#kept.values(), ...results.all.filter((one) => one.watched)];
     this.#saver = new Saver(results, shelf, current, this.#report);
     shelf.open();
   }
@@ -120,8 +122,8 @@ export class ResultKeeper implements Keeper {
   }
 
   makeRoom(subscription: LiveQuery, { code, message }: FanlightError): boolean {
-    if (subscription instanceof KeptQuery || (code !== overLimit && code !== nodeFull)) return false;
-    if (ownLimit.test(message)) return false;
+    const crowded = code === nodeFull || (code === overLimit && sharedLimit.test(message));
+    if (!subscription.watched || !crowded) return false;
     // One that was asked before the last ones went has yet to try the room that they left.
     if (!subscription.held && subscription.id <= this.#roomMadeAt) return true;
     const older = [...this.#kept.keys()].slice(0, Math.ceil(this.#kept.size / 2));
