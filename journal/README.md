@@ -504,6 +504,9 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [client-saved-rows-replace-preload](bug-client-saved-rows-replace-preload.md): Older saved rows replaced preloaded ones
 - [client-tenant-switch-in-outage](bug-client-tenant-switch-in-outage.md): One tenant's rows stayed under another's token
 - [client-unchanged-row-is-new-object](bug-client-unchanged-row-is-new-object.md): Unchanged rows became new objects
+- [clients-after-of-lost-write-never-loads](bug-clients-after-of-lost-write-never-loads.md): A query with a lost write's position never loaded
+- [clients-closed-query-holds-up-writes](bug-clients-closed-query-holds-up-writes.md): A closed query held up every write
+- [clients-failed-write-stays-on-show](bug-clients-failed-write-stays-on-show.md): `keepPrevious` kept a failed write's guess
 - [clients-go-hung-token-blocks-set-token](bug-clients-go-hung-token-blocks-set-token.md): A hung `RefreshToken` kept the Go client offline
 - [clients-keep-previous-crosses-tenants](bug-clients-keep-previous-crosses-tenants.md): `keepPrevious` kept one tenant's rows under another's token
 - [clients-kysely-hook-shows-half-transaction](bug-clients-kysely-hook-shows-half-transaction.md): A hook of Kysely showed half a transaction
@@ -514,9 +517,13 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [clients-migration-forgets-closed-queries](bug-clients-migration-forgets-closed-queries.md): A migration took closed queries out of the store for good
 - [clients-old-tab-restores-revoked-row](bug-clients-old-tab-restores-revoked-row.md): A disconnected tab that closed a query brought a revoked row back
 - [clients-orm-parameter-differs-from-pg](bug-clients-orm-parameter-differs-from-pg.md): Some parameters found other rows than under `pg`
+- [clients-own-limit-erases-offline-screens](bug-clients-own-limit-erases-offline-screens.md): A recursion that went too deep erased all closed queries
 - [clients-patch-hits-other-query](bug-clients-patch-hits-other-query.md): A patch reached a select that it did not name
 - [clients-plain-refresh-drops-patches](bug-clients-plain-refresh-drops-patches.md): A plain refresh dropped all patches
 - [clients-respaced-named-query-resets](bug-clients-respaced-named-query-resets.md): A new line break in a named query made a worker miss transactions
+- [clients-scrolled-list-does-not-open-offline](bug-clients-scrolled-list-does-not-open-offline.md): A list that was scrolled far did not open offline
+- [clients-typed-json-parameter-finds-other-rows](bug-clients-typed-json-parameter-finds-other-rows.md): A generated function took an array for JSON, and found other rows
+- [clients-withdrawn-key-locks-clients-out](bug-clients-withdrawn-key-locks-clients-out.md): After a key was withdrawn, its users never asked for new tokens
 - [design-function-column-shows-in-error](bug-design-function-column-shows-in-error.md): An error revealed what a definer's result masks
 - [design-generated-column-shows-in-error](bug-design-generated-column-shows-in-error.md): An error revealed the column behind a generated one
 - [disk-batched-load-passes-memory](bug-disk-batched-load-passes-memory.md): A load in small transactions ended the node

@@ -12,4 +12,4 @@
 
 **Cost.** A program that passes `unknown` must say more.
 
-**Test.** `TestTypeScriptOfNamedQueries`.
+**Test.** `TestTypeScriptOfNamedQueries`. The tester's script checks no types, so it still finds those rows.
