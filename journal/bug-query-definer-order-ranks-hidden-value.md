@@ -8,4 +8,13 @@ A tester of queries and functions found it. `OFFSET n` gave names by their hidde
 
 **Test.** `TestOrderInsideADefinersFunctionRanksNothingHidden` and `TestListThatAFunctionTakesApartIsInNoHiddenOrder`.
 
-**What failed or is left.** The tracing stops at a function such as `jsonb_array_elements`. Refusing there would have refused everyday functions. The hash ranks nothing, but it has no secret, so one who knows the body can test guesses against the order. That part stays open.
+The tracing first stopped at `jsonb_array_elements`. It now follows that, `->`, `->>` and subscripts back into rows, objects and arrays: `TestHiddenValuesDecideNoOrderOfAListThatIsTakenApart`.
+
+**Open.** It stops at any other function, such as `split_part` of a `string_agg`. There the hash decides. It ranks nothing, but one who knows the body can test guesses against the order.
+`TestHiddenValuesDecideNoOrderOfATextThatIsTakenApart` shows it.
+
+| option | why not |
+|---|---|
+| Refuse where the tracing stops | That refuses `left(string_agg(name, ', '), 100)` too. |
+| A hash with a secret | All nodes would have to share one for good. The order would still tell when a hidden value changes. |
+| Sort the set function's rows by what is shown | That loses an order which is defined, as in `ARRAY[first] \|\| array_agg(…)`, and does nothing for a pick by position. |

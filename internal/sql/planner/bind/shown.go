@@ -2,11 +2,14 @@ package bind
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // Rows inside a view or a function tie by the values that reach the user, before any secret key. This file
@@ -43,9 +46,21 @@ type place struct {
 	// rows has the columns of the relation that it is computed for, unless that is the result's own.
 	rows []*logical.Var
 	when *alternative
-	// fields leads to the only part of it that is shown, from the last to the first.
-	fields []int
+	// fields leads to the only part of it that is shown, from the last to the first. Each is the number of a field, a subscript, or anyElement.
+	fields []any
 }
+
+type anyElement struct{}
+
+// inElements gives the place of the elements, if all those of a list are shown alike.
+func (at place) inElements() place {
+	for len(at.fields) > 0 && at.fields[len(at.fields)-1] == (anyElement{}) {
+		at.fields = at.fields[:len(at.fields)-1]
+	}
+	return at
+}
+
+func (at place) isWhole() bool { return len(at.inElements().fields) == 0 }
 
 type shownValue struct {
 	expr
@@ -109,8 +124,11 @@ func (t *tracing) enter(r logical.Rel) logical.Rel {
 			t.origins[d.Var] = func(at place) { t.trace(at, d.Expr) }
 		}
 	case *logical.Expand:
-		if r.Func == logical.Elements || r.Func.Name == "unnest" {
-			t.origins[r.Vars[0]] = func(at place) { t.trace(at, r.Args[0]) }
+		if r.Func == logical.Elements || isAmong(unlisting, r.Func.Name) {
+			t.origins[r.Vars[0]] = func(at place) {
+				at.fields = append(slices.Clip(at.fields), anyElement{})
+				t.trace(at, r.Args[0])
+			}
 		}
 	case *logical.Union:
 		for i, v := range r.Vars {
@@ -126,6 +144,7 @@ func (t *tracing) enter(r logical.Rel) logical.Rel {
 		for _, a := range r.Aggregates {
 			if a.Sequenced && lists(a.Func.Name) {
 				t.origins[a.Var] = func(at place) {
+					at = t.inAggregate(at, a.Var)
 					if at.rows = r.Input.Exposed(); a.Filter != nil {
 						at = t.branch(at, a.Filter, 0)
 					}
@@ -166,7 +185,7 @@ func (t *tracing) trace(at place, e expr) {
 		for i, result := range append(slices.Clip(e.Results), e.Else) {
 			t.trace(t.branch(at, append(slices.Clip(e.Conditions), nil)[0], i), result)
 		}
-		if len(at.fields) > 0 || !logical.Summarize(e).Reads.Within(logical.SetOf(at.rows)) {
+		if !at.isWhole() || !logical.Summarize(e).Reads.Within(logical.SetOf(at.rows)) {
 			return
 		}
 	case *plan.Coalesce:
@@ -188,7 +207,7 @@ func (t *tracing) trace(at place, e expr) {
 			origin(at)
 		}
 	}
-	if len(at.rows) > 0 && len(at.fields) == 0 && logical.Summarize(e).Reads.Meets(logical.SetOf(at.rows)) {
+	if len(at.rows) > 0 && at.isWhole() && logical.Summarize(e).Reads.Meets(logical.SetOf(at.rows)) {
 		t.found = append(t.found, shownValue{e, at})
 	}
 }
@@ -198,14 +217,25 @@ func (t *tracing) throughCall(at place, e *plan.Call) bool {
 	var kind string
 	var index int
 	_, err := fmt.Sscanf(e.Func.Name, "%s %d", &kind, &index)
-	switch last := len(at.fields) - 1; {
+	switch {
 	case err == nil && (kind == "slot" || kind == "field"):
 		at.fields = append(slices.Clip(at.fields), index)
-	case isRowCall(e) && last >= 0:
-		if index, at.fields = at.fields[last], at.fields[:last]; index < len(e.Args) {
-			t.trace(at, e.Args[index])
+	case isAmong(picking, e.Func.Name) && len(e.Args) == 2:
+		key, known := logical.Constant(e.Args[1])
+		if at.fields = append(slices.Clip(at.fields), key); known || e.Func.Args[1].Kind() == value.KindInt {
+			t.trace(at, e.Args[0])
 		}
-		return true
+		return false
+	case !at.isWhole() && (isRowCall(e) || isAmong(building, e.Func.Name)):
+		if isRowCall(e) {
+			at = at.inElements()
+		}
+		last := len(at.fields) - 1
+		field := at.fields[last]
+		if at.fields = at.fields[:last]; field != (anyElement{}) {
+			t.trace(at, partOf(e, field))
+			return true
+		}
 	case !isRowCall(e) && !lists(e.Func.Name):
 		return false
 	}
@@ -213,11 +243,63 @@ func (t *tracing) throughCall(at place, e *plan.Call) bool {
 	return true
 }
 
-// listing has the functions and aggregates whose result holds each argument.
-var listing = strings.Fields(`list lists array || array_append array_cat array_to_string concat concat_ws to_json to_jsonb row_to_json
-	json_build_object jsonb_build_object json_build_array jsonb_build_array array_agg string_agg json_agg jsonb_agg json_object_agg ` + plan.Sealed)
-
-func lists(function string) bool {
-	name, _, _ := strings.Cut(function, " ")
-	return slices.Contains(listing, name)
+// inAggregate gives the place of an aggregate's elements. A subscript shows only one, so it counts as a branch.
+func (t *tracing) inAggregate(at place, list *logical.Var) place {
+	if last := len(at.fields) - 1; last >= 0 {
+		switch field := at.fields[last].(type) {
+		case value.Value:
+			at = t.branch(at, logical.Equals(list, &plan.Const{Value: field}), 0)
+			at.fields = at.fields[:last]
+		case anyElement:
+			at.fields = at.fields[:last]
+		}
+	}
+	return at
 }
+
+// partOf gives the argument of a row, an array or an object that a field's number or a subscript picks, or nil.
+func partOf(e *plan.Call, field any) expr {
+	index, _ := field.(int)
+	switch key, isSubscript := field.(value.Value); {
+	case !isSubscript:
+	case key.Kind() == value.KindText && isRowCall(e):
+		index = slices.Index(rowLabel.FindAllString(e.Func.Name, -1), strconv.Quote(key.Str()))
+	case strings.Contains(e.Func.Name, "_object"):
+		index = -1
+		for i := 0; i < len(e.Args); i += 2 {
+			if name, _ := logical.Constant(e.Args[i]); name == key && !key.IsNull() {
+				index = i + 1
+			}
+		}
+	case key.Kind() == value.KindInt && !isRowCall(e):
+		if index = int(key.Int()); !strings.HasPrefix(e.Func.Name, "json") {
+			index--
+		}
+	default:
+		return nil
+	}
+	if index < 0 || index >= len(e.Args) {
+		return nil
+	}
+	return e.Args[index]
+}
+
+// rowLabel matches a field's name in that of a row's function.
+var rowLabel = regexp.MustCompile(`"(\\.|[^"\\])*"`)
+
+var (
+	// listing has the functions and aggregates whose result holds each argument, and building those that give each a place of its own.
+	building = strings.Fields("array json_build_object jsonb_build_object json_build_array jsonb_build_array")
+	listing  = append(strings.Fields(`list lists || array_append array_cat array_to_string concat concat_ws to_json to_jsonb row_to_json
+		array_agg string_agg json_agg jsonb_agg json_object_agg `+plan.Sealed), building...)
+	// These take such a result apart again.
+	unlisting = strings.Fields("unnest json_array_elements jsonb_array_elements json_array_elements_text jsonb_array_elements_text")
+	picking   = strings.Fields("-> ->> subscript")
+)
+
+func isAmong(names []string, function string) bool {
+	name, _, _ := strings.Cut(function, " ")
+	return slices.Contains(names, name)
+}
+
+func lists(function string) bool { return isAmong(listing, function) }

@@ -1,0 +1,53 @@
+package planner_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/sqltest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+)
+
+// orderByHidden reports whether a definer's function gives other rows once only the hidden salaries have changed.
+func orderByHidden(t *testing.T, body string) error {
+	db := sqltest.Open(t, `
+		CREATE TABLE staff (id int PRIMARY KEY, salary int, name text);
+		INSERT INTO staff SELECT n, n, chr(96 + n) FROM generate_series(1, 20) n;
+		CREATE FUNCTION names() RETURNS SETOF text LANGUAGE sql STABLE SECURITY DEFINER AS $$ `+body+` $$`)
+	live(t, db.Catalog(), "SELECT * FROM names()")
+	before := outcome(db, "SELECT * FROM names()")
+	db.Exec("UPDATE staff SET salary = 30 - salary")
+	if after := outcome(db, "SELECT * FROM names()"); after != before {
+		return fmt.Errorf("in %s, the salaries turned %q into %q", body, before, after)
+	}
+	return nil
+}
+
+func TestHiddenValuesDecideNoOrderOfAListThatIsTakenApart(t *testing.T) {
+	for _, body := range []string{
+		"SELECT e ->> 'name' FROM jsonb_array_elements((SELECT jsonb_agg(staff) FROM staff)) e",
+		"SELECT e ->> 'name' FROM json_array_elements((SELECT json_agg(to_json(staff)) FROM staff)) e",
+		"SELECT e ->> 1 FROM jsonb_array_elements((SELECT jsonb_agg(jsonb_build_array(salary, name)) FROM staff)) e",
+		"SELECT e -> 'who' ->> 'is' FROM (SELECT json_agg(json_build_object('pay', salary, 'who', json_build_object('is', name))) l FROM staff) s, json_array_elements(l) e",
+		"SELECT jsonb_agg(staff) -> 3 ->> 'name' FROM staff",
+		"SELECT (array_agg(to_jsonb(staff)))[3] ->> 'name' FROM staff",
+		"SELECT e ->> 1 FROM unnest((SELECT array_agg(jsonb_build_array(salary, name)) FROM staff)) e",
+	} {
+		if err := orderByHidden(t, body); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestHiddenValuesDecideNoOrderOfATextThatIsTakenApart(t *testing.T) {
+	testkit.KnownBug(t, "query-definer-order-ranks-hidden-value",
+		orderByHidden(t, "SELECT split_part(e, ':', 2) FROM regexp_split_to_table((SELECT string_agg(salary || ':' || name, ',') FROM staff), ',') e"))
+}
+
+func TestAnOuterJoinPadsTheRowsOfALoop(t *testing.T) {
+	db := sqltest.Open(t, `CREATE FUNCTION f(n int) RETURNS SETOF int STABLE LANGUAGE plpgsql AS $$ BEGIN FOR i IN 2..n LOOP RETURN NEXT i; END LOOP; END $$`)
+	got := outcome(db, "SELECT * FROM generate_series(1, 2) n LEFT JOIN LATERAL (SELECT * FROM f(n) x ORDER BY x LIMIT 2) l ON true")
+	if want := outcome(db, "VALUES (1, NULL), (2, 2)"); got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
