@@ -1,15 +1,20 @@
-# Narrow queries of some views and definers read the whole table
+# The seals cost everyday queries their probes
 
-**Found by** a tester (a model) of the planner's fixes, which brought it. **It is open.** They stay, since they close leaks.
+**Found by** a tester (a model) of the planner's fixes. No release has it.
 
-| on 300,000 rows, on busy cores | now | at b3c56ee2 |
-|---|---|---|
-| a view's `at > now() - interval '1 hour' AS recent`, with `WHERE recent AND price * qty > 0` | `54000` | 0.02 s |
-| a definer's `sum(price) … GROUP BY id` of `numeric`, with `WHERE id = 5` | 2 to 5 s | 0.03 s |
-| `WHERE can_see(org, owner) AND total > 0`, where that is `owner = me OR EXISTS …` | 0.6 to 1 s | 0.02 s |
+**How it showed.** Beside any arithmetic, a view's flag `at > now() - interval '1 hour'` got `54000`, and a definer's `owner = me OR EXISTS …` read the whole table.
+So did a definer's `sum` of a `numeric`.
 
-**Cause, by reading.** Any arithmetic can fail, so `withholdValue` seals each computed column, even one whose inputs the view shows. And `takesAnyInputs` counts a sum of `numeric` as failing, so no condition enters the definer.
+**Cause.** The fix of [query-masked-column-shows-in-error](bug-query-masked-column-shows-in-error.md) sealed every computed column. And a sum counted as failing, so no condition entered its function.
 
-**To try.** Leave a column unsealed if the user may read all its inputs through that view. Count an overflow of `numeric` among the failures on size.
+**Fix.**
 
-**Test.** Its script in `e2e/open`.
+- A column stays open if it reads only shown columns, or compares one column with a value that reads no row.
+- A sealed condition gives probes that fetch just the rows for which all of it holds (`lower/sealed.go`). They tell nothing that its value does not.
+- A total that can only overflow keeps no condition out, unless the user chooses what is added.
+
+**Cost.** A sealed `AND` of two tests of the row still gives no probes, since either would tell of its part. That is the leak which the seals closed.
+
+**Test.** `TestEverydayQueriesOfViewsAndDefinersKeepTheirProbes`, and three more functions in `TestWhatIsWithheldDecidesNoRowsOrErrors`.
+
+**What failed.** The first fix marked a sum of `numeric` as safe. A handler would then have missed its overflow, and floats and intervals stayed slow.

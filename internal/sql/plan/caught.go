@@ -36,6 +36,12 @@ func (e *Caught) Eval(env *Env) (value.Value, error) {
 	return value.Text(string(failure.Code) + failure.Message), nil
 }
 
+// CaughtError makes an error again of the value of a Caught.
+func CaughtError(caught value.Value) error {
+	const codeLength = 5
+	return sqlerr.New(sqlerr.Code(caught.Str()[:codeLength]), "%s", caught.Str()[codeLength:])
+}
+
 // Inputs gives the scans of a subplan and of all that it reads, and reports whether any of those reads the time.
 func Inputs(sub *Subplan) (scans []*Scan, clocked bool) {
 	p := describe(&Query{Root: sub})

@@ -58,6 +58,7 @@ var (
 		"SELECT p.id, generate_series(1, 2, n), code, sick FROM people p JOIN shares ON person = p.id WHERE " + isMine,
 		"SELECT p.id, g, code, sick FROM people p JOIN shares ON person = p.id, generate_series(1, 2, n) g WHERE " + isMine,
 		"SELECT id, n, code, sick FROM people p WHERE EXISTS (SELECT FROM shares WHERE person + 0 = p.id AND " + isMine + ") AND 6 / n > 0",
+		"SELECT p.id, g, code, sick FROM people p CROSS JOIN admins, generate_series(1, 2, n) g WHERE " + isMine,
 		"SELECT id, n, code, sick FROM people WHERE team ~ 'red' AND code::int > 0",
 		"SELECT id, n, code, sick FROM people WHERE CASE WHEN team ~ 'red' THEN code::int > 0 END",
 		"SELECT 1, 1, " + secret + ", true FROM admins WHERE " + isMine,
@@ -71,6 +72,9 @@ var (
 	}
 	// answersAbout are the bodies of functions of a person d.
 	answersAbout = []string{
+		"RETURN d = 1 OR EXISTS (SELECT FROM people WHERE id = d AND sick AND n <> d - 2 AND n <> d AND d <> 4);",
+		"RETURN is_admin() AND d IN (SELECT id FROM people WHERE sick);",
+		"IF NOT is_admin() THEN RETURN d = 1; END IF; RETURN d = 3 OR d IN (SELECT id FROM people WHERE sick);",
 		"RETURN d IN (SELECT id FROM people WHERE sick) AND NOT EXISTS (SELECT FROM shares WHERE person = d AND who = '2');",
 		"IF d % 2 = 0 THEN RETURN false; END IF; RETURN EXISTS (SELECT FROM people WHERE id = d AND sick);",
 		"IF d % 2 = 0 THEN RETURN false; END IF; RETURN EXISTS (SELECT FROM people WHERE id = d AND EXISTS (SELECT FROM desks WHERE desks.id <= code::int));",

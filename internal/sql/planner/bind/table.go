@@ -337,14 +337,15 @@ func (s *scope) view(v *catalog.View) *query {
 	} else if s.hidesFromSubscriber(body.reader) {
 		q.Rel, s.viewBarriers = logical.AsView(q.Rel), true
 	}
+	readable := func(i int) bool { return i < len(v.Columns) && s.reader.MayColumn("SELECT", &v.Object, v.Columns[i]) }
 	if s.hidesFromSubscriber(body.reader) {
 		withholdInColumns(q)
-		s.withholdColumns(q)
+		s.withholdColumns(q, readable)
 	}
 	// A * in the view's text does not take in columns that were added to its table later.
 	q.columns = q.columns[:min(len(v.Columns), len(q.columns))]
 	denial := s.denial
-	s.disclose(q, func(i int) bool { return s.reader.MayColumn("SELECT", &v.Object, v.Columns[i]) })
+	s.disclose(q, readable)
 	for i, c := range q.columns {
 		granted := s.reader.MayColumn("SELECT", &v.Object, v.Columns[i])
 		q.columns[i] = &column{name: v.Columns[i].Name, operand: s.masked(granted, c.operand), onUse: func() {

@@ -32,6 +32,55 @@ func failsOnlyOnSize(e *plan.Call) bool {
 	}
 }
 
+// onlyOverflows matches the aggregates that fail only if a total leaves the range of its type.
+func onlyOverflows(function string) bool {
+	name, _, _ := strings.Cut(function, " ")
+	return name == "sum" || name == "avg" || strings.HasPrefix(name, "stddev") || strings.HasPrefix(name, "var")
+}
+
+// withoutOverflows gives a copy of a group or a window in which those count as safe.
+func withoutOverflows(r Rel) Rel {
+	switch r := r.(type) {
+	case *Group:
+		return &Group{Input: r.Input, Keys: r.Keys, Aggregates: Each(r.Aggregates, func(a Aggregate) Aggregate {
+			a.Func = new(*a.Func)
+			a.Func.Infallible = a.Func.Infallible || onlyOverflows(a.Func.Name)
+			return a
+		})}
+	case *Window:
+		w := *r
+		w.Calls = Each(r.Calls, func(c plan.WindowCall) plan.WindowCall {
+			c.Infallible = c.Infallible || onlyOverflows(c.Name)
+			return c
+		})
+		return &w
+	default:
+		return r
+	}
+}
+
+// withoutOverflowsIn does that throughout r, but where a user has chosen what is added up.
+func withoutOverflowsIn(r Rel, chosen func(Expr) bool) Rel {
+	var summed []Expr
+	switch r := r.(type) {
+	case *Group:
+		summed = slices.Concat(Each(r.Aggregates, func(a Aggregate) []Expr { return a.Args })...)
+	case *Window:
+		summed = slices.Concat(Each(r.Calls, func(c plan.WindowCall) []Expr { return c.Args })...)
+	}
+	if !slices.ContainsFunc(summed, chosen) {
+		r = withoutOverflows(r)
+	}
+	return Rebuild(r, func(input Rel) Rel { return withoutOverflowsIn(input, chosen) }, func(e Expr) Expr {
+		return Replace(e, func(e Expr) Expr {
+			if sub, ok := e.(*Subquery); ok {
+				return &Subquery{Rel: withoutOverflowsIn(sub.Rel, chosen), Result: sub.Result}
+			}
+			return nil
+		})
+	})
+}
+
 // WithoutSizeFailures gives a copy of r to ask about, and not to run. It lacks the calls that fail only on size, and the checks of those.
 // If sizes are secret, it keeps those that may run on a row that r withholds, which is all but those of its result's columns.
 // It also keeps those with a value that may be from outside r, by which a user could measure the other operands.
@@ -45,6 +94,7 @@ func WithoutSizeFailures(r Rel, secret bool, mayFail func(Expr) bool) Rel {
 		return sum.Input || sum.Session || !sum.Reads.Within(stored)
 	}
 	dropped := failsOnlyOnSize
+	r = withoutOverflowsIn(r, func(e Expr) bool { return secret && chosen(e) })
 	if secret {
 		r = replaceInResult(r, dropping(func(call *plan.Call) bool { return failsOnlyOnSize(call) && !slices.ContainsFunc(call.Args, chosen) }, mayFail))
 		dropped = func(*plan.Call) bool { return false }

@@ -4,8 +4,10 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // attempt lowers a Caught that holds a subquery. Whether that fails may depend on how its rows are found,
@@ -33,7 +35,7 @@ func (p prober) unlessFailing(c choice) (safe choice) {
 		queries := slices.Clone(one.given)
 		for _, k := range one.keys {
 			if k.from != nil {
-				queries = append(queries, &logical.Subquery{Rel: logical.Filter(k.from.rel, logical.Force(k.from.result))})
+				queries = append(queries, k.from.runThrough())
 			}
 		}
 		queries, _ = partition(queries, func(query expr) bool { return logical.MayFail(p.withoutRiskyInputs(query, &values)) })
@@ -68,4 +70,11 @@ func (p prober) withoutRiskyInputs(query expr, risky *[]expr) expr {
 		}
 		return &plan.Param{}
 	})
+}
+
+// runThrough computes all of a source's values, and holds none.
+func (s *source) runThrough() expr {
+	count := logical.Must(builtin.LookupAggregate("count", []value.Type{value.Of(value.BaseBool)}))
+	all := logical.Aggregate{Var: &logical.Var{}, Func: count, Args: []expr{logical.Force(s.result)}}
+	return &logical.Subquery{Rel: &logical.Group{Input: s.rel, Aggregates: []logical.Aggregate{all}}, Result: all.Var}
 }

@@ -62,9 +62,9 @@ func isConstant(e expr) bool {
 	return ok && plan.Fixed(v) == plan.Small
 }
 
-// fails says whether e raises an error.
-func fails(e expr) expr {
-	return &plan.TrueOrFails{Value: logical.Force(e)}
+// fails says whether any of some expressions raises an error.
+func fails(exprs ...expr) expr {
+	return &plan.TrueOrFails{Value: logical.Force(exprs...)}
 }
 
 // canFail reports whether a derived column needs a second one that says so.

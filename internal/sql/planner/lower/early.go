@@ -22,10 +22,30 @@ type early struct {
 	at int
 	// keys is the whole group's.
 	keys []logical.Def
+	// failure, if set, keeps an error of the part's conditions until a group has passed the join.
+	failure *logical.Aggregate
 }
 
 func (e *early) joined() *logical.Select {
-	return &logical.Select{Items: slices.Insert(slices.Clone(e.rest.Items), e.at, logical.Item{Rel: e.part}), Where: e.rest.Where}
+	part, where := *e.part, e.rest.Where
+	if e.failure != nil {
+		part.Aggregates = append(slices.Clip(part.Aggregates), *e.failure)
+		raise := logical.RaiseWith("again", func(args []value.Value) error { return plan.CaughtError(args[0]) }, e.failure.Var)
+		where = logical.Join(logical.Lastly(e.rest, []expr{logical.If(logical.NotNull(e.failure.Var), raise, logical.Null)})).Where
+	}
+	return &logical.Select{Items: slices.Insert(slices.Clone(e.rest.Items), e.at, logical.Item{Rel: &part}), Where: where}
+}
+
+// filterPart gives the part its rows. It also meets rows that the join drops, so a hazard there raises nothing yet.
+func (l *Lowerer) filterPart(e *early, rows logical.Rel, conditions []expr, own logical.Set) (ok bool) {
+	hazardous, safe := partition(l.withoutRiskyHints(conditions, own), func(c expr) bool { return !isHint(c) && isHazardous(c, own) })
+	e.part.Input = logical.Filter(rows, append(safe, logical.Each(hazardous, meanwhile)...)...)
+	if len(hazardous) == 0 {
+		return true
+	}
+	least := logical.Must(builtin.LookupAggregate("min", []value.Type{value.Of(value.BaseText)}))
+	e.failure = &logical.Aggregate{Var: &logical.Var{}, Func: least, Args: []expr{&plan.Caught{Value: logical.InTurn(hazardous...)}}}
+	return l.summarize(hazardous...).Plain()
 }
 
 // groupEarly lowers a group of a join, if any of its items can be grouped ahead.
@@ -94,7 +114,9 @@ func (l *Lowerer) takeApart(input *logical.Select, i int, keys []logical.Def, ag
 			return nil
 		}
 	}
-	e.part.Input = logical.Filter(item.Rel, l.withoutRiskyHints(inside, own)...)
+	if !l.filterPart(e, item.Rel, inside, own) {
+		return nil
+	}
 	for _, key := range keys {
 		if key.Expr != expr(key.Var) && l.reads(key.Expr, own) && ahead(key.Expr) {
 			e.part.Keys, key.Expr = append(e.part.Keys, key), key.Var

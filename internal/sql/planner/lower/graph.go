@@ -25,8 +25,9 @@ type graph struct {
 type member struct {
 	logical.Item
 	vars, reads logical.Set
-	// awaits lists earlier items that must come first, though it does not read them.
-	awaits []*member
+	// hazardous is set if it can fail on a withheld row of the others. Then it awaits some that it does not read.
+	hazardous bool
+	awaits    []*member
 }
 
 type condition struct {
@@ -67,13 +68,13 @@ func (l *Lowerer) graph(r *logical.Select, where []expr) *graph {
 		case sum.Volatile || logical.IsLate(e):
 			g.last = append(g.last, e)
 		case overtakes && g.mayQuoteWithheld(e, sum):
-			g.postponed, g.conditions = append(g.postponed, e), append(g.conditions, condition{meanwhile(e, sum), sum.Reads})
+			g.postponed, g.conditions = append(g.postponed, e), append(g.conditions, condition{meanwhile(e), sum.Reads})
 		default:
 			g.conditions = append(g.conditions, condition{e, sum.Reads})
 		}
 		overtakes = overtakes || sum.Subquery
 	}
-	g.postponeFunctions()
+	g.postponeItems()
 	return g
 }
 

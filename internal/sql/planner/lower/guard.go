@@ -44,6 +44,20 @@ func onlyChecks(r logical.Rel) bool {
 	}
 }
 
+// aboveBranches takes out of the conditions on a union those that must not be moved into its branches: the guards, if one branch only checks.
+func (l *Lowerer) aboveBranches(union *logical.Union, conditions []expr) (guards, rest []expr) {
+	if !slices.ContainsFunc(union.Branches, func(b logical.Branch) bool { return holdsChecks(b.Rel) }) {
+		return nil, conditions
+	}
+	guards, others := l.guardsOf(logical.Filter(union, conditions...), nil)
+	return guards, others.Where
+}
+
+func holdsChecks(r logical.Rel) (found bool) {
+	logical.Rebuild(r, func(input logical.Rel) logical.Rel { found = found || holdsChecks(input); return input }, func(e expr) expr { return e })
+	return found || onlyChecks(r)
+}
+
 // behind puts the rows of r behind some guards.
 func (s *scope) behind(guards []expr, in stream, r logical.Rel) stream {
 	if len(guards) == 0 {

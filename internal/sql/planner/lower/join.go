@@ -30,8 +30,17 @@ func (s *scope) join(r *logical.Select, want request) stream {
 		maps.Copy(needs[i], st.reads)
 	}
 
-	rows := unit()
+	rows, placed, applied := unit(), logical.Set{}, 0
+	applyPostponed := func(count int) {
+		for ; applied < count; applied++ {
+			rows = s.filter(rows, g.postponed[applied:applied+1])
+		}
+	}
 	for i, st := range steps {
+		if st.hazardous {
+			applyPostponed(g.due(placed))
+		}
+		maps.Copy(placed, st.vars)
 		known := len(rows.identity)
 		switch {
 		case i == 0 && !st.Outer:
@@ -55,9 +64,7 @@ func (s *scope) join(r *logical.Select, want request) stream {
 		identities[st.member] = rows.identity[known:]
 	}
 	rows.identity = slices.Concat(logical.Each(guess, func(st step) []expr { return identities[st.member] })...)
-	for _, e := range g.postponed {
-		rows = s.filter(rows, []expr{e})
-	}
+	applyPostponed(len(g.postponed))
 	late, last := partition(g.last, logical.IsLate)
 	return s.checkLast(s.filter(rows, last), late)
 }

@@ -107,16 +107,20 @@ func (l *Lowerer) limitBranches(r *logical.Limit) *logical.Limit {
 	if !ok || l.summarizeRel(r).Volatile {
 		return r
 	}
+	guards, where := l.aboveBranches(union, input.Where)
 	count, limited := rowsUpToEnd(r), *r
 	limited.Input = &logical.Union{Vars: union.Vars, Branches: logical.Each(union.Branches, func(b logical.Branch) logical.Branch {
-		b = l.tiedBranch(union, b, input.Where)
+		b = l.tiedBranch(union, b, where)
 		order := slices.Clone(r.Order)
 		for i, key := range forBranch(union, b, logical.Keys(order)) {
 			order[i].Expr = key
 		}
-		b.Rel = &logical.Limit{Input: logical.Filter(b.Rel, forBranch(union, b, input.Where)...), Order: withoutConstants(order), Count: count}
+		b.Rel = &logical.Limit{Input: logical.Filter(b.Rel, forBranch(union, b, where)...), Order: withoutConstants(order), Count: count}
 		return b
 	})}
+	if len(guards) > 0 {
+		limited.Input = logical.Filter(limited.Input, guards...)
+	}
 	return &limited
 }
 

@@ -27,7 +27,7 @@ func (l *Lowerer) limitGroups(r *logical.Limit) *logical.Limit {
 		if !isScan || item.Outer {
 			continue
 		}
-		if order := l.orderOfRows(scan, breakTies(r.Order, keys)); order != nil {
+		if order := l.orderOfRows(scan, breakTies(r.Order, keys)); order != nil && l.comesApart(joined, i) {
 			limit, grouped := *r, *group
 			limit.Input, grouped.Input = &grouped, l.limitItem(joined, i, &logical.Limit{Order: order, Count: rowsUpToEnd(r)})
 			return &limit
@@ -66,9 +66,24 @@ func (l *Lowerer) limitItem(joined *logical.Select, i int, limit *logical.Limit)
 	others := logical.SetOf(rest.Exposed())
 	var own []expr
 	rest.Where, own = partition(joined.Where, func(e expr) bool { return l.reads(e, others) })
-	if len(rest.Where) > 0 || slices.ContainsFunc(rest.Items, func(item logical.Item) bool { return !item.Outer }) {
-		own = append(own, &logical.Subquery{Rel: rest})
+	if dropsRows(rest) {
+		row := logical.SetOf(joined.Items[i].Rel.Exposed())
+		hazardous, safe := partition(own, func(e expr) bool { return isHazardous(e, row) })
+		own = slices.Concat(safe, []expr{&logical.Subquery{Rel: rest}}, hazardous)
 	}
 	limit.Input = logical.Filter(joined.Items[i].Rel, own...)
 	return logical.Join(limit, rest)
+}
+
+// comesApart reports whether limitItem would leave each hazard behind the joins that it waits for.
+func (l *Lowerer) comesApart(joined *logical.Select, i int) bool {
+	rest := &logical.Select{Items: slices.Delete(slices.Clone(joined.Items), i, i+1)}
+	others := logical.SetOf(rest.Exposed())
+	rest.Where, _ = partition(joined.Where, func(e expr) bool { return l.reads(e, others) })
+	return !dropsRows(rest) || len(logical.Hazards(&logical.Subquery{Rel: rest})) == 0
+}
+
+// dropsRows reports whether to join with r may leave out a row.
+func dropsRows(r *logical.Select) bool {
+	return len(r.Where) > 0 || slices.ContainsFunc(r.Items, func(item logical.Item) bool { return !item.Outer })
 }

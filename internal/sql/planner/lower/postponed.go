@@ -13,27 +13,27 @@ import (
 // A view or a definer's function may join a table with the user's own rows, and then cast one of its columns. Were the
 // cast tested as early as it can be, it would fail on another user's row, and quote it. So it waits for the join.
 
-func withheldAmong(reads, own logical.Set) logical.Set {
-	withheld := maps.Clone(reads)
-	maps.DeleteFunc(withheld, func(v *logical.Var, _ bool) bool { return !v.Withheld || !own[v] })
-	return withheld
-}
+// isHazardous reports whether e can fail on what is withheld of a row, or on what it finds from that.
+func isHazardous(e expr, row logical.Set) bool { return len(logical.HazardsOn(e, row)) > 0 }
 
 // mayQuoteWithheld reports whether a condition can fail on a withheld column of the join.
+// A join's key that fails only on size does not count.
 func (g *graph) mayQuoteWithheld(e expr, sum logical.Summary) bool {
-	if !sum.Fallible || isHint(e) || !logical.FailsOn(e, withheldAmong(sum.Reads, g.own)) {
+	if !sum.Fallible || isHint(e) {
 		return false
 	}
-	// A join cannot wait for itself.
-	return !slices.ContainsFunc(g.members, func(m *member) bool { _, _, joins := g.joinKey(e, m.vars); return joins })
+	withheld := sum.Reads.Withheld()
+	maps.DeleteFunc(withheld, func(v *logical.Var, _ bool) bool { return !g.own[v] })
+	isKey := func(m *member) bool { _, _, joins := g.joinKey(e, m.vars); return joins }
+	return len(withheld) > 0 && (isHazardous(e, g.own) || logical.FailsOn(e, withheld) && !slices.ContainsFunc(g.members, isKey))
 }
 
 var forNow = &builtin.Func{Name: "for now", Infallible: true, Eval: func(args []value.Value) (value.Value, error) { return args[0], nil }}
 
 // meanwhile stands in a postponed condition's place. It gives the same probes, and unless
 // that takes a subquery it drops the same rows, but for those on which the condition fails.
-func meanwhile(condition expr, sum logical.Summary) expr {
-	if sum.Subquery {
+func meanwhile(condition expr) expr {
+	if logical.Summarize(condition).Subquery {
 		return asHint(condition)
 	}
 	return &plan.Call{Func: forNow, Args: []expr{&plan.TrueOrFails{Value: condition}}}
@@ -49,27 +49,93 @@ func postponedIn(e expr) expr {
 	return nil
 }
 
-// postponeFunctions has each lateral item that can fail on a withheld column wait for the earlier items that are joined to that column's.
-func (g *graph) postponeFunctions() {
+// meanwhileProbes gives the probes of a postponed condition. If its key fails for an outer row, all rows are read.
+func (p prober) meanwhileProbes(condition expr) choice {
+	found := p.implied(condition)
+	if !slices.ContainsFunc(found, func(one probe) bool {
+		return len(logical.Hazards(logical.Force(append(one.operands(), one.when...)...))) > 0
+	}) {
+		return found
+	}
+	safe := p.any([]choice{p.unlessFailing(found)})
+	if len(found) == 1 && len(safe) == 2 {
+		safe[0].fallback = true
+	}
+	return safe
+}
+
+// postponeItems has each item that can fail on a withheld row wait for the items that may drop that row.
+func (g *graph) postponeItems() {
+	if len(g.members) < 2 {
+		return
+	}
+	for _, m := range g.members {
+		m.hazardous = m.reads.Withheld().Meets(g.own) && isHazardous(&logical.Subquery{Rel: m.Rel}, g.own)
+	}
 	for i, m := range g.members {
-		withheld := withheldAmong(m.reads, g.own)
-		if i < 2 || len(withheld) == 0 || !logical.FailsOn(&logical.Subquery{Rel: m.Rel}, withheld) {
-			continue
-		}
-		awaited, waiting := partition(g.members[:i], func(earlier *member) bool { return earlier.vars.Meets(withheld) })
-		for ; len(awaited) > 0; awaited = awaited[1:] {
-			var joined []*member
-			joined, waiting = partition(waiting, func(other *member) bool { return g.linked(awaited[0], other) })
-			m.awaits, awaited = append(m.awaits, joined...), append(awaited, joined...)
+		if m.hazardous {
+			m.awaits = g.sieves(i)
 		}
 	}
 }
 
-// linked reports whether an equality joins two items, or the second reads the first.
-func (g *graph) linked(a, b *member) bool {
-	g.budget.Spend(1 + len(g.classes))
-	has := func(c *class, m *member) bool {
-		return slices.ContainsFunc(c.vars, func(v *logical.Var) bool { return m.vars[v] })
+// sieves lists the items that may drop a row before an item is run for it. Those are joined to the ones that it reads
+// without its help, or they guard all rows, as a list of administrators does.
+func (g *graph) sieves(i int) []*member {
+	m, links := g.members[i], g.links()
+	joins := func(a, b logical.Set) bool {
+		g.budget.Spend(1 + len(links)/8)
+		return slices.ContainsFunc(links, func(link logical.Set) bool { return link.Meets(a) && link.Meets(b) })
 	}
-	return b.reads.Meets(a.vars) || slices.ContainsFunc(g.classes, func(c *class) bool { return has(c, a) && has(c, b) })
+	free, after := slices.Clone(g.members[:i]), maps.Clone(m.vars)
+	for _, later := range g.members[i+1:] {
+		if later.hazardous || joins(later.vars, after) {
+			maps.Copy(after, later.vars)
+		} else {
+			free = append(free, later)
+		}
+	}
+	grow := func(starts func(*member) bool) (reached []*member) {
+		reached, free = partition(free, starts)
+		for at := 0; at < len(reached); at++ {
+			var more []*member
+			more, free = partition(free, func(other *member) bool { return joins(reached[at].vars, other.vars) })
+			reached = append(reached, more...)
+		}
+		return reached
+	}
+	awaited := grow(func(other *member) bool { return other.vars.Meets(m.reads) || g.isUsersRow(other) })
+	grow(func(other *member) bool { return joins(other.vars, after) || other.reads.Meets(after) })
+	return append(awaited, free...)
+}
+
+// links gives the columns that each equality, condition and lateral item brings together.
+func (g *graph) links() []logical.Set {
+	return slices.Concat(
+		logical.Each(g.classes, func(c *class) logical.Set { return logical.SetOf(c.vars) }),
+		logical.Each(g.conditions, func(c condition) logical.Set { return c.reads }),
+		logical.Each(g.members, func(m *member) logical.Set {
+			link := maps.Clone(m.vars)
+			maps.Copy(link, m.reads)
+			return link
+		}))
+}
+
+// isUsersRow reports whether the claims alone pick one row of an item.
+func (g *graph) isUsersRow(m *member) bool {
+	where := g.step(m, nil, false, nil).where
+	return g.summarize(where...).Session && g.seemsSingle(m.Rel, where)
+}
+
+// due counts the postponed conditions that can be applied to the placed columns, since all that are written before them are.
+func (g *graph) due(placed logical.Set) (count int) {
+	for _, e := range g.where {
+		if !isHint(e) && !logical.IsLate(e) && !g.available(g.summarize(e).Reads, placed, nil) {
+			break
+		}
+		if count < len(g.postponed) && e == g.postponed[count] {
+			count++
+		}
+	}
+	return count
 }

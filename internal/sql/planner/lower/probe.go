@@ -29,6 +29,8 @@ type probe struct {
 	// exceptional marks an alternative that only a guard or IS NULL limits, such as "or is an
 	// administrator" and "or belongs to no tenant". It is taken to add few rows for most users.
 	exceptional bool
+	// fallback marks the first of two probes, if it only stands in when a value of the second fails.
+	fallback bool
 }
 
 type key struct {
@@ -117,7 +119,9 @@ func (p prober) policy() []choice {
 // implied gives probes that hold every row for which a condition is true.
 func (p prober) implied(e expr) choice {
 	e = cmp.Or(hintIn(e), e)
-	e = cmp.Or(postponedIn(e), e)
+	if condition := postponedIn(e); condition != nil {
+		return p.meanwhileProbes(condition)
+	}
 	sum := p.summarize(e)
 	switch {
 	case sum.Volatile, logical.Is(e, value.True):
@@ -143,6 +147,16 @@ func (p prober) implied(e expr) choice {
 	if cases := p.byCases(e); cases != nil {
 		return p.implied(cases)
 	}
+	if inside := logical.Unsealed(e); inside != nil {
+		if found, ok := p.exactProbes(logical.Truth(inside)); ok {
+			return found
+		}
+	}
+	return p.byColumn(e, sum)
+}
+
+// byColumn is implied for one test of a column or an expression.
+func (p prober) byColumn(e expr, sum logical.Summary) choice {
 	e = p.onColumn(e)
 	if v, k, ok := p.equality(e, p.own); ok {
 		k.column = slices.Index(p.scan.Vars, v)
@@ -273,7 +287,7 @@ func improves(p probe, factor choice) bool {
 	switch rating := factor.rating(); {
 	case p.rating == narrowest:
 		return false
-	case p.rating < indirect && rating >= indirect:
+	case factor[0].fallback && len(factor) == 2, p.rating < indirect && rating >= indirect:
 		return true
 	case slices.ContainsFunc(factor, queries):
 		return rating == narrowest && len(factor) == 1 || p.unbounded() && !slices.ContainsFunc(factor, probe.sourced)

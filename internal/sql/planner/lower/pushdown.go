@@ -1,6 +1,9 @@
 package lower
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 )
@@ -15,6 +18,9 @@ func (l *Lowerer) split(r logical.Rel, conditions []expr) (pushed, kept []expr) 
 	l.budget.Spend(len(own) / 8)
 	for _, condition := range conditions {
 		if below := l.push(r, own, condition); below != nil {
+			if slices.ContainsFunc(kept, func(e expr) bool { return !isHint(e) }) && !isHint(condition) && isHazardous(condition, own) {
+				below, kept = meanwhile(below), append(kept, condition)
+			}
 			pushed = append(pushed, logical.Conjuncts(logical.Truth(below))...)
 			continue
 		}
@@ -94,7 +100,7 @@ func forBranch(r *logical.Union, branch logical.Branch, conditions []expr) []exp
 
 // joinKey matches an equality between an expression of own and a value from an outer row.
 func (l *Lowerer) joinKey(condition expr, own logical.Set) (inner, outer expr, ok bool) {
-	compare, ok := condition.(*plan.Compare)
+	compare, ok := cmp.Or(postponedIn(condition), condition).(*plan.Compare)
 	if !ok || compare.Op != plan.Equal {
 		return nil, nil, false
 	}
@@ -105,30 +111,4 @@ func (l *Lowerer) joinKey(condition expr, own logical.Set) (inner, outer expr, o
 	in, out := l.summarize(inner), l.summarize(outer)
 	ok = in.Plain() && out.Plain() && len(in.Reads) > 0 && in.Reads.Within(own) && len(out.Reads) > 0 && !out.Reads.Meets(own)
 	return inner, outer, ok
-}
-
-// lookup serves join keys that could not be pushed into r from one computation of all its rows.
-// That pays only if nothing else in r depends on the outer row.
-func (s *scope) lookup(r logical.Rel, want request, kept []expr) (stream, bool) {
-	own := logical.SetOf(r.Exposed())
-	var inner, outer, rest []expr
-	for _, condition := range kept {
-		if in, out, ok := s.joinKey(condition, own); ok {
-			inner, outer = append(inner, in), append(outer, out)
-		} else {
-			rest = append(rest, condition)
-		}
-	}
-	if len(inner) == 0 || len(s.summarizeRel(r).Reads) > 0 || !s.summarize(want.where...).Reads.Within(own) {
-		return stream{}, false
-	}
-	shared, rest := partition(rest, func(e expr) bool { return s.summarize(e).Reads.Within(own) })
-	need := want.need.With(rest...)
-	f := s.over(nil)
-	from, rows := f.apply(func(s *scope) stream {
-		all := s.node(r, request{where: want.where, hints: shared, need: need.With(inner...).With(shared...), identified: want.identified})
-		return s.narrow(s.filter(all, shared), need, inner...)
-	})
-	rows.node = &plan.Lookup{From: from, Columns: positions(rows.layout, inner), Values: f.exprs(outer)}
-	return s.filter(rows, rest), true
 }

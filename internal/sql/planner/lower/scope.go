@@ -35,6 +35,7 @@ type Lowerer struct {
 	asksUntil int
 	// canPry reports whether the query has a part that may fail on a row that a probe fetches in excess.
 	canPry func() bool
+	audit  audit
 	lowering
 }
 
@@ -163,6 +164,12 @@ func (f *frame) expr(e expr) plan.Expr {
 	if _, isConst := e.(*plan.Const); isConst || e == nil {
 		return e
 	}
+	lowered := f.lower(e)
+	f.audit.note(lowered, e)
+	return lowered
+}
+
+func (f *frame) lower(e expr) plan.Expr {
 	if index, ok := f.columns[e]; ok {
 		return &plan.Column{Index: index}
 	}

@@ -104,7 +104,8 @@ func (p prober) keysOfRows(sub *logical.Subquery) (found []keyed) {
 			at = 0
 		}
 		probes := p.sourced(column, source{rows, other})
-		if slices.ContainsFunc(rows.Where, func(e expr) bool { return !isHint(e) && logical.FailsOn(e, inner) }) {
+		if run := withoutHints(rows); slices.ContainsFunc(run.Where, func(e expr) bool { return logical.FailsOn(e, inner) }) ||
+			len(logical.Hazards(&logical.Subquery{Rel: run})) > 0 {
 			probes = p.any([]choice{p.unlessFailing(probes)}) // The source meets rows that the query does not.
 		}
 		found = slices.Insert(found, at, keyed{probes, p.rate(rows, nil)})

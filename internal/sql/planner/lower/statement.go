@@ -14,6 +14,7 @@ func (l *Lowerer) Query(q *logical.Query) *plan.Query {
 	s := l.newScope()
 	q = l.openViews(q)
 	l.canPry = sync.OnceValue(func() bool { return l.FailsOnRows(q) })
+	l.audit.needs = l.needsOf(q)
 	l.asksUntil = l.budget.Left - askingSteps
 	l.disclose(q.Disclosed)
 	first := s.plan(q)
@@ -31,7 +32,7 @@ func (s *scope) plan(q *logical.Query) *plan.Query {
 	if exprs = extended(exprs, ties); slices.Contains(positions(rows.layout, exprs), -1) {
 		rows = s.project(rows, extended(nil, exprs))
 	}
-	return &plan.Query{
+	finished := &plan.Query{
 		Root:     plan.NewSubplan(rows.node, len(rows.layout)),
 		Order:    orderOver(rows.layout, breakTies(q.Order, ties)),
 		Sorted:   q.Sorted,
@@ -40,6 +41,8 @@ func (s *scope) plan(q *logical.Query) *plan.Query {
 		Tables:   s.tables,
 		Scans:    s.scans,
 	}
+	s.audit.check(finished)
+	return finished
 }
 
 // Scalar lowers an expression over one row.

@@ -119,6 +119,9 @@ func (o viewOpener) view(r *logical.Compute, threatened bool) logical.Rel {
 	}
 	if rows := logical.Join(input); len(rows.Items) == 1 && !rows.Items[0].Outer && !o.summarize(rows.Where...).Volatile {
 		if union, ok := rows.Items[0].Rel.(*logical.Union); ok && len(o.queried(union)) == 0 {
+			if guards, _ := o.aboveBranches(union, rows.Where); len(guards) > 0 {
+				return logical.AsView(input)
+			}
 			return &logical.Union{Vars: union.Vars, Branches: logical.Each(union.Branches, func(b logical.Branch) logical.Branch {
 				b = o.tiedBranch(union, b, rows.Where)
 				b.Rel = logical.AsView(logical.Filter(b.Rel, forBranch(union, b, rows.Where)...))
