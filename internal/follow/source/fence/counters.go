@@ -31,6 +31,8 @@ var (
 	replacedSQL                  = statement("replaced")
 	versioned                    = regexp.MustCompile(`VERSIONED\{(\w+)\}`)
 	edited                       = regexp.MustCompile(`EDITED\{(\w+)\}`)
+	unnamed                      = regexp.MustCompile(`UNNAMED\{(\w+)\}`)
+	each                         = regexp.MustCompile(`EACH\{(\w+)\}`)
 	counted                      = regexp.MustCompile(`(SCANS|DEAD_ROWS)\{([\w ]+): ([^}]+)\}`)
 )
 
@@ -53,10 +55,14 @@ const byIndex = `SET enable_seqscan = off; SET enable_bitmapscan = off; SET enab
 // ORDERING lists the index methods whose operator classes sort and group values, which are btree and hash.
 // ANY_ORDER is catalog.AnyOrder.
 //
+// UNNAMED{table} tests whether a row of pg_class is one that no query can read or be misled by: PostgreSQL's own, a temporary one or the setup's.
+//
+// EACH{part} is what eachCatalog gives.
+//
 // VERSIONED{column} is sql/versioned.sql, with that system column as each row's version.
 func statement(name string) string {
-	text := versioned.ReplaceAllStringFunc(readFile(name), func(use string) string {
-		return strings.ReplaceAll(readFile("versioned"), "xmin", versioned.FindStringSubmatch(use)[1])
+	text := versioned.ReplaceAllStringFunc(expand(readFile(name)), func(use string) string {
+		return strings.ReplaceAll(expand(readFile("versioned")), "xmin", versioned.FindStringSubmatch(use)[1])
 	})
 	constants := strings.NewReplacer("ORDERING", "403, 405", "ANY_ORDER", catalog.AnyOrder)
 	return counted.ReplaceAllStringFunc(constants.Replace(text), func(use string) string {
@@ -78,5 +84,12 @@ func readFile(name string) string {
 	if err != nil {
 		panic(err)
 	}
-	return edited.ReplaceAllString(string(text), "int8in(xidout($1.xmin)) >= 512")
+	return string(text)
+}
+
+func expand(text string) string {
+	text = each.ReplaceAllStringFunc(text, func(use string) string { return eachCatalog(each.FindStringSubmatch(use)[1]) })
+	text = unnamed.ReplaceAllString(text, `($1.oid < 16384 OR $1.relpersistence = 't' OR $1.relnamespace = 'pg_toast'::regnamespace
+		OR $1.relnamespace = `+ownSchema+` AND $1.oid NOT IN (SELECT inhrelid FROM pg_inherits))`)
+	return edited.ReplaceAllString(text, "int8in(xidout($1.xmin)) >= 512")
 }

@@ -64,5 +64,5 @@ func (w *watch) mayChangeCatalog(c *decode.Commit) bool {
 }
 
 func (f *Fence) awaitsWriters() bool {
-	return f.unseenDeadRows != nil || slices.ContainsFunc(f.watch.read[:], func(c readCatalog) bool { return c.rose || len(c.writers) > 0 })
+	return f.unseenDeadRows != nil || slices.ContainsFunc(f.watch.read, func(c readCatalog) bool { return c.rose || len(c.writers) > 0 })
 }

@@ -10,15 +10,15 @@ import (
 // that the reader has not yet answered for, and they can be counted. A row that was updated once has had only the two
 // values that were seen. This file judges such counts, and does no I/O. journal/harmless-migrations.md has the assumptions.
 
-// answer says what something did between two looks. The greater of two holds for both together.
+// answer says what something did between two looks. The lesser of two holds for both together.
 type answer uint8
 
 const (
-	unchanged answer = iota
+	// unknown is for what may have had any third state, and for all that nobody has judged.
+	unknown answer = iota
 	// changed is for what went straight from the state that one look saw to that of the next.
 	changed
-	// unknown is for what may have had any third state.
-	unknown
+	unchanged
 )
 
 // rowVersion is one version of a row of PostgreSQL's catalogs.
@@ -38,7 +38,7 @@ type rowHistory struct {
 // judge takes the number of updates that are known to have changed only what the descriptions show.
 func (h rowHistory) judge(explained int) answer {
 	switch {
-	case h.old.Version == h.now.Version:
+	case h.old.At.Valid && h.old.Version == h.now.Version:
 		return unchanged
 	case h.updates < 1 || h.updates > 1+explained:
 		return unknown

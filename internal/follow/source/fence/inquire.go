@@ -29,7 +29,7 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 	}
 	conn, first := f.watch.conn, f.lookedAt.IsZero()
 	if first { // The stamp is older than anything that the session has seen.
-		a.stirred, a.anyTable, a.classes = slices.Concat(probedKinds[:], readKinds[:]), true, true
+		a.stirred, a.anyTable, a.classes = namesOf(catalogsWhere((*systemCatalog).stirs)), true, true
 	}
 	found, err := f.findSettled(ctx, func() (*finding, error) { return f.find(ctx, a, first) })
 	if err != nil {
@@ -82,13 +82,16 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 		return nil, err
 	}
 	found.changes.addVersions(found.before.Stamp.Versions, found.versions)
+	if found.before.Stamp.Edition < unclaimedEdition {
+		delete(found.changes, kindUnclaimed)
+	}
 	if _, err = conn.Exec(ctx, indexPlans); err != nil {
 		return nil, err
 	}
-	stirred := slices.DeleteFunc(slices.Clone(a.stirred), func(kind string) bool { return kind == kindOrders && !a.classes })
+	stirred := slices.DeleteFunc(slices.Clone(a.stirred), func(name string) bool { return name == pgOpclass && !a.classes })
 	// The probes may not have heard of a change that the versions show, and the next stamp will explain its dead rows.
 	if len(found.changes[kindName]) > 0 {
-		stirred = append(stirred, "functions", "operators", "collations")
+		stirred = append(stirred, namesOf(catalogsWhere(func(c *systemCatalog) bool { return c.numbered != nil && c.numbered.mover == kindName }))...)
 	}
 	if len(found.changes[kindRelation]) > 0 {
 		if err = f.watch.touchLate(ctx, a); err != nil {

@@ -55,14 +55,6 @@ type finding struct {
 	zones string
 }
 
-// verdict is for a relation that has changed.
-func (f *finding) verdict(id catalog.TableID) tableVerdict {
-	if v, judged := f.verdicts[id]; judged {
-		return v
-	}
-	return tableVerdict{answer: unknown}
-}
-
 // settingsOf answers for those that a plan could read, of a role whose settings have changed.
 func (f *finding) settingsOf(role string) answer {
 	histories, read := f.presets[role]
@@ -71,7 +63,7 @@ func (f *finding) settingsOf(role string) answer {
 	}
 	all := unchanged
 	for _, h := range histories {
-		all = max(all, h.judge())
+		all = min(all, h.judge())
 	}
 	return all
 }
@@ -89,10 +81,6 @@ func (f *finding) spares(after *catalog.Catalog) bool {
 		}
 	}
 	return len(f.presets)+len(f.changes[kindOwner]) > 0
-}
-
-func (f *finding) cameOrWent(kind string) func(name string) bool {
-	return func(name string) bool { return cameOrWent(f.before.Stamp.Versions, f.versions, kind, name) }
 }
 
 // readDependents fills in what the database knows to depend on the changes.
@@ -116,7 +104,7 @@ func (f *finding) readDependents(ctx context.Context, conn *pgx.Conn) error {
 // been printed while a name in it was changing.
 func (f *finding) scope() scope {
 	c := f.changes
-	if f.foreign || len(c[kindSetup])+len(c[kindBuiltin])+len(c[kindExtension]) > 0 {
+	if f.foreign || !c.scoped() {
 		return scope{all: true}
 	}
 	relations, relationNames := f.changed(kindRelation)
@@ -167,15 +155,24 @@ func setOf[T comparable](items []T) map[T]bool {
 // doubt gives all that may have been otherwise than in after, at any time since before. It leaves out what
 // matters only if a commit lies in a blind span.
 func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
-	c := f.changes
+	doubt := catalog.QueryDifferences(withoutMarks(f.before), f.newcomers.leftOut(withoutMarks(after))).
+		Join(catalog.DoubtOfParts(f.doubtedColumns(after))).Join(readNamesDoubt(f.before.Stamp.Unread, after)).Join(f.changes.doubt(f, after))
+	return after.WithAncestors(doubt, f.unwritten)
+}
+
+// readNamesDoubt leaves out what is unread, which is in doubt anyway.
+func readNamesDoubt(names []string, after *catalog.Catalog) *catalog.Doubt {
+	return namesDoubt(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(after.Stamp.Unread, name) }))
+}
+
+// relationsDoubt spares the tables that have gone straight from one description to the next, and the namesakes of the others.
+func (f *finding) relationsDoubt(after *catalog.Catalog) *catalog.Doubt {
 	ids, names := f.changed(kindRelation)
 	places, names := f.placeByStamp(names)
-	places = append(places, f.places(slices.DeleteFunc(ids, func(id uint32) bool { return f.verdict(catalog.TableID(id)).answer != unknown }))...)
-	schema := catalog.Doubt{Reason: catalog.ReasonSchema, Names: slices.Concat(f.newcomers.narrow(c[kindName], after), c[kindOrder], f.before.Stamp.Unread, names)}
-	schema.Names = slices.DeleteFunc(schema.Names, func(name string) bool { return slices.Contains(after.Stamp.Unread, name) })
-	parts := f.doubtedColumns(after)
+	places = append(places, f.places(slices.DeleteFunc(ids, func(id uint32) bool { return f.verdicts[catalog.TableID(id)].answer != unknown }))...)
+	parts := map[string][]catalog.Part{}
 	for _, t := range after.Tables { // What is unread is in doubt anyway, but the tables above it are not.
-		if t.Partitioned && slices.Contains(after.Stamp.Unread, t.Name) && slices.Contains(c[kindRelation], t.Name) {
+		if t.Partitioned && slices.Contains(after.Stamp.Unread, t.Name) && slices.Contains(f.changes[kindRelation], t.Name) {
 			parts[t.Name] = append(parts[t.Name], catalog.Part{Schema: t.Schema})
 		}
 	}
@@ -184,25 +181,37 @@ func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
 			continue
 		}
 		parts[place.Name] = append(parts[place.Name], catalog.Part{Schema: place.Schema})
-		if slices.Contains(c[kindName], place.Schema) { // It may have had another name.
+		if slices.Contains(f.changes[kindName], place.Schema) { // It may have had another name.
 			parts[place.Name] = append(parts[place.Name], catalog.Part{})
 		}
 	}
-	// Planning does not record the types that it casts, unless they are new.
-	schema.Everyone = len(c[kindBuiltin]) > 0 || slices.ContainsFunc(c[kindCast], func(name string) bool { return !f.cameOrWent(kindName)(name) })
+	return catalog.DoubtOfParts(parts).Join(readNamesDoubt(names, after))
+}
 
-	roles := catalog.Doubt{Reason: catalog.ReasonRoles, Roles: c[kindRole]}
-	if len(c[kindOwner]) > 0 && f.database.judge(0) != changed { // Any role may have owned the database for a while.
-		roles.Roles, roles.Names = append(roles.Roles, databaseOwner), ownersNames(after)
-	}
-	settings := slices.DeleteFunc(slices.Clone(c[kindSettings]), func(role string) bool { return f.settingsOf(role) == unchanged })
-	doubt := catalog.QueryDifferences(withoutMarks(f.before), f.newcomers.leftOut(withoutMarks(after))).Join(catalog.DoubtOfParts(parts))
-	for _, d := range []*catalog.Doubt{&schema, &roles, settingsDoubt(settings)} {
-		if d.Everyone || len(d.Names)+len(d.Roles) > 0 {
-			doubt = doubt.Join(d)
+func (f *finding) otherNamesDoubt(after *catalog.Catalog) *catalog.Doubt {
+	return readNamesDoubt(f.newcomers.narrow(f.changes[kindName], after), after)
+}
+
+// castsDoubt has everyone, since planning does not record the types that it casts, unless those are new.
+func (f *finding) castsDoubt(*catalog.Catalog) *catalog.Doubt {
+	for _, name := range f.changes[kindCast] {
+		if !cameOrWent(f.before.Stamp.Versions, f.versions, kindName, name) {
+			return everyoneDoubt()
 		}
 	}
-	return after.WithAncestors(doubt, f.unwritten)
+	return nil
+}
+
+// ownerDoubt allows that any role has owned the database for a while, unless its row was updated only once.
+func (f *finding) ownerDoubt(after *catalog.Catalog) *catalog.Doubt {
+	if f.database.judge(0) == changed {
+		return nil
+	}
+	return &catalog.Doubt{Reason: catalog.ReasonRoles, Roles: []string{databaseOwner}, Names: ownersNames(after)}
+}
+
+func (f *finding) presetsDoubt(*catalog.Catalog) *catalog.Doubt {
+	return settingsDoubt(slices.DeleteFunc(slices.Clone(f.changes[kindSettings]), func(role string) bool { return f.settingsOf(role) == unchanged }))
 }
 
 // ownersNames lists all that may be otherwise for the database's owner than for others. A schema that everyone may use is not.
@@ -239,14 +248,6 @@ func (f *finding) doubtedColumns(after *catalog.Catalog) map[string][]catalog.Pa
 		}
 	}
 	return parts
-}
-
-// settingsDoubt gives all who run under the settings of some roles. The empty name is everyone's.
-func settingsDoubt(roles []string) *catalog.Doubt {
-	if slices.Contains(roles, "") {
-		return &catalog.Doubt{Reason: catalog.ReasonSettings, Everyone: true}
-	}
-	return &catalog.Doubt{Reason: catalog.ReasonSettings, Roles: roles}
 }
 
 // attributeDoubt gives what a role's attributes bear on, if they may have been switched and switched back.

@@ -15,9 +15,8 @@ import (
 // from one that came and went: a stamp has seen it alive, and so versions show all that became of it.
 // A catalog whose dead rows all have such OIDs has hidden nothing.
 
-// numbered is a catalog whose rows are identified by OIDs.
+// numbered is for a catalog whose rows are identified by OIDs.
 type numbered struct {
-	name string
 	// identity is the column with those and index the one on it, if they are not the usual ones.
 	identity, index string
 	// since is the first release in which the rows have OIDs.
@@ -26,20 +25,10 @@ type numbered struct {
 	mover string
 }
 
-var numberedCatalogs = []numbered{
-	{name: "pg_policy"},
-	{name: "pg_inherits", identity: "inhrelid", index: "pg_inherits_relid_seqno_index", mover: kindRelation},
-	{name: "pg_auth_members", since: 16},
-	{name: "pg_cast"},
-	{name: "pg_opclass"},
-	{name: "pg_constraint"},
-	{name: "pg_proc", mover: kindName},
-	{name: "pg_operator", mover: kindName},
-	{name: "pg_collation", mover: kindName},
-}
-
-func (n numbered) statement(sql string) string {
-	return strings.NewReplacer("CATALOG", n.name, "IDENTITY", cmp.Or(n.identity, "oid"), "INDEX", cmp.Or(n.index, n.name+"_oid_index")).Replace(sql)
+// statement fills in a statement about any numbered catalog.
+func (c *systemCatalog) statement(sql string) string {
+	n := c.numbered
+	return strings.NewReplacer("CATALOG", c.name, "IDENTITY", cmp.Or(n.identity, "oid"), "INDEX", cmp.Or(n.index, c.name+"_oid_index")).Replace(sql)
 }
 
 // readKnown gives the next catalog.Stamp.Known, in the transaction that read its versions.
@@ -51,7 +40,7 @@ func readKnown(ctx context.Context, conn *pgx.Conn, before map[string]string) (m
 	known := map[string]string{}
 	var batch pgx.Batch
 	for _, n := range numberedCatalogs {
-		if release >= n.since {
+		if release >= n.numbered.since {
 			batch.Queue(n.statement(knownSQL), cmp.Or(before[n.name], "{}")).QueryRow(func(row pgx.Row) error {
 				var ids string
 				err := row.Scan(&ids)
@@ -65,12 +54,12 @@ func readKnown(ctx context.Context, conn *pgx.Conn, before map[string]string) (m
 
 // explains reports whether a stamp knows all the dead rows of a catalog. changed is how the versions differ from it.
 func explains(ctx context.Context, conn *pgx.Conn, stamp *catalog.Stamp, changed changes, name string) (bool, error) {
-	i := slices.IndexFunc(numberedCatalogs, func(n numbered) bool { return n.name == name })
+	i := slices.IndexFunc(numberedCatalogs, func(c *systemCatalog) bool { return c.name == name })
 	if i < 0 || stamp.Known[name] == "" {
 		return false, nil
 	}
-	n := numberedCatalogs[i]
-	if n.mover == kindName && len(changed[kindEdited]) > 0 || slices.ContainsFunc(changed[n.mover], func(name string) bool { _, was := stamp.Versions[n.mover+" "+name]; return was }) {
+	n, mover := numberedCatalogs[i], numberedCatalogs[i].numbered.mover
+	if mover == kindName && len(changed[kindEdited]) > 0 || slices.ContainsFunc(changed[mover], func(name string) bool { _, was := stamp.Versions[mover+" "+name]; return was }) {
 		return false, nil
 	}
 	var unseenDeadRows bool

@@ -92,7 +92,7 @@ func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32
 		return err
 	}
 	f.searchAt = time.Now().Add(min(searchRest*time.Since(began), doubtAfter))
-	doubt := found.widestDoubt()
+	doubt := found.doubt(nil, nil)
 	if doubt != nil && !overdue {
 		return nil
 	}
@@ -135,11 +135,11 @@ func (w *watch) uncommitted(ctx context.Context, stamp *catalog.Stamp, t *tick, 
 		found.add(kindAnyRole, "")
 	}
 	// A new row looks like one that came and went.
-	kinds := slices.DeleteFunc(slices.Concat(probedKinds[:], readKinds[:]), func(kind string) bool { return !locksAny && slices.Contains(lockingKinds, kind) })
+	catalogs := namesOf(catalogsWhere(func(c *systemCatalog) bool { return c.stirs() && (locksAny || !c.locked) }))
 	if _, err := w.conn.Exec(ctx, indexPlans); err != nil {
 		return nil, err
 	}
-	added, err := w.deadRows(ctx, stamp, found, tables, kinds)
+	added, err := w.deadRows(ctx, stamp, found, tables, catalogs)
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package fence
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -11,27 +10,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
-)
-
-// The kinds of thing that sql/versions.sql and sql/deadrows.sql name.
-const (
-	kindRelation    = "relation"    // a table or a view
-	kindDetail      = "detail"      // of a table, such as an index
-	kindOther       = "other"       // an index or a sequence, by its own name
-	kindName        = "name"        // a function, type, operator, collation or schema
-	kindCast        = "cast"        // by a type's name
-	kindOrder       = "order"       // by a type's name
-	kindBuiltin     = "builtin"     // any collation, type or cast that the server came with, or the number of its routines
-	kindEdited      = "edited"      // any function or operator that the server came with, which counts by its name too
-	kindRole        = "role"        // with its memberships
-	kindAnyRole     = "anyrole"     // one that cannot be named
-	kindRoleName    = "rolename"    // which role has it
-	kindOwner       = "owner"       // of the database
-	kindSettings    = "settings"    // of a role, or without a name of everyone
-	kindRow         = "row"         // one without an OID, by its place in an index, a slash and the rest of its key
-	kindSetup       = "setup"       // what describes the database, and the operator's options
-	kindExtension   = "extension"   // any, with its members
-	kindPublication = "publication" // any
 )
 
 // anyPlan undoes byIndex for one transaction, or until indexPlans.
@@ -53,27 +31,6 @@ func (c changes) join(other changes) {
 	for kind, names := range other {
 		c.add(kind, names...)
 	}
-}
-
-// widestDoubt gives all that the changes could bear on, with nothing else known. A kind that it forgets doubts everyone.
-func (c changes) widestDoubt() (doubt *catalog.Doubt) {
-	for _, kind := range slices.Sorted(maps.Keys(c)) {
-		names := slices.Compact(slices.Sorted(slices.Values(c[kind])))
-		switch kind {
-		case kindDetail, kindOther, kindExtension, kindSetup, kindEdited:
-		case kindRelation, kindName, kindOrder:
-			doubt = doubt.Join(&catalog.Doubt{Reason: catalog.ReasonSchema, Names: names})
-		case kindRole:
-			doubt = doubt.Join(&catalog.Doubt{Reason: catalog.ReasonRoles, Roles: names})
-		case kindAnyRole, kindOwner:
-			doubt = doubt.Join(&catalog.Doubt{Reason: catalog.ReasonRoles, Everyone: true})
-		case kindSettings:
-			doubt = doubt.Join(settingsDoubt(names))
-		default:
-			doubt = doubt.Join(&catalog.Doubt{Reason: catalog.ReasonSchema, Everyone: true})
-		}
-	}
-	return doubt
 }
 
 // addVersions adds what differs between two stamps.
@@ -120,7 +77,7 @@ func readVersions(ctx context.Context, conn *pgx.Conn) (versions map[string]int6
 // touch adds to an alarm the tables that may have changed since it was last called. That must be before the
 // snapshot of their versions is taken.
 func (w *watch) touch(ctx context.Context, a *alarm) error {
-	if !slices.Contains(a.stirred, kindRelations) {
+	if !slices.Contains(a.stirred, pgClass) {
 		return nil
 	}
 	all := a.anyTable
@@ -152,7 +109,7 @@ func (w *watch) touch(ctx context.Context, a *alarm) error {
 
 // touchLate is touch once the snapshot has been taken. That may lack what it finds, so the next look has those tables too.
 func (w *watch) touchLate(ctx context.Context, a *alarm) error {
-	late := alarm{stirred: []string{kindRelations}}
+	late := alarm{stirred: []string{pgClass}}
 	if err := w.touch(ctx, &late); err != nil {
 		a.join(late)
 		return err
@@ -170,7 +127,7 @@ func (w *watch) noteClasses(ctx context.Context, a *alarm) error {
 		return err
 	}
 	a.classes, w.classesPlanned = a.classes || !at.Equal(w.classesPlanned), at
-	a.note(kindOrders, a.classes)
+	a.note(pgOpclass, a.classes)
 	return nil
 }
 

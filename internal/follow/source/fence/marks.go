@@ -11,7 +11,7 @@ import (
 func (f *finding) markTables(after *catalog.Catalog, mark int64) {
 	tables := tablesByID(f.before)
 	for _, table := range after.Tables {
-		c := tableChange{old: tables[table.ID], now: table, oldRows: f.before.Stamp.Rows[table.ID], rows: after.Stamp.Rows[table.ID], verdict: f.verdict(table.ID)}
+		c := tableChange{old: tables[table.ID], now: table, oldRows: f.before.Stamp.Rows[table.ID], rows: after.Stamp.Rows[table.ID], verdict: f.verdicts[table.ID]}
 		table.CopyFailure, table.Drifted = "", nil
 		switch {
 		case c.rows == nil:

@@ -82,10 +82,10 @@ func (c *readCatalog) clearing(h horizon, oldest uint32, now time.Time) bool {
 	return c.release != nil
 }
 
-// clearing gives the places in readKinds of the catalogs whose old dead rows may be hiding a new one. It follows
+// clearing gives the places in countedCatalogs of those whose old dead rows may be hiding a new one. It follows
 // a tick, and costs a query only while there are dead rows.
 func (w *watch) clearing(ctx context.Context) (places []int, err error) {
-	if !slices.ContainsFunc(w.read[:], func(c readCatalog) bool { return c.deadRows != 0 }) {
+	if !slices.ContainsFunc(w.read, func(c readCatalog) bool { return c.deadRows != 0 }) {
 		return nil, nil
 	}
 	rows, _ := w.conn.Query(ctx, horizonSQL)
@@ -93,9 +93,9 @@ func (w *watch) clearing(ctx context.Context) (places []int, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for i, kind := range readKinds {
+	for i, c := range countedCatalogs {
 		h := horizons[0]
-		if kind == kindSettings {
+		if c.shared {
 			h = horizons[1]
 		}
 		if w.read[i].deadRows != 0 && w.read[i].clearing(h, w.oldest, time.Now()) {
@@ -112,7 +112,7 @@ func (f *Fence) review(ctx context.Context, a *alarm) error {
 	for _, i := range places {
 		r := f.watch.read[i].release
 		if err == nil {
-			err = f.awaitRelease(ctx, a, readKinds[i], r)
+			err = f.awaitRelease(ctx, a, countedCatalogs[i].name, r)
 		}
 		if err != nil {
 			r.ticks = 0 // The next round comes here again.
@@ -121,22 +121,22 @@ func (f *Fence) review(ctx context.Context, a *alarm) error {
 	return err
 }
 
-func (f *Fence) awaitRelease(ctx context.Context, a *alarm, kind string, r *release) error {
+func (f *Fence) awaitRelease(ctx context.Context, a *alarm, catalog string, r *release) error {
 	for {
 		late := !time.Now().Before(r.by)
 		if late && !r.renewed && r.oldest == f.watch.oldest {
-			if err := f.clearAfresh(ctx, []string{kind}); err != nil {
+			if err := f.clearAfresh(ctx, []string{catalog}); err != nil {
 				return err
 			}
 		}
 		r.renewed = late
 		stamp, _ := f.account.catalog.Stamp.On(f.watch.server, f.config.Head)
-		found, err := f.watch.deadRows(ctx, stamp, nil, nil, []string{kind})
+		found, err := f.watch.deadRows(ctx, stamp, nil, nil, []string{catalog})
 		if err != nil {
 			return err
 		}
 		if len(found) == 0 || late {
-			a.note(kind, len(found) > 0)
+			a.note(catalog, len(found) > 0)
 			return nil
 		}
 		if err := wait.Sleep(ctx, releasePoll); err != nil {
@@ -147,7 +147,7 @@ func (f *Fence) awaitRelease(ctx context.Context, a *alarm, kind string, r *rele
 
 // clearAfresh has a new session scan for dead rows. An old one does not ask again what may be cleared until
 // the oldest running transaction has ended, so others could clear them at any time.
-func (f *Fence) clearAfresh(ctx context.Context, kinds []string) error {
+func (f *Fence) clearAfresh(ctx context.Context, catalogs []string) error {
 	if !renew(ctx, f.pool) {
 		return nil
 	}
@@ -161,7 +161,7 @@ func (f *Fence) clearAfresh(ctx context.Context, kinds []string) error {
 		_, err = conn.Exec(ctx, probesSQL, []uint32{})
 	}
 	if err == nil {
-		_, err = conn.Exec(ctx, deadRowsSQL, []uint32{}, kinds, []string{})
+		_, err = conn.Exec(ctx, deadRowsSQL, []uint32{}, catalogs, []string{})
 	}
 	return err
 }

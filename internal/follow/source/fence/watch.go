@@ -34,16 +34,6 @@ func patiently(ctx context.Context, conn *pgx.Conn, work func() error) error {
 // ErrBlind means that the probes cannot work on this server.
 var ErrBlind = errors.New("changes to the schema cannot be noticed: the setting track_counts must be on")
 
-const kindRelations, kindOrders = "relations", "orders"
-
-// The kinds of thing that may come and go, by whether their catalogs have a probe or are read.
-var (
-	probedKinds = [...]string{kindRelations, "functions", "operators", "memberships"}
-	readKinds   = [...]string{"settings", "types", "casts", "checks", "collations", kindOrders}
-	// lockingKinds are those of which a transaction adds none without keeping a lock that sql/locked.sql finds.
-	lockingKinds = []string{kindRelations, "memberships", "settings"}
-)
-
 // watch is a session that notices changes to the catalogs. It sees only what happens while it lasts.
 type watch struct {
 	conn                          *pgx.Conn
@@ -75,7 +65,7 @@ type watch struct {
 	// These are from the last tick.
 	digest       string
 	loadedMicros int64
-	read         [len(readKinds)]readCatalog
+	read         []readCatalog // of countedCatalogs
 	// oldest is the oldest transaction that was running, or else the next.
 	oldest uint32
 }
@@ -93,7 +83,7 @@ type tick struct {
 
 // alarm says what may have changed since the tick before.
 type alarm struct {
-	// stirred lists the kinds of thing, as sql/deadrows.sql names them, that may have come and gone.
+	// stirred lists the catalogs in which a row may have come and gone.
 	stirred []string
 	// roles lists those whose own rows may have changed. If anyRole is set, their probes could not tell.
 	roles   []string
@@ -107,9 +97,9 @@ type alarm struct {
 	other, reloaded bool
 }
 
-func (a *alarm) note(kind string, stirred bool) {
-	if stirred && !slices.Contains(a.stirred, kind) {
-		a.stirred = append(a.stirred, kind)
+func (a *alarm) note(catalog string, stirred bool) {
+	if stirred && !slices.Contains(a.stirred, catalog) {
+		a.stirred = append(a.stirred, catalog)
 	}
 }
 
@@ -119,8 +109,8 @@ func (a *alarm) raised() bool {
 
 // join adds an earlier alarm that no look has answered.
 func (a *alarm) join(earlier alarm) {
-	for _, kind := range earlier.stirred {
-		a.note(kind, true)
+	for _, name := range earlier.stirred {
+		a.note(name, true)
 	}
 	a.roles, a.tables = append(a.roles, earlier.roles...), append(a.tables, earlier.tables...)
 	a.anyRole, a.anyTable = a.anyRole || earlier.anyRole, a.anyTable || earlier.anyTable
@@ -128,7 +118,7 @@ func (a *alarm) join(earlier alarm) {
 }
 
 func newWatch(ctx context.Context, conn *pgx.Conn) (w *watch, err error) {
-	w = &watch{conn: conn, stirredRoles: map[string]lsn.Position{}, forerunners: forerunners{byID: map[uint32]forerunner{}}}
+	w = &watch{conn: conn, read: make([]readCatalog, len(countedCatalogs)), stirredRoles: map[string]lsn.Position{}, forerunners: forerunners{byID: map[uint32]forerunner{}}}
 	if _, err = conn.Exec(ctx, byIndex+";"+patient); err != nil {
 		return nil, err
 	}
@@ -195,7 +185,7 @@ func (w *watch) tick(ctx context.Context) (t tick, err error) {
 	send(w.roles)
 	pipeline.SendPipelineSync()
 	var counts, droppedBefore, droppedAfter bool
-	var probed [len(probedKinds)]bool
+	var probed []bool
 	var deadRows, digests []int64
 	var loaded time.Time
 	var digest string
@@ -205,7 +195,7 @@ func (w *watch) tick(ctx context.Context) (t tick, err error) {
 	}
 	usedRoles := true // Unless the statement before theirs has failed.
 	if err == nil {
-		err = w.scan(pipeline, &counts, &probed[0], &probed[1], &probed[2], &probed[3], &deadRows, &digests, &digest, &loaded, &oldest)
+		err = w.scan(pipeline, &counts, &probed, &deadRows, &digests, &digest, &loaded, &oldest)
 		usedRoles = err == nil
 	}
 	if err == nil {
@@ -221,14 +211,14 @@ func (w *watch) tick(ctx context.Context) (t tick, err error) {
 		w.failed, w.rolesFailed = true, w.rolesFailed || usedRoles
 		return t, err
 	}
-	if first := w.digest == "" && !w.failed; !counts || first && (slices.Contains(probed[:], false) || !t.anyRole) {
+	if first := w.digest == "" && !w.failed; !counts || first && (slices.Contains(probed, false) || !t.anyRole) {
 		return t, ErrBlind
 	}
 	for i, fired := range probed {
-		t.note(probedKinds[i], fired || w.failed)
+		t.note(cachedCatalogs[i].name, fired || w.failed)
 	}
-	for i, kind := range readKinds {
-		t.note(kind, w.read[i].stirred(digests[i], deadRows[i], t.running, w.oldest))
+	for i, c := range countedCatalogs {
+		t.note(c.name, w.read[i].stirred(digests[i], deadRows[i], t.running, w.oldest))
 	}
 	t.floor = floorAt(w.oldest, t.running)
 	t.other, t.reloaded = digest != w.digest, loaded.UnixMicro() != w.loadedMicros

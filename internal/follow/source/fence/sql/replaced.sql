@@ -2,7 +2,6 @@
 VERSIONED{xmax}
 SELECT coalesce(json_object_agg(kind, names), '{}') FROM (
   SELECT kind, array_agg(DISTINCT name::text) AS names
-  FROM (SELECT kind, name, version FROM shares UNION ALL SELECT kind, name, version FROM rows) versioned,
-    LATERAL (SELECT (int8in(xidout(version)) - $1::int8) & 4294967295 AS later) l
+  FROM rows, LATERAL (SELECT (int8in(xidout(version)) - $1::int8) & 4294967295 AS later) l
   WHERE CASE WHEN version <> '0' AND later < $2::int8 AND version <> ALL ($3::xid[]) THEN pg_xact_status(xid8in(int8out($1 + later))) = 'in progress' END
   GROUP BY kind) kinds

@@ -1,4 +1,3 @@
 -- A digest of the catalogs' rows for each kind of thing and bare name, and apart for each relation.
 VERSIONED{xmin}
-SELECT kind, name::text, relation, bit_xor(hashint8extended(int8in(xidout(version)), id)) FROM shares GROUP BY kind, name, relation
-UNION ALL SELECT kind, name::text, 0, bit_xor(hashint8extended(int8in(xidout(version)), id)) FROM rows GROUP BY kind, name
+SELECT kind, name::text, relation, bit_xor(hashint8extended(int8in(xidout(version)), id)) FROM rows GROUP BY kind, name, relation
