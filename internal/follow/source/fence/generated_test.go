@@ -1,91 +1,196 @@
 package fence
 
 import (
+	_ "embed"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/planner"
 )
 
 var (
-	migrationSeed  = flag.Uint64("migration-seed", 1, "the seed of the generated migrations")
-	migrationLooks = flag.Int("migration-looks", 40, "how often the fence looks at generated migrations")
+	migrationSeed  = flag.Uint64("migration-seed", 1, "the first seed of the generated migrations")
+	migrationSeeds = flag.Uint64("migration-seeds", 2, "how many seeds to run")
+	migrationLooks = flag.Int("migration-looks", 30, "how often the fence looks at each seed's migrations")
 )
 
-// migrationForms has a statement on each line. Braces hold alternatives, and migrationWords explains the capitals.
-const migrationForms = `CREATE {|UNLOGGED} TABLE $R ({|x int PRIMARY KEY, y $T|x int, y text}) {||PARTITION BY LIST (x)|INHERITS ($R)}
-CREATE TABLE $R PARTITION OF $R FOR VALUES IN ({1|2|3})
-CREATE {OR REPLACE|MATERIALIZED} VIEW $R AS SELECT {*|x|$F(x) AS x} FROM $R
-CREATE {SEQUENCE $R|INDEX $N ON $R ($C)|UNIQUE INDEX ON $R ($C) WHERE $F(x) > 0}
-CREATE {TYPE $R AS ENUM ('x')|TYPE $R AS (x int, y $T)|DOMAIN $R AS $T|TYPE $R AS RANGE (subtype = $T)|COLLATION $R (locale = 'C')}
-CREATE OR REPLACE FUNCTION $F(int) RETURNS {int IMMUTABLE RETURN 1|int RETURN (SELECT max(x) FROM $R)|SETOF $R LANGUAGE plpgsql AS 'BEGIN END'}
-CREATE {OPERATOR $S.@@ (rightarg = int, function = $F)|CAST ($R AS text) WITH INOUT}
-CREATE POLICY $N ON $R {|AS RESTRICTIVE} TO $U USING ({true|$F(x) > 0|x IN (SELECT x FROM $R)|NULL::$R IS NULL})
-ALTER POLICY $N ON $R {TO $U|RENAME TO $N|USING (false)}
-ALTER TABLE $R {ADD $C $T|DROP $C CASCADE|RENAME $C TO $C|ALTER $C TYPE text COLLATE $R|ALTER $C SET NOT NULL|ALTER $C DROP NOT NULL}
-ALTER TABLE $R {ENABLE|DISABLE|FORCE} ROW LEVEL SECURITY
-ALTER TABLE $R {INHERIT $R|NO INHERIT $R|DETACH PARTITION $R|ATTACH PARTITION $R FOR VALUES IN (4)|SET LOGGED|REPLICA IDENTITY FULL}
-ALTER TYPE $R {ADD VALUE '$C'|RENAME VALUE '$C' TO '$C'|ADD ATTRIBUTE $C $T|DROP ATTRIBUTE $C|RENAME ATTRIBUTE $C TO $C}
-ALTER {DOMAIN $R SET NOT NULL|DOMAIN $R ADD CHECK ($F(1) > 0)|VIEW $R SET (security_barrier)|FUNCTION $F SECURITY DEFINER}
-ALTER {TABLE $R|TYPE $R|COLLATION $R|FUNCTION $F} {RENAME TO $N|SET SCHEMA $S|OWNER TO $U}
-ALTER EXTENSION unaccent {ADD|DROP} {TABLE $R|VIEW $R|TYPE $R|FUNCTION $F}
-ALTER EXTENSION unaccent SET SCHEMA $S
-ALTER SCHEMA early RENAME TO passing; ALTER SCHEMA late RENAME TO early; ALTER SCHEMA passing RENAME TO late
-ALTER ROLE clerk RENAME TO passing; ALTER ROLE barred RENAME TO clerk; ALTER ROLE passing RENAME TO barred
-ALTER ROLE $U {BYPASSRLS|NOBYPASSRLS|NOINHERIT|SET search_path = $S|RESET ALL}
-GRANT {SELECT ON $R|SELECT ($C) ON $R|USAGE ON SCHEMA $S|EXECUTE ON FUNCTION $F|$U} TO $U
-REVOKE {SELECT ON $R|USAGE ON SCHEMA $S|EXECUTE ON FUNCTION $F|$U} FROM $U
-DROP {TABLE $R|VIEW $R|MATERIALIZED VIEW $R|SEQUENCE $R|INDEX $R|TYPE $R|COLLATION $R|FUNCTION $F|POLICY $N ON $R} CASCADE`
+//go:embed testdata/migrations.txt
+var migrationForms string
 
 // There are few names, so that namesakes are common.
 var (
-	migrationWords = strings.NewReplacer("$R", "$S.$N", "$F", "$S.{a|b}", "$S", "{early|late}", "$N", "{a|b|c|d|e}", "$C", "{x|y|z}",
-		"$T", "{int|text|$R}", "$U", "{authenticated|clerk|barred}")
+	migrationWords = strings.NewReplacer("$R", "$S.$N", "$F", "$S.{a|b}", "$S", "{early|late}", "$N", "{a|b|c|d|e|f}", "$M", "$N", "$C", "{x|y|z}",
+		"$T", "{int|text|$R}", "$U", "{authenticated|clerk|barred}", "$G", "{$U|$U|PUBLIC}", "$P", "{SELECT ON $R|SELECT ($C) ON $R|EXECUTE ON FUNCTION $F(int)}")
 	alternatives = regexp.MustCompile(`\{[^{}]*\}`)
+	boundWord    = regexp.MustCompile(`%[A-Z]`)
 )
 
-func randomMigration(random *rand.Rand, form string) string {
+const (
+	generatedSchema = `CREATE SCHEMA late; CREATE EXTENSION unaccent; CREATE FOREIGN DATA WRAPPER far; CREATE SERVER far FOREIGN DATA WRAPPER far;
+		ALTER ROLE authenticated LOGIN PASSWORD 'x'; ALTER DATABASE THIS SET search_path = early, late;
+		GRANT USAGE ON SCHEMA early, late TO PUBLIC; ALTER DEFAULT PRIVILEGES IN SCHEMA early, late GRANT SELECT ON TABLES TO authenticated;
+		CREATE TABLE late.a (x int PRIMARY KEY, y text); CREATE VIEW late.b AS SELECT x FROM late.a;
+		CREATE FUNCTION late.a(int) RETURNS int IMMUTABLE RETURN $1 - 1; CREATE POLICY a ON late.a USING (late.a(x) > 0);
+		ALTER TABLE late.a ENABLE ROW LEVEL SECURITY;
+		CREATE TABLE late.c (x int PRIMARY KEY, y text) PARTITION BY LIST (x); CREATE TABLE early.d PARTITION OF late.c FOR VALUES IN (1);
+		CREATE FUNCTION public.answer(query text) RETURNS text LANGUAGE plpgsql AS $$
+		BEGIN
+			EXECUTE format('SELECT concat(array_agg(to_jsonb(q) ORDER BY to_jsonb(q))) FROM (%s) q', query) INTO query;
+			RETURN query;
+		EXCEPTION WHEN OTHERS THEN RETURN SQLSTATE;
+		END $$`
+	fillTables = `SELECT fanlight.add_tables(ARRAY(SELECT id FROM fanlight.chores()), true); DO $$
+		DECLARE t regclass; n int;
+		BEGIN
+			FOR t, n IN SELECT oid, generate_series(1, 2) FROM pg_class WHERE relkind = 'r' AND relnamespace IN ('early'::regnamespace, 'late'::regnamespace) LOOP
+				BEGIN EXECUTE format('INSERT INTO %s (x) VALUES (%s)', t, n); EXCEPTION WHEN OTHERS THEN END;
+			END LOOP;
+		END $$`
+	// bystander depends on nothing that a migration names.
+	bystander = "SELECT id FROM public.teams"
+)
+
+// migrator runs random migrations, and notes the queries whose answers PostgreSQL changes.
+type migrator struct {
+	*rig
+	random         *rand.Rand
+	forms, history []string
+	queries        []string
+}
+
+func newMigrator(t *testing.T, seed uint64) *migrator {
+	m := &migrator{rig: newRig(t, pgtest.Start(t, "autovacuum=off"), true), random: rand.New(rand.NewPCG(seed, 0))}
+	m.forms = slices.DeleteFunc(strings.Split(migrationForms, "\n"), func(line string) bool { return line == "" || line[0] == '#' })
+	for _, name := range strings.Split("abcdef", "") {
+		for _, shape := range []string{"SELECT x FROM %s", "SELECT * FROM %s", "SELECT count(*) FROM late.%s", "SELECT * FROM %s(1)", "SELECT 'x'::%s"} {
+			m.queries = append(m.queries, fmt.Sprintf(shape, name))
+		}
+	}
+	m.exec(generatedSchema)
+	return m
+}
+
+func (m *migrator) draw(form string) string {
+	for _, word := range boundWord.FindAllString(form, -1) {
+		form = strings.ReplaceAll(form, word, m.draw("$"+word[1:]))
+	}
 	for strings.ContainsAny(form, "${") {
 		form = alternatives.ReplaceAllStringFunc(migrationWords.Replace(form), func(group string) string {
 			choices := strings.Split(group[1:len(group)-1], "|")
-			return choices[random.IntN(len(choices))]
+			return choices[m.random.IntN(len(choices))]
 		})
 	}
 	return form
 }
 
-func TestAfterAnyMigrationsTheCatalogIsWhatANewSessionDescribes(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
-	r.exec("CREATE SCHEMA late; CREATE EXTENSION unaccent")
-	random, forms := rand.New(rand.NewPCG(*migrationSeed, 0)), strings.Split(migrationForms, "\n")
-	var history []string
-	for range *migrationLooks {
-		for goal := len(history) + 1 + random.IntN(4); len(history) < goal; {
-			form := forms[random.IntN(len(forms))]
-			for range 20 { // Most name something that is not there.
-				sql := randomMigration(random, form)
-				_, err := r.owner.Exec(t.Context(), sql)
-				if err == nil {
-					history = append(history, sql)
-					break
-				}
-				if r.owner.IsClosed() {
-					t.Fatal(err)
+func (m *migrator) try(sql string) bool {
+	_, err := m.owner.Exec(m.t.Context(), strings.ReplaceAll(sql, "THIS", m.owner.Config().Database))
+	if m.owner.IsClosed() {
+		m.t.Fatal(err)
+	}
+	if err == nil {
+		m.history = append(m.history, sql+";")
+	}
+	return err == nil
+}
+
+// migrate runs one form, and calls committed after each of its transactions. It reports whether anyone may be reset for it.
+func (m *migrator) migrate(committed func()) (wide bool) {
+	form, wide := strings.CutPrefix(m.forms[m.random.IntN(len(m.forms))], "!")
+	for range 30 { // Most name something that is not there.
+		if steps := strings.Split(m.draw(form), "~"); m.try(steps[0]) {
+			committed()
+			for _, step := range steps[1:] {
+				m.try(step)
+				committed()
+			}
+			return wide
+		}
+	}
+	return false
+}
+
+// answers gives PostgreSQL's to a new login.
+func (m *migrator) answers() (answers []string) {
+	config, ctx := m.owner.Config(), m.t.Context()
+	config.User, config.Password = "authenticated", "x"
+	conn, err := pgx.ConnectConfig(ctx, config)
+	check(m.t, err)
+	defer conn.Close(ctx)
+	check(m.t, conn.QueryRow(ctx, "SELECT ARRAY(SELECT public.answer(unnest($1::text[])))", m.queries).Scan(&answers))
+	return answers
+}
+
+// keepsLive reports whether a subscription from under one catalog goes on under the fence's.
+func (m *migrator) keepsLive(before *catalog.Catalog, sql string) bool {
+	view, reads := before.Recording()
+	_, err := planner.Live(view, "authenticated", sql)
+	after := m.account.catalog
+	var marked []string
+	for _, id := range after.Copying() {
+		marked = append(marked, after.Table(id).Name)
+	}
+	return err == nil && !after.Doubt.Join(after.WithAncestors(namesDoubt(marked), nil)).Touches(reads)
+}
+
+func (m *migrator) checkOneLook() {
+	m.exec(fillTables)
+	m.findings()
+	before, first := m.account.catalog, m.answers()
+	differences, wide := map[string]string{}, false
+	for range 1 + m.random.IntN(3) {
+		wide = m.migrate(func() {
+			for i, answer := range m.answers() {
+				if answer != first[i] {
+					differences[m.queries[i]] = first[i] + " to " + answer
 				}
 			}
+		}) || wide
+	}
+	switch m.history = append(m.history, "-- a look"); m.random.IntN(10) {
+	case 0, 1:
+		m.history = append(m.history, "-- by a new reader")
+		m.start(before)
+	case 2:
+		m.history, wide = append(m.history, "-- after a failover"), true
+		m.failOver(before, 0)
+	}
+	m.tick()
+	for sql, difference := range differences {
+		if m.keepsLive(before, sql) {
+			m.t.Errorf("%s is trusted, though its answer went from %s", sql, difference)
 		}
-		if history = append(history, "-- a look"); random.IntN(8) == 0 {
-			history = append(history, "-- by a new reader")
-			r.start(r.account.catalog)
-		}
-		r.findings()
-		if d := catalog.Changes(withoutMarks(r.truth()), withoutMarks(r.account.catalog)); d != nil {
-			t.Fatalf("the catalog is wrong in %+v after\n%s", d, strings.Join(history, "\n"))
-		}
+	}
+	if !wide && !m.keepsLive(before, bystander) {
+		m.t.Errorf("a bystander is in the doubt %+v", m.account.catalog.Doubt)
+	}
+	m.wantTruth()
+	if m.random.IntN(6) == 0 {
+		m.history = append(m.history, "-- the slot moves")
+		m.letGo()
+	}
+}
+
+func TestAfterAnyMigrationsEachChangedAnswerIsDoubtedAndTheCatalogIsTrue(t *testing.T) {
+	t.Parallel()
+	for seed := *migrationSeed; seed < *migrationSeed+*migrationSeeds; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			m := newMigrator(t, seed)
+			for range *migrationLooks {
+				if m.checkOneLook(); t.Failed() {
+					t.Fatalf("that was after\n%s", strings.Join(m.history, "\n"))
+				}
+			}
+		})
 	}
 }
