@@ -108,6 +108,9 @@ func Open(config Config) (*Connections, error) {
 	pooled.PrepareConn = c.vetSession
 	c.Pool, err = pgxpool.NewWithConfig(context.Background(), pooled)
 	c.Lookout = fence.NewLookout(c.Pool)
+	if err == nil && config.Registerer != nil {
+		err = config.Registerer.Register(c.Lookout.Missed)
+	}
 	return c, err
 }
 

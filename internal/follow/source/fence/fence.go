@@ -22,6 +22,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -75,6 +76,8 @@ type Fence struct {
 	// pace is for descriptions.
 	pace, tickPace *rate.Limiter
 	surveyor       *surveyor
+	// audited is set until a round takes it.
+	audited atomic.Pointer[audit]
 
 	// These are others in tests.
 	labelSearchLimit, doubtAfter time.Duration
@@ -153,7 +156,7 @@ func (f *Fence) Run(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	beside.Go(func() { f.nudger.run(ctx, f.pool, f.config.Seals.Own()) })
-	beside.Go(func() { f.watchZones(ctx) })
+	beside.Go(func() { f.compareBeside(ctx) })
 
 	// A query that is cancelled ends its session, which the next fence could use.
 	asking, giveUp := context.WithCancel(context.WithoutCancel(ctx))
@@ -244,6 +247,7 @@ func (f *Fence) receive(ctx context.Context, timer *time.Timer) error {
 func (f *Fence) round(ctx context.Context) (int, error) {
 	f.endCensus()
 	f.calm = nil
+	f.owed.audit = cmp.Or(f.audited.Swap(nil), f.owed.audit) // The tick then notices all that it may have seen.
 	t, err := f.watch.tick(ctx)
 	if err != nil {
 		return 0, f.failures.excuse(ctx, f.watch.conn, err)

@@ -39,7 +39,7 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 		f.pool.Reset() // A session keeps the settings of its login.
 	}
 	if len(found.changes) > 0 || first && found.unwatched != nil || found.reloaded || len(found.before.Stamp.Unread) > 0 || found.zones != found.before.Zones ||
-		first && (found.before.Doubt != nil || found.foreign) {
+		found.contradicted || first && (found.before.Doubt != nil || found.foreign) {
 		err = f.learn(ctx, found, first)
 	} else {
 		err = found.conclude(ctx, conn)
@@ -124,7 +124,7 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 	stamp := found.before.Stamp
 	found.reloaded = f.watch.server != stamp.Server || f.watch.loadedMicros > stamp.LoadedMicros || a.reloaded && !first
 	found.foreign = f.watch.server != stamp.Server || stamp.Edition != edition
-	found.zones = f.surveyor.last.Load().patches
+	found.zones, found.contradicted = f.surveyor.last.Load().patches, a.audit.contradicts(found)
 	return found, nil
 }
 
@@ -230,7 +230,7 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	if found.reloaded {
 		f.askForSurvey()
 	}
-	doubt := found.doubt(cat)
+	doubt := found.doubt(cat).Join(f.judgeAudit(found, cat))
 	if first {
 		doubt = doubt.Join(f.account.inherit(found.before))
 	}

@@ -19,6 +19,8 @@ type finding struct {
 	// foreign is set if the stamp is another server's or another edition's, and lost has what it may not hold for this server.
 	foreign bool
 	lost    *catalog.Ahead
+	// contradicted is set if an audit has found what no look has.
+	contradicted bool
 	// mislabelled lists the enums whose stored values are not to be trusted.
 	mislabelled []uint32
 	// before has only as much of its stamp as holds.
@@ -104,7 +106,7 @@ func (f *finding) readDependents(ctx context.Context, conn *pgx.Conn) error {
 // been printed while a name in it was changing.
 func (f *finding) scope() scope {
 	c := f.changes
-	if f.foreign || !c.scoped() {
+	if f.foreign || f.contradicted || !c.scoped() {
 		return scope{all: true}
 	}
 	relations, relationNames := f.changed(kindRelation)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/prometheus/client_golang/prometheus"
 )
 
 // lookoutIdle is how long a session is kept for a fence that may come.
@@ -20,6 +21,9 @@ const lookoutIdle = 2 * time.Second
 // session that was open at the time. So the session is kept between two fences, and the node that is next
 // in line keeps one too. Their first fence then resets nobody for roles that did not change.
 type Lookout struct {
+	// Missed counts the changes that only an audit has found.
+	Missed prometheus.Counter
+
 	pool *pgxpool.Pool
 
 	// mu is held for as long as a fence runs.
@@ -29,13 +33,17 @@ type Lookout struct {
 	idle    *time.Timer
 	// needless is set while the last session could read the versions.
 	needless bool
-	// surveyedAt is when the zones were last compared. A new fence must not put off the next time.
-	surveyedAt atomic.Pointer[time.Time]
+	// surveyedAt is when the zones were last compared, and auditedAt when all else was. A new fence must not put off the next time.
+	surveyedAt, auditedAt atomic.Pointer[time.Time]
 }
 
 // NewLookout holds no connection until it is used.
 func NewLookout(pool *pgxpool.Pool) *Lookout {
-	l := &Lookout{pool: pool}
+	l := &Lookout{pool: pool, Missed: prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "fanlight_schema_changes_missed_total",
+		Help: "Changes to the database's schema that this node found only by its periodic comparison.",
+	})}
+	l.auditedAt.Store(new(time.Now()))
 	l.surveyedAt.Store(new(time.Now()))
 	return l
 }

@@ -85,8 +85,8 @@ func (f *Fence) takeSurvey() (differs bool) {
 	return false
 }
 
-// watchZones also runs without a reload, because nothing shows that the zone files have changed.
-func (f *Fence) watchZones(ctx context.Context) {
+// compareBeside surveys and audits. It also runs without a reload, because nothing shows that the zone files have changed.
+func (f *Fence) compareBeside(ctx context.Context) {
 	for pause := clocksEvery; ; {
 		select {
 		case <-ctx.Done():
@@ -96,6 +96,9 @@ func (f *Fence) watchZones(ctx context.Context) {
 		}
 		if err := f.checkZones(ctx); err != nil {
 			slog.Debug("could not read the database's time zones", "error", err)
+		}
+		if err := f.auditIfDue(ctx); err != nil {
+			slog.Debug("could not compare the whole schema with the database", "error", err)
 		}
 		pause = clocksEvery
 		if f.surveyor.last.Load().reloads < f.surveyor.reloads.Load() {

@@ -95,6 +95,8 @@ type alarm struct {
 	classes bool
 	// other is set if a small catalog has changed, and reloaded if the server has read its configuration.
 	other, reloaded bool
+	// audit, if set, ended before the tick.
+	audit *audit
 }
 
 func (a *alarm) note(catalog string, stirred bool) {
@@ -104,7 +106,7 @@ func (a *alarm) note(catalog string, stirred bool) {
 }
 
 func (a *alarm) raised() bool {
-	return len(a.stirred)+len(a.roles) > 0 || a.anyRole || a.other || a.reloaded
+	return len(a.stirred)+len(a.roles) > 0 || a.anyRole || a.other || a.reloaded || a.audit != nil
 }
 
 // join adds an earlier alarm that no look has answered.
@@ -112,6 +114,7 @@ func (a *alarm) join(earlier alarm) {
 	for _, name := range earlier.stirred {
 		a.note(name, true)
 	}
+	a.audit = cmp.Or(a.audit, earlier.audit)
 	a.roles, a.tables = append(a.roles, earlier.roles...), append(a.tables, earlier.tables...)
 	a.anyRole, a.anyTable = a.anyRole || earlier.anyRole, a.anyTable || earlier.anyTable
 	a.classes, a.other, a.reloaded = a.classes || earlier.classes, a.other || earlier.other, a.reloaded || earlier.reloaded

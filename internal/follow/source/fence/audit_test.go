@@ -1,0 +1,41 @@
+package fence
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+)
+
+func (r *rig) audit() {
+	r.announce()
+	r.config.Lookout.auditedAt.Store(&time.Time{})
+	check(r.t, r.auditIfDue(r.t.Context()))
+	if r.audited.Load() == nil {
+		r.t.Fatal("there was no audit")
+	}
+}
+
+func TestAnAuditDoubtsEveryoneOnlyForAChangeThatNoLookFound(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.audit()
+	check(t, r.nothingFound())
+
+	r.exec("ALTER TABLE teams ENABLE ROW LEVEL SECURITY")
+	if r.audit(); r.findings() != "teams" {
+		t.Error("a change that the next tick notices counts as missed")
+	}
+	r.exec("CREATE TABLE passing ()")
+	r.audit()
+	r.exec("DROP TABLE passing")
+	check(t, r.nothingFound())
+
+	r.account.catalog.TableNamed("public", "teams").RowSecurity = false
+	check(t, r.nothingFound())
+	if r.audit(); r.findings() != "everyone" {
+		t.Error("a wrong catalog is trusted")
+	}
+	r.wantTruth()
+	check(t, r.nothingFound())
+}
