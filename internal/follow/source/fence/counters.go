@@ -28,7 +28,7 @@ var (
 	unwrittenSQL, boundsSQL      = statement("unwritten"), statement("bounds")
 	untoldSQL, alteredEnumsSQL   = statement("untold"), statement("alteredenums")
 	workingSQL, lockedSQL        = statement("working"), statement("locked")
-	replacedSQL                  = statement("replaced")
+	replacedSQL, supportsSQL     = statement("replaced"), statement("supports")
 	versioned                    = regexp.MustCompile(`VERSIONED\{(\w+)\}`)
 	edited                       = regexp.MustCompile(`EDITED\{(\w+)\}`)
 	unnamed                      = regexp.MustCompile(`UNNAMED\{(\w+)\}`)

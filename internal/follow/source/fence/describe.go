@@ -135,8 +135,9 @@ func readFields(ctx context.Context, db querier, sql string, args ...any) (read 
 type description struct {
 	scope
 	fields fields
-	// builtins is read with the names.
+	// builtins and supports are read with the names.
 	builtins map[string]builtin
+	supports []support
 	// coverage says which tables are followed, and rows what their rows depend on. A grant anywhere can change that.
 	coverage []coverage
 	rows     []byte
@@ -168,6 +169,10 @@ func readDescription(ctx context.Context, session toldSession, s scope) (d *desc
 		}
 		maps.Copy(d.fields, names)
 		if d.builtins, err = readBuiltins(ctx, conn, false); err != nil {
+			return nil, err
+		}
+		rows, _ := conn.Query(ctx, supportsSQL)
+		if d.supports, err = pgx.CollectRows(rows, pgx.RowToStructByPos[support]); err != nil {
 			return nil, err
 		}
 	}
@@ -209,7 +214,7 @@ func (d *description) assemble(old *catalog.Catalog, stamp *catalog.Stamp, setti
 		stamp.Unread = slices.Sorted(slices.Values(unread(cat)))
 	}
 	if d.builtins != nil {
-		cat.Edited = editedNames(listedBuiltins(cat.Release), d.builtins)
+		cat.Edited = distinct(slices.Concat(editedNames(listedBuiltins(cat.Release), d.builtins), alteredSupports(cat, d.supports)))
 	}
 	if !d.all {
 		keepOthers(cat, old, d.scope)
@@ -249,12 +254,15 @@ func keepOthers(cat, old *catalog.Catalog, described scope) {
 func followed(table *catalog.Table) bool { return table.Unsupported == "" && !table.Partitioned }
 
 func (d *description) cover(cat *catalog.Catalog) error {
-	tables := tablesByID(cat)
+	tables, holdsEdited := tablesByID(cat), holdsEditedType(cat)
 	for _, c := range d.coverage {
 		if table := tables[catalog.TableID(c.ID)]; table != nil {
 			table.Unsupported, table.Publication, table.Copying = c.Refusal, "", 0
 			if c.Refusal == "" && keyedByNames(table) {
 				table.Unsupported = "its rows are identified by a column such as regclass, whose text changes when an object is renamed"
+			}
+			if c.Refusal == "" && slices.ContainsFunc(table.Columns, holdsEdited) {
+				table.Unsupported = "it may hold values of an extension's type whose input or output function has been altered"
 			}
 			if followed(table) {
 				table.Publication = c.Publication
