@@ -1,7 +1,6 @@
 package fence
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -15,9 +14,6 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/zones"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
-
-// lockedText is what fanlight.printed gives in place of a definition that it would have to wait for.
-const lockedText = "(locked, Fanlight will read it later)"
 
 // Describe gives the catalog at the snapshot of the transaction that conn is in, and ends that transaction.
 // It marks the tables that cannot be copied at that snapshot. The session must be new, since it shows the settings.
@@ -104,6 +100,9 @@ type scope struct {
 	bare   map[string]bool
 	places map[catalog.Place]bool
 	ids    []uint32
+	// onlyDetails has those of them whose definitions are known to be as they were. So is a function's, unless mentionsChange holds for it or is nil.
+	onlyDetails    map[catalog.TableID]bool
+	mentionsChange func(text []byte) bool
 }
 
 func (s scope) has(place catalog.Place) bool { return s.bare[place.Name] || s.places[place] }
@@ -210,7 +209,8 @@ func (d *description) assemble(old *catalog.Catalog, stamp *catalog.Stamp, setti
 	if err != nil {
 		return nil, err
 	}
-	if bytes.Contains(text, []byte(lockedText)) {
+	if isLocked(text) {
+		d.keepDefinitions(cat, old)
 		stamp.Unread = slices.Sorted(slices.Values(unread(cat)))
 	}
 	if d.builtins != nil {
@@ -294,18 +294,4 @@ func tablesByID(cat *catalog.Catalog) map[catalog.TableID]*catalog.Table {
 		tables[table.ID] = table
 	}
 	return tables
-}
-
-// unread names the objects whose descriptions are incomplete.
-func unread(cat *catalog.Catalog) []string {
-	locked := func(text []byte) bool { return bytes.Contains(text, []byte(lockedText)) }
-	return slices.Concat(bareNames(relationsWhere(cat, locked)), namesWhere(cat.Functions, func(f *catalog.Function) string { return f.Name }, locked),
-		namesWhere(cat.Domains, func(d *catalog.Domain) string { return d.Name }, locked))
-}
-
-func unreadDoubt(stamp *catalog.Stamp) *catalog.Doubt {
-	if len(stamp.Unread) == 0 {
-		return nil
-	}
-	return &catalog.Doubt{Reason: catalog.ReasonSchema, Names: stamp.Unread}
 }

@@ -118,7 +118,7 @@ func (f *finding) scope() scope {
 		}
 	}
 	doubted := cmp.Or(f.before.Doubt, &catalog.Doubt{})
-	bare, places := slices.Concat(relationNames, detailNames), f.places(slices.Concat(relations, details, f.users))
+	bare, places := slices.Clone(relationNames), f.places(slices.Concat(relations, f.users))
 	for _, name := range doubted.Names {
 		if doubted.Parts[name] == nil {
 			bare = append(bare, name)
@@ -131,17 +131,20 @@ func (f *finding) scope() scope {
 		byName, byPlace := mentions(changed), mentionsRelations(f.places(relations))
 		places = append(places, relationsWhere(f.before, func(text []byte) bool { return byName(text) || byPlace(text) })...)
 	}
-	s := scope{bare: setOf(bare), places: setOf(places)}
+	s := scope{bare: setOf(slices.Concat(bare, detailNames)), places: setOf(slices.Concat(places, f.places(details))), onlyDetails: map[catalog.TableID]bool{}}
+	redefined := scope{bare: setOf(bare), places: setOf(places)}
 	for id, r := range f.inventory.relations {
 		if s.has(r.place()) {
-			s.ids = append(s.ids, id)
+			s.ids, s.onlyDetails[catalog.TableID(id)] = append(s.ids, id), !redefined.has(r.place())
 		}
 	}
+	words := slices.Concat(changed, c[kindRelation], doubted.Names)
+	s.mentionsChange = mentions(words)
 	s.names = len(c[kindName])+len(c[kindCast])+len(c[kindOrder])+len(c[kindRelation])+len(c[kindOther]) > 0
-	if words := slices.Concat(changed, c[kindRelation], doubted.Names); !s.names && len(words) > 0 {
+	if !s.names && len(words) > 0 {
 		rest := *f.before
 		rest.Tables, rest.Views, rest.Roles, rest.Stamp, rest.Doubt = nil, nil, nil, nil, nil
-		s.names = mentions(words)(asJSON(&rest))
+		s.names = s.mentionsChange(asJSON(&rest))
 	}
 	return s
 }

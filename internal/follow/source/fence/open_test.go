@@ -52,7 +52,7 @@ func TestAnIndexBesideAnotherTablesLockDisturbsNobody(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
 	r.exec("CREATE INDEX ON notes (a)", "BEGIN; LOCK TABLE teams")
-	testkit.KnownBug(t, "index-beside-lock", r.nothingFound())
+	check(t, r.nothingFound())
 	r.exec("COMMIT")
 }
 
