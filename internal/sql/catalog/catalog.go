@@ -60,6 +60,8 @@ type Catalog struct {
 	// Searches has the schemas of the text search configurations simple and english, and of the dictionary
 	// unaccent. One is missing if it has been altered, or if another of its kind has its name.
 	Searches map[string]string `json:"searches,omitempty"`
+	// EditedSearches has those of them for which the server's files give other words than the ones that it came with.
+	EditedSearches map[string]bool `json:"edited_searches,omitempty"`
 	// SearchVersion changes whenever one of those configurations is altered, even if it is then restored.
 	SearchVersion string `json:"search_version,omitempty" doubt:"nobody"`
 	// These hold all else that is not built in and that a name can stand for, extensions' included.

@@ -84,7 +84,9 @@ func (c *Catalog) HeldTypes(opaque string) []value.Base {
 
 // StandardSearch gives the schema of one of Searches, or "".
 func (c *Catalog) StandardSearch(name string) string {
-	c.consult(name)
+	if c.consult(name); c.EditedSearches[name] {
+		return ""
+	}
 	return c.Searches[name]
 }
 

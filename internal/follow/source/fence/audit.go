@@ -22,7 +22,7 @@ type audit struct{ before, described *catalog.Catalog }
 func (f *Fence) auditIfDue(ctx context.Context) error {
 	auditedAt := &f.config.Lookout.auditedAt
 	before, _ := f.Catalog()
-	if time.Since(*auditedAt.Load()) < auditEvery || before.Doubt != nil || before.AnyCopying() {
+	if time.Since(*auditedAt.Load()) < auditEvery || before.Doubt != nil || len(before.Copying()) > 0 {
 		return nil
 	}
 	auditedAt.Store(new(time.Now()))

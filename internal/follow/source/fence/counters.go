@@ -29,6 +29,7 @@ var (
 	untoldSQL, alteredEnumsSQL   = statement("untold"), statement("alteredenums")
 	workingSQL, lockedSQL        = statement("working"), statement("locked")
 	replacedSQL, supportsSQL     = statement("replaced"), statement("supports")
+	wordListsSQL                 = statement("wordlists")
 	versioned                    = regexp.MustCompile(`VERSIONED\{(\w+)\}`)
 	edited                       = regexp.MustCompile(`EDITED\{(\w+)\}`)
 	unnamed                      = regexp.MustCompile(`UNNAMED\{(\w+)\}`)

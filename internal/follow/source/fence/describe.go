@@ -72,6 +72,9 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 	}
 	stamp.LoadedMicros = loaded.UnixMicro()
 	err = patiently(ctx, conn, func() (err error) {
+		if err = addEditedSearches(ctx, conn, settings); err != nil {
+			return err
+		}
 		if cat, err = read.assemble(&catalog.Catalog{}, stamp, settings); err == nil {
 			cat.Zones, err = survey(ctx, conn)
 		}

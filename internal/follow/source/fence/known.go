@@ -33,8 +33,8 @@ func (c *systemCatalog) statement(sql string) string {
 
 // readKnown gives the next catalog.Stamp.Known, in the transaction that read its versions.
 func readKnown(ctx context.Context, conn *pgx.Conn, before map[string]string) (map[string]string, error) {
-	var release int
-	if err := conn.QueryRow(ctx, "SELECT to_number(current_setting('server_version_num'), '999999')::int / 10000").Scan(&release); err != nil {
+	release, err := readRelease(ctx, conn)
+	if err != nil {
 		return nil, err
 	}
 	known := map[string]string{}

@@ -23,6 +23,9 @@ func noteLibraries(cat *catalog.Catalog) {
 		}
 		if strings.Contains(expressions, "to_ts") || strings.Contains(expressions, "ts_headline") {
 			rows.Libraries += fmt.Sprintln("search", cat.SearchVersion)
+			if cat.EditedSearches["english"] {
+				rows.Libraries += "other stop words\n"
+			}
 		}
 		for line := range strings.Lines(cat.Zones) {
 			if strings.Contains(expressions, "'"+zoneOf(line)+"'") {

@@ -16,13 +16,20 @@ func readServer(ctx context.Context, db querier) (s catalog.Server, err error) {
 	return s, err
 }
 
+func readRelease(ctx context.Context, db querier) (release int, err error) {
+	err = db.QueryRow(ctx, "SELECT to_number(current_setting('server_version_num'), '999999')::int / 10000").Scan(&release)
+	return release, err
+}
+
 // readSettings describes those of a login. After a reload, it also gives the time since which they have held.
 func (f *Fence) readSettings(ctx context.Context, reloaded bool) (settings fields, loaded time.Time, err error) {
 	if reloaded {
 		renew(ctx, f.pool) // An open session takes up a reload too, apart from what holds from its login.
 	}
 	err = WithSpare(ctx, f.pool, func(spare *pgx.Conn) (err error) {
-		settings, err = readFields(ctx, spare, settingsSQL)
+		if settings, err = readFields(ctx, spare, settingsSQL); err == nil {
+			err = addEditedSearches(ctx, spare, settings)
+		}
 		if err != nil || !reloaded {
 			return err
 		}

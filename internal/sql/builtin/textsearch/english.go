@@ -1,6 +1,8 @@
 package textsearch
 
 import (
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/blevesearch/snowballstem"
@@ -24,6 +26,9 @@ var stopWords = func() map[string]bool {
 	}
 	return set
 }()
+
+// StopWords lists those of the configuration english.
+func StopWords() []string { return slices.Collect(maps.Keys(stopWords)) }
 
 // english gives the stem of a word in lower case, or nothing for a stop word.
 func english(word string, tokenBytes int, s *value.Style) string {

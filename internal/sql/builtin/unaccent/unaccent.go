@@ -6,6 +6,8 @@ import (
 	"compress/gzip"
 	_ "embed"
 	"encoding/json"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"unicode/utf8"
@@ -29,6 +31,16 @@ var rules = sync.OnceValue(func() (byRelease map[int]map[rune]string) {
 	}
 	return byRelease
 })
+
+// Sample gives a text that shows whether a server has other rules. It has the alphabets, and all else that a release changes.
+func Sample(release int) string {
+	const firstIdeograph = 0x3400
+	sample := slices.Collect(maps.Keys(rules()[release]))
+	for r := rune(1); r < firstIdeograph; r++ {
+		sample = append(sample, r)
+	}
+	return string(sample)
+}
 
 // Text gives a text without accents, in a major release of PostgreSQL.
 func Text(text string, release int) (string, error) {

@@ -1,0 +1,14 @@
+-- What starts each line of the two files that decide searches. No question finds a word that has been added to one, so nodes
+-- ask about these. There are none unless the setup's login may read the server's files.
+CREATE OR REPLACE FUNCTION fanlight.listed_words(OUT stop_words text[], OUT accented text[])
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  folder text;
+  first_word CONSTANT text := E'^[ \\t]*([^ \\t\\r\\n]+)';
+BEGIN
+  folder := (SELECT concat(setting, '/tsearch_data/') FROM pg_config() WHERE name = 'SHAREDIR');
+  stop_words := ARRAY(SELECT (regexp_matches(pg_read_file(concat(folder, 'english.stop')), first_word, 'gn'))[1]);
+  accented := ARRAY(SELECT (regexp_matches(pg_read_file(concat(folder, 'unaccent.rules')), first_word, 'gn'))[1]
+    FROM pg_extension WHERE extname = 'unaccent');
+EXCEPTION WHEN insufficient_privilege OR undefined_file OR data_exception THEN
+END $$;
