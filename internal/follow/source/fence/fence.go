@@ -192,7 +192,7 @@ func (f *Fence) take() (int, error) {
 	f.noteArrivals(commits)
 	for _, c := range commits {
 		f.held, f.heldBytes = append(f.held, c), f.heldBytes+c.Bytes()
-		f.watch.forerunners.excuse(math.MaxUint64, false, c.Transaction) // It holds up the commits after it in its turn.
+		f.watch.forerunners.excuse(math.MaxUint64, unsuspected, c.Transaction) // It holds up the commits after it in its turn.
 	}
 	return len(commits), err
 }

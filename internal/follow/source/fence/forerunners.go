@@ -17,9 +17,19 @@ type forerunner struct {
 	harmless lsn.Position
 	// heldAt is when it was first found to hold up a commit past that. It is zero until then.
 	heldAt time.Time
-	// migrates is set if it was last excused in spite of uncommitted rows in the catalogs.
-	migrates bool
+	// stage is the one at which it was last excused.
+	stage stage
 }
+
+// stage is how far a transaction may have come with a migration.
+type stage uint8
+
+const (
+	unsuspected stage = iota
+	// migrating is for one that may have uncommitted rows in the catalogs, and committing for such a one that may be in the log.
+	migrating
+	committing
+)
 
 // forerunners has them by their IDs.
 type forerunners struct {
@@ -75,9 +85,9 @@ func (f *forerunners) completeUpTo(e *endings) lsn.Position {
 }
 
 // excuse takes transactions that hold up no commit up to a position.
-func (f *forerunners) excuse(upTo lsn.Position, migrates bool, ids ...uint32) {
+func (f *forerunners) excuse(upTo lsn.Position, at stage, ids ...uint32) {
 	for _, id := range ids {
-		f.byID[id] = forerunner{harmless: upTo, migrates: migrates}
+		f.byID[id] = forerunner{harmless: upTo, stage: at}
 	}
 }
 
@@ -86,14 +96,14 @@ func (f *forerunners) before(position lsn.Position, ids []uint32) []uint32 {
 	return slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool { return f.byID[id].harmless >= position })
 }
 
-// hold notes that some transactions hold up a commit. It gives the longest that one has, and whether one migrates.
-func (f *forerunners) hold(ids []uint32, now time.Time) (longest time.Duration, migrates bool) {
+// hold notes that some transactions hold up a commit. It gives the longest that one has, and the furthest stage.
+func (f *forerunners) hold(ids []uint32, now time.Time) (longest time.Duration, furthest stage) {
 	for _, id := range ids {
 		r := f.byID[id]
 		if r.heldAt.IsZero() {
 			r.heldAt = now
 		}
-		f.byID[id], longest, migrates = r, max(longest, now.Sub(r.heldAt)), migrates || r.migrates
+		f.byID[id], longest, furthest = r, max(longest, now.Sub(r.heldAt)), max(furthest, r.stage)
 	}
-	return longest, migrates
+	return longest, furthest
 }

@@ -15,10 +15,11 @@ import (
 //
 //   - its session is seen at something that comes before a commit record,
 //   - or the catalogs have no uncommitted row that an answer could depend on,
-//   - or else after doubtAfter. If it may be waiting for a standby, all that such rows bear on is then in doubt.
+//   - or else after doubtAfter. If it may be committing or waiting for a standby, all that such rows bear on is then in doubt.
 //
-// Otherwise it is taken to be at work. A process that is stopped just after its commit record looks the same, but to doubt
-// for that would reset bystanders at each long migration. See journal/bug-fence-write-passes-ending-policy.md.
+// Otherwise it is taken to be at work. A process that is stopped just after its commit record can look the same, if it was
+// sent no COMMIT of its own. But to doubt for that would reset bystanders at each long migration.
+// See journal/bug-fence-write-passes-ending-policy.md.
 const (
 	searchAfter = 10 * time.Millisecond
 	doubtAfter  = 500 * time.Millisecond
@@ -30,8 +31,9 @@ const (
 // logged before it, whatever its session and the catalogs show now.
 const stillOpenSQL = "SELECT ARRAY(SELECT id::xid FROM unnest($1::xid8[]) id WHERE pg_xact_status(id) <> 'committed')"
 
-const mayAwaitStandbySQL = `SELECT EXISTS (SELECT FROM pg_lock_status()
-	WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND transactionid = ANY ($1::xid[]) AND fanlight.may_await_standby(pid))`
+// mayBeLoggedSQL gives whether one of the transactions in $1 may be waiting for a standby, and whether one may be committing.
+const mayBeLoggedSQL = `SELECT bool_or(fanlight.may_await_standby(pid)) IS TRUE, bool_or(fanlight.may_be_committing(pid)) IS TRUE FROM pg_lock_status()
+	WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND transactionid = ANY ($1::xid[])`
 
 // excuseLingering moves a tick's complete on, as far as the held commits need and the database allows.
 func (f *Fence) excuseLingering(ctx context.Context, t *tick) error {
@@ -48,10 +50,10 @@ func (f *Fence) excuseLingering(ctx context.Context, t *tick) error {
 	if err != nil {
 		return err
 	}
-	all.excuse(t.written, false, working...)
+	all.excuse(t.written, unsuspected, working...)
 	suspects = all.before(needed, suspects)
-	if held, migrates := all.hold(suspects, time.Now()); held >= searchAfter && !time.Now().Before(f.searchAt) {
-		err = f.excuseByCatalogs(ctx, t, suspects, migrates || held >= f.doubtAfter)
+	if held, was := all.hold(suspects, time.Now()); held >= searchAfter && !time.Now().Before(f.searchAt) {
+		err = f.excuseByCatalogs(ctx, t, suspects, held, was)
 	}
 	t.complete = all.completeUpTo(&t.endings)
 	return err
@@ -84,8 +86,8 @@ func (w *watch) stillOpen(ctx context.Context, ids []uint32) (open []uint32, err
 	return open, err
 }
 
-// excuseByCatalogs excuses the suspects if they have changed nothing, or if overdue is set.
-func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32, overdue bool) error {
+// excuseByCatalogs excuses the suspects if they have changed nothing, or have held commits for long enough. was is their stage until now.
+func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32, held time.Duration, was stage) error {
 	began := time.Now()
 	found, err := f.watch.uncommitted(ctx, f.account.catalog.Stamp, t, suspects)
 	if err != nil {
@@ -93,25 +95,33 @@ func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32
 	}
 	f.searchAt = time.Now().Add(min(searchRest*time.Since(began), doubtAfter))
 	doubt := found.doubt(nil, nil)
-	if doubt != nil && !overdue {
-		return nil
-	}
-	var mayWait bool
+	now := unsuspected
 	if doubt != nil {
-		if err := f.watch.conn.QueryRow(ctx, mayAwaitStandbySQL, suspects).Scan(&mayWait); f.watch.refused(err) {
-			mayWait = true
-		} else if err != nil {
+		if now, err = f.watch.stageOf(ctx, suspects); err != nil {
 			return err
+		}
+		if held < f.doubtAfter && now > was { // Each stage holds commits once.
+			return nil
 		}
 	}
 	if suspects, err = f.watch.stillOpen(ctx, suspects); err != nil {
 		return err
 	}
-	if mayWait && len(suspects) > 0 {
+	if now == committing && len(suspects) > 0 {
 		f.account.prolong(f.account.catalog.WithAncestors(doubt, nil), t.written)
 	}
-	f.watch.forerunners.excuse(t.written, doubt != nil, suspects...)
+	f.watch.forerunners.excuse(t.written, now, suspects...)
 	return nil
+}
+
+// stageOf is for transactions that may have uncommitted rows in the catalogs.
+func (w *watch) stageOf(ctx context.Context, ids []uint32) (stage, error) {
+	var awaitsStandby, commits bool
+	err := w.conn.QueryRow(ctx, mayBeLoggedSQL, ids).Scan(&awaitsStandby, &commits)
+	if awaitsStandby || commits || w.refused(err) {
+		return committing, nil
+	}
+	return migrating, err
 }
 
 // uncommitted finds what some of a tick's running transactions may have changed by then, if they are still open afterwards.

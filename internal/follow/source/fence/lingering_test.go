@@ -106,6 +106,30 @@ func TestAnOpenMigrationThatCannotAwaitAStandbyDoubtsNobody(t *testing.T) {
 	r.exec("ROLLBACK PREPARED 'open'")
 }
 
+// A deferred trigger keeps the session in its COMMIT. From outside, that is how one looks that is stopped after its commit record.
+func TestAWriteAfterAMigrationThatIsHeldUpInItsCommitPassesInDoubt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.exec(`CREATE FUNCTION spin() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(7); LOOP END LOOP; END';
+		CREATE CONSTRAINT TRIGGER spin AFTER INSERT ON private INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION spin()`)
+	r.settle()
+	r.doubtAfter = 0
+	migrator := pgtest.Connect(t, r.url).PgConn()
+	check(t, migrator.Exec(t.Context(), "BEGIN; ALTER POLICY seen ON notes USING (false); INSERT INTO private VALUES (1)").Close())
+	commit := migrator.Exec(t.Context(), "COMMIT")
+	testkit.Eventually(t, "the commit to begin", func() (begun bool) {
+		check(t, r.owner.QueryRow(t.Context(), "SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = $1)", migrator.PID()).Scan(&begun))
+		return begun
+	})
+	if got := r.passWrite(); got != "notes" {
+		t.Errorf("a write passes with %q in doubt", got)
+	}
+	_, err := r.owner.Exec(t.Context(), "SELECT pg_cancel_backend($1)", migrator.PID())
+	if check(t, err); commit.Close() == nil {
+		t.Error("the commit was not held up")
+	}
+}
+
 // Transaction 7 is logged between the tick and the first glance, is visible at the second, and still has its lock at the next tick.
 func TestATransactionThatIsVisibleAndHasNotEndedStillHoldsCommitsUp(t *testing.T) {
 	var all forerunners

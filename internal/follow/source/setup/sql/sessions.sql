@@ -21,3 +21,14 @@ BEGIN
     (SELECT wait_event IS NOT DISTINCT FROM 'SyncRep' FROM pg_stat_get_activity(session) WHERE pid = session AND state IS NOT NULL),
     current_setting('synchronous_standby_names') <> '');
 END $$;
+
+-- Whether a session may be past its commit record for another reason: it runs a COMMIT, or has let go of its last statement's snapshot.
+-- Any session may be committing a prepared transaction.
+CREATE OR REPLACE FUNCTION fanlight.may_be_committing(session int) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_stat_get_activity(session) WHERE state = 'active' AND CASE
+    WHEN datid <> (SELECT oid FROM pg_database WHERE datname = current_database()) THEN false
+    WHEN session IS NULL THEN query ~* '^[[:space:]]*commit[[:space:]]+prepared'
+    ELSE backend_xmin IS NULL OR query ~* '^[[:space:]]*(commit|end)[[:>:]][^;]*[;[:space:]]*$' END);
+END $$;
