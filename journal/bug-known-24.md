@@ -4,6 +4,11 @@
 
 **Cause.** Nothing counts reloads, and the doubt after one spares queries that another value would only fail: see [reloads](reloads.md).
 
-**Fix.** Namesakes of every kind now count, so the path can no longer lead to other rows unseen. A value that fails the query is still missed. The sound fix resets, at each reload, restart or switchover amid writes, every query with a bare table name or row security. That contradicts the tests that a switchover resets nobody. To do so for plain reloads alone is the next thing to try.
+**Fix.** Namesakes of every kind now count, so the path can no longer lead to other rows unseen. A value that fails the query is still missed. The sound fix resets, at each reload, restart or switchover amid writes, every query with a bare table name or row security. That contradicts the tests that a switchover resets nobody.
 
-**Test.** `TestADoubtOfTheServersSettingsSparesARelationWithoutNamesakes`, and for the rest `TestAReloadConcernsThoseWhomAnotherSettingFails`, which is expected to fail.
+**Second fix.** A plain reload amid writes now resets everyone if no reader saw it within a second, or if another followed before the look had read the settings. So a reload during an outage or a takeover costs that reset.
+Doing so at every reload would reset everyone for each edit of `pg_hba.conf`. The files' times could prove that nothing was changed back, but they take a superuser and are whole seconds, which is too coarse for `ALTER SYSTEM` and a reload.
+
+**Still open.** Two reloads between two ticks that are under a second apart, and any that the reader misses before a restart or a promotion.
+
+**Test.** `TestADoubtOfTheServersSettingsSparesARelationWithoutNamesakes`, `TestAnUnwatchedReloadConcernsThoseWhomAnotherSettingFails`, and for the rest `TestAReloadConcernsThoseWhomAnotherSettingFails`, which is expected to fail.

@@ -33,6 +33,8 @@ type Stamp struct {
 	LoadedMicros int64 `json:"loaded_micros"`
 	// Reloading is set if everyone is in doubt only for a reload. The next reader can tell when that ends.
 	Reloading bool `json:"reloading,omitempty"`
+	// ReloadedUnwatched is set while commits have yet to show whether a reload matters that no reader saw in time.
+	ReloadedUnwatched bool `json:"reloaded_unwatched,omitempty"`
 	// Changed is a position after every change that was found.
 	Changed lsn.Position `json:"changed,omitempty"`
 	// Ahead is what the stream had not reached when the stamp was taken.

@@ -109,7 +109,7 @@ func (a *account) doubting(cat *catalog.Catalog) *catalog.Catalog {
 		doubt = doubt.Join(s.doubt)
 	}
 	if a.reload != nil && a.reload.doubting {
-		doubt = doubt.Join(catalog.DoubtOfServerSettings(cat))
+		doubt = doubt.Join(a.reload.doubt(cat))
 	}
 	if a.survey != nil && a.survey.doubting {
 		doubt = doubt.Join(catalog.DoubtOfZones())

@@ -67,7 +67,7 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 	if _, err := conn.Exec(ctx, beginLook); err != nil {
 		return nil, err
 	}
-	found = &finding{before: new(*f.account.catalog), earlier: f.inventory, changes: changes{}, passing: changes{}}
+	found = &finding{before: new(*f.account.catalog), earlier: f.inventory, changes: changes{}, passing: changes{}, tickedLate: a.late}
 	if found.session, err = awaitTold(ctx, conn); err != nil {
 		return nil, err
 	}
@@ -223,9 +223,9 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	}
 	stamp.Ahead = found.ahead(cat, f.reached(), until)
 	if stamp.Server.Timeline != found.before.Stamp.Server.Timeline {
-		f.account.suspect(math.MaxInt64, until) // Any commit may be the old primary's.
+		f.account.suspect(math.MaxInt64, until, found.before.Stamp.ReloadedUnwatched) // Any commit may be the old primary's.
 	} else if found.reloaded {
-		f.account.suspect(loaded.UnixMicro(), until)
+		f.account.suspect(loaded.UnixMicro(), until, found.reloadedUnwatched(f.watch, loaded.UnixMicro()))
 	}
 	if found.reloaded {
 		f.askForSurvey()

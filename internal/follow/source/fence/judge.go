@@ -51,8 +51,8 @@ type finding struct {
 	relabelled []string
 	// unwatched is the look's snapshot, if roles may have had other attributes unseen.
 	unwatched *moment
-	// reloaded is set if the server has read its configuration again.
-	reloaded bool
+	// reloaded is set if the server has read its configuration again, and tickedLate is the alarm's late.
+	reloaded, tickedLate bool
 	// zones is what the last survey found.
 	zones string
 }

@@ -368,24 +368,14 @@ func TestASettingThatLivesBetweenTwoTicksIsFound(t *testing.T) {
 func TestEachReloadIsDoubtedOnce(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t), true)
-	reload := func(style string) {
-		r.exec("ALTER SYSTEM SET bytea_output = "+style, "SELECT pg_reload_conf()")
-		testkit.Eventually(t, "the reload", func() (done bool) {
-			check(t, r.watch.conn.QueryRow(t.Context(), "SELECT current_setting('bytea_output') = $1", style).Scan(&done))
-			return done
-		})
-	}
-	write := func() *decode.Commit {
-		return &decode.Commit{Entry: &entry.Entry{CommitMicros: time.Now().UnixMicro(), Ops: []entry.Op{{Kind: entry.Insert}}}}
-	}
 	r.account.due = false
 	for _, watched := range []bool{true, false} {
-		reload("escape")
-		between := write()
-		if reload("hex"); !watched {
+		r.reload("bytea_output", "escape")
+		between := writeNow()
+		if r.reload("bytea_output", "hex"); !watched {
 			r.start(r.account.catalog)
 		}
-		after := write()
+		after := writeNow()
 		r.findings()
 		if r.account.judgeReload(after); r.account.catalog.Doubt != nil {
 			t.Error("a write after both reloads raised a doubt")

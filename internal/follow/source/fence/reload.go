@@ -3,6 +3,7 @@ package fence
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
@@ -19,15 +20,37 @@ type reload struct {
 	timeline string
 	// doubting is set while there is a doubt for it, and untimed once a commit has had another server's time.
 	doubting, untimed bool
+	// unwatched is set if there was time for another configuration that no look has described.
+	unwatched bool
+}
+
+// unwatchedAfter is the time between two ticks from which they are not trusted to have seen each reload.
+const unwatchedAfter = time.Second
+
+// doubt spares those whom other values would only have failed, unless the reload was unwatched. That is nearly everyone.
+func (r *reload) doubt(cat *catalog.Catalog) *catalog.Doubt {
+	if r.unwatched {
+		return &catalog.Doubt{Reason: catalog.ReasonSettings, Everyone: true}
+	}
+	return catalog.DoubtOfServerSettings(cat)
+}
+
+// reloadedUnwatched takes the time of the server's last reload. It is false for a restart or a promotion, which nobody can watch.
+func (f *finding) reloadedUnwatched(w *watch, loadedMicros int64) bool {
+	stamp := f.before.Stamp
+	if stamp.LoadedMicros == 0 {
+		return stamp.ReloadedUnwatched
+	}
+	return w.server == stamp.Server && loadedMicros > stamp.LoadedMicros && (f.tickedLate || loadedMicros > w.loadedMicros)
 }
 
 // reloadSlackMicros lets one doubt cover commits whose times are not in the order of their positions.
 const reloadSlackMicros = 250_000
 
 // suspect takes the time since which the settings that were just described have held. It comes before learn.
-func (a *account) suspect(loadedMicros int64, until lsn.Position) {
+func (a *account) suspect(loadedMicros int64, until lsn.Position, unwatched bool) {
 	r := cmp.Or(a.reload, &reload{timeline: a.catalog.Stamp.Server.Timeline})
-	r.micros, r.until, a.reload = max(r.micros, loadedMicros), until, r
+	r.micros, r.until, r.unwatched, a.reload = max(r.micros, loadedMicros), until, r.unwatched || unwatched, r
 }
 
 // judgeReload starts a doubt if a commit may have been made under other settings. The commits'
@@ -81,7 +104,7 @@ func (a *account) unjudged() *catalog.Catalog {
 	cat, stamp := *a.catalog, *a.catalog.Stamp
 	stamp.LoadedMicros = 0
 	if r := a.reload; r != nil {
-		stamp.Server.Timeline = r.timeline
+		stamp.Server.Timeline, stamp.ReloadedUnwatched = r.timeline, r.unwatched
 		stamp.Reloading = r.doubting && !r.untimed && !slices.ContainsFunc(a.spans, func(s span) bool { return s.doubt.Everyone })
 	}
 	if a.survey != nil {

@@ -4,12 +4,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -23,6 +25,42 @@ func (r *rig) beat(position lsn.Position) {
 func (r *rig) takeOver() {
 	r.start(r.account.logged)
 	r.tick()
+}
+
+// reload returns once the fence's session has the server's new setting.
+func (r *rig) reload(setting, value string) {
+	r.exec("ALTER SYSTEM SET "+setting+" = "+value, "SELECT pg_reload_conf()")
+	testkit.Eventually(r.t, "the reload", func() (done bool) {
+		check(r.t, r.watch.conn.QueryRow(r.t.Context(), "SELECT current_setting($1) = $2", setting, value).Scan(&done))
+		return done
+	})
+}
+
+func writeNow() *decode.Commit {
+	return &decode.Commit{Entry: &entry.Entry{CommitMicros: time.Now().UnixMicro(), Ops: []entry.Op{{Kind: entry.Insert}}}}
+}
+
+func TestAnUnwatchedReloadConcernsThoseWhomAnotherSettingFails(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	for manner, interrupt := range map[string]func(){
+		"held up":  func() { r.tickedAt = r.tickedAt.Add(-unwatchedAfter) },
+		"replaced": func() { r.start(r.account.catalog) },
+		"replaced twice": func() {
+			r.start(r.account.catalog)
+			r.tick()
+			r.start(r.account.unjudged())
+		},
+	} {
+		r.reload("row_security", "off")
+		between := writeNow()
+		r.reload("row_security", "on")
+		interrupt()
+		r.tick()
+		if r.account.judgeReload(between); r.doubted("SELECT id FROM notes") == nil {
+			t.Errorf("a reader that was %s trusts a write under row_security = off", manner)
+		}
+	}
 }
 
 const afterAll = lsn.Position(1 << 62)
