@@ -20,7 +20,7 @@ type Doubt struct {
 	Roles []string `json:"roles,omitempty"`
 	// Names lists objects and settings of any kind, without their schemas.
 	Names []string `json:"names,omitempty"`
-	// Parts narrows some of Names to relations, or to parts of those. It is safe to ignore, as earlier releases do.
+	// Parts narrows some of Names to relations, to parts of those, or to grantees. It is safe to ignore, as earlier releases do.
 	Parts map[string][]Part `json:"parts,omitempty"`
 	// Reasons has the names that are doubted for another reason than Reason. The empty name is for Everyone.
 	Reasons map[string]string `json:"reasons,omitempty"`
@@ -105,7 +105,7 @@ func (d *Doubt) Toucher() func(*Reads) bool {
 // touchesName takes one of the doubt's names.
 func (d *Doubt) touchesName(name string, r *Reads) bool {
 	parts := d.Parts[name]
-	if len(parts) == 0 || r.unplaced[name] {
+	if len(parts) == 0 {
 		return r.names[name]
 	}
 	return slices.ContainsFunc(parts, func(p Part) bool { return p.touches(name, r) })

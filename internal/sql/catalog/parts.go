@@ -20,6 +20,8 @@ type Part struct {
 	Column string `json:"column,omitempty"`
 	// Grantee is a role whose grants on the table may have been others.
 	Grantee string `json:"grantee,omitempty"`
+	// Unplaced is set, with Grantee alone, if those grants are on a schema or a function of that name, and on no relation.
+	Unplaced bool `json:"unplaced,omitempty"`
 }
 
 func compareParts(a, b Part) int {
@@ -29,6 +31,10 @@ func compareParts(a, b Part) int {
 // touches reports whether reads that have the name depend on this part of it.
 func (p Part) touches(name string, r *Reads) bool {
 	switch {
+	case p.Unplaced:
+		return r.unplaced[name] && r.roles[p.Grantee]
+	case r.unplaced[name]:
+		return true
 	case !r.places[Place{p.Schema, name}]:
 		return false
 	case p.Column != "":
@@ -96,8 +102,11 @@ func QueryDifferences(before, after *Catalog) *Doubt {
 			parts[t.Name] = append(parts[t.Name], Part{Schema: t.Schema})
 		}
 	}
-	addChangedParts(parts, a.Views, b.Views, (*View).Place, nil)
+	addChangedParts(parts, a.Views, b.Views, (*View).Place, viewParts)
 	addChangedParts(parts, a.Relations, b.Relations, func(r *Relation) Place { return Place{r.Schema, r.Name} }, nil)
+	b.Schemas = apartFromGrants(parts, a.Schemas, b.Schemas, func(s *Schema) *Object { return &s.Object })
+	b.Functions = apartFromGrants(parts, a.Functions, b.Functions, func(f *Function) *Object { return &f.Object })
+	b.Signatures = apartFromGrants(parts, a.Signatures, b.Signatures, func(s *Signature) *Object { return &s.Object })
 	a.Tables, a.Views, a.Relations = nil, nil, nil
 	b.Tables, b.Views, b.Relations = nil, nil, nil
 	return Changes(a, b).Join(DoubtOfParts(parts))
@@ -138,6 +147,7 @@ func tableParts(old, now *Table) (parts []Part) {
 		if i < len(old.Columns) {
 			was = old.Columns[i]
 			if readAlike(was, is) {
+				parts = append(parts, granteeParts(Part{Schema: now.Schema}, was.Grants, is.Grants)...)
 				continue
 			}
 		}
@@ -147,17 +157,53 @@ func tableParts(old, now *Table) (parts []Part) {
 			}
 		}
 	}
-	for _, g := range slices.Concat(old.Grants, now.Grants) {
-		if slices.Contains(old.Grants, g) != slices.Contains(now.Grants, g) {
-			parts = append(parts, Part{Schema: now.Schema, Grantee: g.Role})
+	return append(parts, granteeParts(Part{Schema: now.Schema}, old.Grants, now.Grants)...)
+}
+
+// viewParts gives a view's changed grants, or all of it if anything else differs.
+func viewParts(old, now *View) []Part {
+	if !sameButForGrants(old, now, func(v *View) *Object { return &v.Object }) {
+		return []Part{{Schema: now.Schema}}
+	}
+	return granteeParts(Part{Schema: now.Schema}, old.Grants, now.Grants)
+}
+
+func sameButForGrants[T any](old, now *T, objectOf func(*T) *Object) bool {
+	rest := *now
+	objectOf(&rest).Grants = objectOf(old).Grants
+	return same(reflect.ValueOf(old), reflect.ValueOf(&rest))
+}
+
+// granteeParts narrows a part to each role whose grants differ.
+func granteeParts(part Part, old, now []Grant) (parts []Part) {
+	for _, g := range slices.Concat(old, now) {
+		if part.Grantee = g.Role; slices.Contains(old, g) != slices.Contains(now, g) {
+			parts = append(parts, part)
 		}
 	}
 	return parts
 }
 
-// readAlike reports whether two columns differ only in what planning a query does not read.
+// apartFromGrants adds the parts of the schemas or functions that differ only in their grants. It gives after with those as they were.
+func apartFromGrants[T any](parts map[string][]Part, before, after []*T, objectOf func(*T) *Object) []*T {
+	were := make(map[Place][]*T, len(before))
+	for _, old := range before {
+		place := objectOf(old).Place()
+		were[place] = append(were[place], old)
+	}
+	after = slices.Clone(after)
+	for i, now := range after {
+		is := objectOf(now)
+		if old := find(were[is.Place()], func(old *T) bool { return sameButForGrants(old, now, objectOf) }); old != nil {
+			after[i], parts[is.Name] = old, append(parts[is.Name], granteeParts(Part{Unplaced: true}, objectOf(old).Grants, is.Grants)...)
+		}
+	}
+	return after
+}
+
+// readAlike reports whether two columns differ only in their grants, and in what planning a query does not read.
 func readAlike(was, is *Column) bool {
 	rest := *is
-	rest.Default, rest.Missing = was.Default, was.Missing
+	rest.Default, rest.Missing, rest.Grants = was.Default, was.Missing, was.Grants
 	return same(reflect.ValueOf(was), reflect.ValueOf(&rest))
 }

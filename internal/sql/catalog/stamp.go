@@ -12,8 +12,8 @@ import (
 type Stamp struct {
 	// Versions has a digest for each kind of thing and bare name, such as "relation notes".
 	Versions map[string]int64 `json:"versions"`
-	// Namesakes has each relation's part of such a digest, for the names that several have.
-	Namesakes map[string][]int64 `json:"namesakes,omitempty"`
+	// Inventory has the rows behind some of those digests. Only a reader of the same Edition can use it.
+	Inventory []byte `json:"inventory,omitempty"`
 	// Rows has an item for each table that is followed.
 	Rows map[TableID]*Rows `json:"rows,omitempty"`
 	// Spellings has what decides the text of the values of each enumerated or composite type in those
@@ -22,6 +22,8 @@ type Stamp struct {
 	// Known has, for some of PostgreSQL's catalogs, the OIDs of the rows that Versions accounts for, as the text of
 	// a multirange. One that has been deleted stays for as long as an index still has it.
 	Known map[string]string `json:"known,omitempty"`
+	// Dropped has those of them whose objects had been dropped, and so can never change again.
+	Dropped map[string]string `json:"dropped,omitempty"`
 	// Buried has an item for each deleted row without an OID that Versions accounts for, by its place in an index.
 	// The item is a transaction ID, with its epoch, that is not after the deletion's.
 	Buried map[string][]int64 `json:"buried,omitempty"`
@@ -71,7 +73,7 @@ func (s *Stamp) On(server Server, head lsn.Position) (proven *Stamp, lost *Ahead
 	if s.Ahead == nil || head >= s.Ahead.Until {
 		return proven, nil
 	}
-	proven.Versions, proven.Known, proven.Namesakes = maps.Clone(s.Versions), nil, nil
+	proven.Versions, proven.Known, proven.Dropped, proven.Inventory = maps.Clone(s.Versions), nil, nil, nil
 	for _, key := range s.Ahead.Versions {
 		proven.Versions[key] = ^s.Versions[key] // It differs even if the server has the same.
 	}

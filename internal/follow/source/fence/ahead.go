@@ -15,14 +15,14 @@ import (
 // So each stamp says what it has from beyond the stream, and catalog.Stamp.On takes that out for any other server.
 
 // edition rises whenever a description or a stamp of the release before must not be trusted as it is.
-const edition = 2
+const edition = 3
 
 // unclaimedEdition is the first whose stamps have versions of kindUnclaimed.
 const unclaimedEdition = 2
 
 // ahead gives the Ahead of a stamp that was just completed, whose look saw nothing past until. The stream has reached passed.
 func (f *finding) ahead(after *catalog.Catalog, passed, until lsn.Position) *catalog.Ahead {
-	before := f.before.Stamp
+	before := f.stamp
 	a := before.Ahead.Extended(passed, until)
 	for key, version := range after.Stamp.Versions {
 		if was, had := before.Versions[key]; !had || was != version {

@@ -2,13 +2,16 @@ package fence
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
 )
 
-// The rows of settings have no OIDs, nor do memberships before version 16, so their dead rows can only be counted.
+// The rows of settings have no OIDs, nor do memberships before version 16, so their dead rows can only be counted. So are those of
+// later memberships and of dropped relations, since one dead row with an unknown OID, such as a temporary table's, spoils a whole catalog.
+//
 // A row that one stamp has and the next lacks has left a dead row. That is still there for as long as a slot keeps
 // what the transactions from some ID on have deleted. A place with no more dead rows than those has hidden nothing.
 
@@ -66,13 +69,23 @@ func (b buried) places() (places []string) {
 	return places
 }
 
-// bury gives the next stamp's dead rows. The rows that have gone since the last were deleted from floor on.
-func (w *watch) bury(ctx context.Context, found *finding, floor uint32) (buried, error) {
+// bury gives the next stamp's dead rows.
+func (w *watch) bury(ctx context.Context, found *finding) (buried, error) {
+	floor := found.floor
 	var places []string
 	for _, row := range found.changes[kindRow] {
 		if _, stays := found.versions[kindRow+" "+row]; !stays && floor != 0 {
 			place, _, _ := strings.Cut(row, "/")
 			places = append(places, place)
+		}
+	}
+	if found.earlier != nil && floor != 0 {
+		for id, r := range found.earlier.Relations {
+			own := share{kindRelation, id}
+			_, hasNamesake := found.versions[kindRelation+" "+r.Name]
+			if hasNamesake && found.earlier.Shares[own] != 0 && found.shares[own] == 0 {
+				places = append(places, fmt.Sprint("relation ", r.SchemaID, " ", r.Name))
+			}
 		}
 	}
 	return buried(found.before.Stamp.Buried).kept(ctx, w.conn, floor, places...)

@@ -30,6 +30,8 @@ var (
 	workingSQL, lockedSQL        = statement("working"), statement("locked")
 	replacedSQL, supportsSQL     = statement("replaced"), statement("supports")
 	wordListsSQL                 = statement("wordlists")
+	namedSQL, rewrittenSQL       = statement("named"), statement("rewritten")
+	unrenamedSQL                 = statement("unrenamed")
 	versioned                    = regexp.MustCompile(`VERSIONED\{(\w+)\}`)
 	edited                       = regexp.MustCompile(`EDITED\{(\w+)\}`)
 	unnamed                      = regexp.MustCompile(`UNNAMED\{(\w+)\}`)
@@ -61,8 +63,10 @@ const byIndex = `SET enable_seqscan = off; SET enable_bitmapscan = off; SET enab
 // EACH{part} is what eachCatalog gives.
 //
 // VERSIONED{column} is sql/versioned.sql, with that system column as each row's version.
-func statement(name string) string {
-	text := versioned.ReplaceAllStringFunc(expand(readFile(name)), func(use string) string {
+func statement(name string) string { return expandAll(readFile(name)) }
+
+func expandAll(text string) string {
+	text = versioned.ReplaceAllStringFunc(expand(text), func(use string) string {
 		return strings.ReplaceAll(expand(readFile("versioned")), "xmin", versioned.FindStringSubmatch(use)[1])
 	})
 	constants := strings.NewReplacer("ORDERING", "403, 405", "ANY_ORDER", catalog.AnyOrder)

@@ -44,12 +44,12 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 		if stamp.Versions, shares, err = readVersions(ctx, conn); err != nil {
 			return err
 		}
-		in, err := readRelations(ctx, conn, shares)
+		in, err := readInventory(ctx, conn, shares, nil)
 		if err != nil {
 			return err
 		}
-		stamp.Namesakes = in.namesakes()
-		if stamp.Known, err = readKnown(ctx, conn, nil); err != nil {
+		stamp.Inventory = in.encode()
+		if stamp.Known, _, err = readKnown(ctx, conn, nil); err != nil {
 			return err
 		}
 		if settings, err = readFields(ctx, conn, settingsSQL); err != nil {

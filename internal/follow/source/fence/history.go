@@ -21,8 +21,8 @@ const (
 	unchanged
 )
 
-// rowVersion is one version of a row of PostgreSQL's catalogs.
-type rowVersion struct {
+// RowVersion is one version of a row of PostgreSQL's catalogs.
+type RowVersion struct {
 	// At is where it is in CatalogFile, and Version its part of a digest in sql/versions.sql.
 	At          pgtype.TID
 	CatalogFile uint32
@@ -31,7 +31,7 @@ type rowVersion struct {
 
 // rowHistory is a row's versions at two looks, and at most how many updates lie between. That is zero if it is not known.
 type rowHistory struct {
-	old, now rowVersion
+	old, now RowVersion
 	updates  int
 }
 
@@ -46,7 +46,7 @@ func (h rowHistory) judge(explained int) answer {
 	return changed
 }
 
-// tableHistory is what a look has found out about a changed table that the last look saw in the same place.
+// tableHistory is what a look has found out about a changed table or view that the last look saw in the same place.
 type tableHistory struct {
 	old, now relation
 	row      rowHistory

@@ -140,13 +140,37 @@ func TestAMiddleLevelThatIsLockedAtTwoLooksStillPassesItsDoubtUp(t *testing.T) {
 	}
 }
 
-// The places of rows that an earlier reader saw may have been used again.
-func TestANewReaderCountsNoUpdates(t *testing.T) {
+func TestANewReaderCountsUpdatesOnlyOnTheSameServer(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
 	r.exec("ALTER TABLE notes ADD c int")
-	if r.start(r.account.catalog); r.parts() != "notes" {
+	if r.failOver(r.account.catalog, afterAll); r.parts() != "public.notes public.notes+c" {
 		t.Error("only a part of the table is in doubt")
+	}
+}
+
+// The slot lets go of all that it may before each takeover. Each case has what must be found, and its transactions.
+func TestANewReaderSparesWhatTheLastWouldHave(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	for _, c := range [][]string{
+		{"", "ALTER ROLE clerk SET work_mem = 100"},
+		{"", "ALTER ROLE clerk SET work_mem = 200"},
+		{"@clerk", "ALTER ROLE clerk SET search_path = early", "ALTER ROLE clerk RESET search_path"},
+		{"public.notes+c", "ALTER TABLE notes ADD c int REFERENCES teams"},
+		{"public.notes+c", "ALTER TABLE notes DROP c"},
+		{"public.notes+a public.notes+d", "ALTER TABLE notes DROP a", "", "ALTER TABLE notes ADD d int"},
+		{"public.notes public.notes+e", "ALTER TABLE notes DISABLE ROW LEVEL SECURITY", "ALTER TABLE notes ENABLE ROW LEVEL SECURITY, ADD e int"},
+		{"public.teams", "ALTER TABLE teams SET (fillfactor = 90)", "", "REVOKE SELECT ON teams FROM authenticated", "GRANT SELECT ON teams TO authenticated"},
+	} {
+		r.letGo()
+		r.exec("VACUUM (INDEX_CLEANUP on) pg_class, pg_attribute, pg_db_role_setting")
+		r.execTicking(c[1:])
+		r.account.log(nil)
+		r.start(r.account.logged)
+		if got := r.parts(); got != c[0] {
+			t.Errorf("after %q found %q, want %q", c[1:], got, c[0])
+		}
 	}
 }
 

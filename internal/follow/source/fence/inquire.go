@@ -48,7 +48,7 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 		return err
 	}
 	f.watch.watchHeirsIn(f.account.catalog)
-	f.inventory = cmp.Or(found.inventory, f.inventory)
+	f.inventory = cmp.Or(found.inventory, found.earlier)
 	if f.lookedAt = time.Now(); found.unwatched != nil {
 		f.doubtBlind(*found.unwatched)
 	}
@@ -67,14 +67,17 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 	if _, err := conn.Exec(ctx, beginLook); err != nil {
 		return nil, err
 	}
-	found = &finding{before: new(*f.account.catalog), earlier: f.inventory, changes: changes{}, passing: changes{}, tickedLate: a.late}
+	found = &finding{before: new(*f.account.catalog), earlier: f.inventory, floor: f.floor, changes: changes{}, passing: changes{}, tickedLate: a.late}
 	if found.session, err = awaitTold(ctx, conn); err != nil {
 		return nil, err
 	}
 	if err := f.watch.askVersioned(ctx); err != nil {
 		return nil, err
 	}
-	found.before.Stamp, found.lost = found.before.Stamp.On(f.watch.server, f.config.Head)
+	found.stamp, found.lost = found.before.Stamp.On(f.watch.server, f.config.Head)
+	if found.before.Stamp = found.stamp; found.earlier == nil {
+		found.earlier = inventoryIn(found.stamp)
+	}
 	if _, err = conn.Exec(ctx, anyPlan); err != nil {
 		return nil, err
 	}
@@ -98,7 +101,11 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 			return nil, err
 		}
 	}
-	deadRows, err := f.watch.deadRows(ctx, found.before.Stamp, found.changes, a.tables, stirred)
+	counted := *found.stamp
+	if counted.Buried, err = f.watch.bury(ctx, found); err != nil {
+		return nil, err
+	}
+	deadRows, err := f.watch.deadRows(ctx, &counted, found.changes, a.tables, stirred)
 	if err != nil {
 		return nil, err
 	}
@@ -130,8 +137,12 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 
 // conclude ends the transaction of a look that has nothing to learn.
 func (f *finding) conclude(ctx context.Context, conn *pgx.Conn) (err error) {
-	if f.earlier == nil {
-		if f.inventory, err = readInventory(ctx, conn, f.shares, nil); err != nil {
+	var files string
+	if err = conn.QueryRow(ctx, filesSQL).Scan(&files); err != nil {
+		return err
+	}
+	if f.earlier == nil || f.earlier.Files != files {
+		if err = f.takeInventory(ctx, conn); err != nil {
 			return err
 		}
 	}
@@ -139,15 +150,25 @@ func (f *finding) conclude(ctx context.Context, conn *pgx.Conn) (err error) {
 	return err
 }
 
+func (f *finding) takeInventory(ctx context.Context, conn *pgx.Conn) (err error) {
+	if f.inventory, err = readInventory(ctx, conn, f.shares, f.earlier); err != nil {
+		return err
+	}
+	return f.noteReplaced(ctx, conn)
+}
+
 // describe ends the work of a look's transaction.
 func (f *finding) describe(ctx context.Context, conn *pgx.Conn) (_ *description, err error) {
-	if f.inventory, err = readInventory(ctx, conn, f.shares, f.earlier); err != nil {
+	if err = f.takeInventory(ctx, conn); err != nil {
 		return nil, err
 	}
 	if err = f.readHistories(ctx, conn); err != nil {
 		return nil, err
 	}
-	if f.known, err = readKnown(ctx, conn, f.before.Stamp.Known); err != nil {
+	if err = f.readUnrenamed(ctx, conn); err != nil {
+		return nil, err
+	}
+	if f.known, f.dropped, err = readKnown(ctx, conn, f.before.Stamp.Known); err != nil {
 		return nil, err
 	}
 	rows, _ := conn.Query(ctx, relabelledSQL)
@@ -198,8 +219,8 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	if err = errors.Join(err, endErr, settingsErr); err != nil {
 		return err
 	}
-	stamp := &catalog.Stamp{Versions: found.versions, Known: found.known, Server: f.watch.server, LoadedMicros: found.before.Stamp.LoadedMicros}
-	stamp.Edition, stamp.Namesakes = edition, found.inventory.namesakes()
+	stamp := &catalog.Stamp{Versions: found.versions, Known: found.known, Dropped: found.dropped, Server: f.watch.server, LoadedMicros: found.before.Stamp.LoadedMicros}
+	stamp.Edition, stamp.Inventory = edition, found.inventory.encode()
 	cat, err := read.assemble(found.before, stamp, settings)
 	if err != nil {
 		return err
@@ -214,7 +235,7 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	cat.Zones = found.zones
 	cat.MixedZones = mixedZones(found.before, cat, f.account.survey)
 	noteLibraries(cat)
-	if stamp.Buried, err = f.watch.bury(ctx, found, f.floor); err != nil {
+	if stamp.Buried, err = f.watch.bury(ctx, found); err != nil {
 		return err
 	}
 	until, err := insertPosition(ctx, conn)
@@ -235,7 +256,7 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 		doubt = doubt.Join(f.account.inherit(found.before))
 	}
 	f.account.learn(cat, found.markTables, doubt, until)
-	if found.spares(cat) || found.lost != nil || found.before.Stamp.Edition != edition {
+	if found.outdatesStamp(cat) || found.lost != nil || found.before.Stamp.Edition != edition {
 		f.account.restamp(until)
 	}
 	if f.account.due {

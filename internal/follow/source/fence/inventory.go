@@ -10,34 +10,40 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
-// inventory is what one look saw of each relation and each row of settings, by identity. A stamp has only digests.
+// inventory is what one look saw of the rows whose updates are counted, by identity. A stamp's Versions has only digests.
 //
-// It is never logged. The places of rows mean something only while the slot keeps their next versions, so only for the
-// reader that has looked at every change since. A new reader has none for its first look, and counts no updates.
+// The place of a row means something only while the slot keeps that version. Each change to one of these rows has the next
+// commit log a new stamp, and the slot is not confirmed past a commit that is not logged. So the inventory at any head holds.
+// Its fields are exported for handover.go, and a change to them takes a new edition.
 type inventory struct {
-	relations map[uint32]relation
-	presets   []preset
-	database  rowVersion
-	// columns has those of each table, and formerNames the names that they have had and that still have dead rows.
-	columns     map[uint32][]columnRow
-	formerNames map[uint32][]string
-	// shares has each relation's part of the versions of its name.
-	shares map[share]int64
+	Relations map[uint32]relation
+	Named     []namedRow
+	Presets   []preset
+	Database  RowVersion
+	// Columns has those of each table, and FormerNames the names that they have had and that still have dead rows.
+	Columns     map[uint32][]columnRow
+	FormerNames map[uint32][]string
+	// Shares has each relation's part of the versions of its name.
+	Shares map[share]int64
+	// Replaced has versions of the relations' own rows that looks have seen replaced.
+	Replaced buried
+	// Files changes when one of these catalogs is rewritten.
+	Files string
 }
 
 // share is the rows of one kind, kindRelation or kindDetail, that belong to a relation.
 type share struct {
-	kind     string
-	relation uint32
+	Kind     string
+	Relation uint32
 }
 
 // relation is a row of pg_class.
 type relation struct {
-	ID           uint32
-	Schema, Name string
-	IsTable      bool
-	File         uint32
-	rowVersion
+	ID, SchemaID    uint32
+	Schema, Name    string
+	IsTable, IsView bool
+	File            uint32
+	RowVersion
 	Columns, Checks                 int
 	HasTriggers, HasHeirs, HasToast bool
 }
@@ -47,7 +53,7 @@ type columnRow struct {
 	Table                           uint32
 	Name                            string
 	Dropped, HasDefault, HasMissing bool
-	rowVersion
+	RowVersion
 }
 
 func (r relation) place() catalog.Place { return catalog.Place{Schema: r.Schema, Name: r.Name} }
@@ -56,54 +62,57 @@ func (r relation) place() catalog.Place { return catalog.Place{Schema: r.Schema,
 type preset struct {
 	Role, Database uint32
 	RoleName       string
-	rowVersion
+	RowVersion
 	// Bearing is a digest of the settings that a plan could read. It is empty if there is none.
 	Bearing string
 }
 
-// databaseSQL gives a rowVersion.
+// databaseSQL gives a RowVersion.
 const databaseSQL = "SELECT ctid, pg_relation_filenode('pg_database'), int8in(xidout(xmin)) FROM pg_database WHERE datname = current_database()"
 
-// readRelations gives an inventory without columns or settings.
-func readRelations(ctx context.Context, conn *pgx.Conn, shares map[share]int64) (*inventory, error) {
+// filesSQL gives an inventory's Files.
+const filesSQL = `SELECT concat(ARRAY(SELECT pg_relation_filenode(unnest(
+	'{pg_class,pg_attribute,pg_namespace,pg_proc,pg_database,pg_db_role_setting}'::regclass[]))))`
+
+// readInventory takes an earlier one, which may be nil, for what has not changed.
+func readInventory(ctx context.Context, conn *pgx.Conn, shares map[share]int64, earlier *inventory) (*inventory, error) {
 	rows, _ := conn.Query(ctx, relationsSQL)
 	relations, err := pgx.CollectRows(rows, pgx.RowToStructByPos[relation])
 	if err != nil {
 		return nil, err
 	}
-	in := &inventory{relations: make(map[uint32]relation, len(relations)), shares: shares}
+	in := &inventory{Relations: make(map[uint32]relation, len(relations)), Shares: shares}
 	for _, r := range relations {
-		in.relations[r.ID] = r
+		in.Relations[r.ID] = r
 	}
-	return in, nil
-}
-
-func readInventory(ctx context.Context, conn *pgx.Conn, shares map[share]int64, earlier *inventory) (*inventory, error) {
-	in, err := readRelations(ctx, conn, shares)
-	if err != nil {
+	if err := conn.QueryRow(ctx, filesSQL).Scan(&in.Files); err != nil {
 		return nil, err
 	}
 	if err := in.readColumns(ctx, conn, cmp.Or(earlier, &inventory{})); err != nil {
 		return nil, err
 	}
-	if err := conn.QueryRow(ctx, databaseSQL).Scan(&in.database.At, &in.database.CatalogFile, &in.database.Version); err != nil {
+	if err := conn.QueryRow(ctx, databaseSQL).Scan(&in.Database.At, &in.Database.CatalogFile, &in.Database.Version); err != nil {
 		return nil, err
 	}
-	rows, _ := conn.Query(ctx, presetsSQL)
-	in.presets, err = pgx.CollectRows(rows, pgx.RowToStructByPos[preset])
+	rows, _ = conn.Query(ctx, namedSQL)
+	if in.Named, err = pgx.CollectRows(rows, pgx.RowToStructByPos[namedRow]); err != nil {
+		return nil, err
+	}
+	rows, _ = conn.Query(ctx, presetsSQL)
+	in.Presets, err = pgx.CollectRows(rows, pgx.RowToStructByPos[preset])
 	return in, err
 }
 
 // readColumns reads only those of the tables that have changed.
 func (in *inventory) readColumns(ctx context.Context, conn *pgx.Conn, earlier *inventory) error {
-	in.columns, in.formerNames = make(map[uint32][]columnRow, len(in.relations)), map[uint32][]string{}
+	in.Columns, in.FormerNames = make(map[uint32][]columnRow, len(in.Relations)), map[uint32][]string{}
 	var unread []uint32
-	for id, r := range in.relations {
-		if names := earlier.formerNames[id]; names != nil {
-			in.formerNames[id] = names
+	for id, r := range in.Relations {
+		if names := earlier.FormerNames[id]; names != nil {
+			in.FormerNames[id] = names
 		}
-		if own := (share{kindRelation, id}); earlier.shares[own] == in.shares[own] {
-			in.columns[id] = earlier.columns[id]
+		if own := (share{kindRelation, id}); earlier.Shares[own] == in.Shares[own] && earlier.Files == in.Files {
+			in.Columns[id] = earlier.Columns[id]
 		} else if r.IsTable {
 			unread = append(unread, id)
 		}
@@ -111,60 +120,17 @@ func (in *inventory) readColumns(ctx context.Context, conn *pgx.Conn, earlier *i
 	rows, _ := conn.Query(ctx, columnsSQL, unread)
 	columns, err := pgx.CollectRows(rows, pgx.RowToStructByPos[columnRow])
 	for _, c := range columns {
-		in.columns[c.Table] = append(in.columns[c.Table], c)
+		in.Columns[c.Table] = append(in.Columns[c.Table], c)
 	}
 	return err
-}
-
-// namesakes gives a stamp's Namesakes.
-func (in *inventory) namesakes() map[string][]int64 {
-	byName := map[string][]int64{}
-	for id, r := range in.relations {
-		if version, found := in.shares[share{kindRelation, id}]; found {
-			byName[r.Name] = append(byName[r.Name], version)
-		}
-	}
-	for name, versions := range byName {
-		slices.Sort(versions)
-		if len(versions) == 1 {
-			delete(byName, name)
-		}
-	}
-	return byName
-}
-
-// placeByStamp narrows changed names for a reader that has no earlier inventory. A relation whose share the stamp has is
-// as it was. It gives the places of the others that have such a namesake, and the names that are left.
-func (f *finding) placeByStamp(names []string) (places []catalog.Place, left []string) {
-	if f.earlier != nil || len(names) == 0 {
-		return nil, names
-	}
-	stamp, asked := f.before.Stamp, setOf(names)
-	same, narrowed := map[catalog.Place]bool{}, map[string]bool{}
-	for id, r := range f.inventory.relations {
-		version := f.shares[share{kindRelation, id}]
-		known := version != 0 && (stamp.Versions[kindRelation+" "+r.Name] == version || slices.Contains(stamp.Namesakes[r.Name], version))
-		if known && asked[r.Name] && !slices.Contains(f.passing[kindRelation], r.Name) {
-			same[r.place()], narrowed[r.Name] = true, true
-		}
-		places = append(places, r.place())
-	}
-	for _, t := range f.before.Tables {
-		places = append(places, t.Place())
-	}
-	for _, v := range f.before.Views {
-		places = append(places, v.Place())
-	}
-	places = slices.DeleteFunc(places, func(p catalog.Place) bool { return !narrowed[p.Name] || same[p] })
-	return places, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return narrowed[name] })
 }
 
 // changedSince lists the relations that have come or gone, or whose rows of a kind have other versions.
 func (in *inventory) changedSince(earlier *inventory, kind string) (ids []uint32) {
 	for _, side := range []*inventory{earlier, in} {
-		for s := range side.shares {
-			if s.kind == kind && earlier.shares[s] != in.shares[s] {
-				ids = append(ids, s.relation)
+		for s := range side.Shares {
+			if s.Kind == kind && earlier.Shares[s] != in.Shares[s] {
+				ids = append(ids, s.Relation)
 			}
 		}
 	}
@@ -172,17 +138,22 @@ func (in *inventory) changedSince(earlier *inventory, kind string) (ids []uint32
 	return slices.Compact(ids)
 }
 
-// places lists where some relations were at the last look, and where they are.
-func (f *finding) places(ids []uint32) (places []catalog.Place) {
-	for _, in := range []*inventory{f.earlier, f.inventory} {
-		for _, id := range ids {
-			if in == nil {
-				break
-			}
-			if r, found := in.relations[id]; found {
-				places = append(places, r.place())
+// states lists some relations as they were at the last look, and as they are.
+func (f *finding) states(ids []uint32) (states []relation) {
+	for _, id := range ids {
+		for _, in := range []*inventory{cmp.Or(f.earlier, &inventory{}), f.inventory} {
+			if r, found := in.Relations[id]; found {
+				states = append(states, r)
 			}
 		}
+	}
+	return states
+}
+
+// places lists those of their states.
+func (f *finding) places(ids []uint32) (places []catalog.Place) {
+	for _, r := range f.states(ids) {
+		places = append(places, r.place())
 	}
 	return places
 }

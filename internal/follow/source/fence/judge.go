@@ -23,17 +23,23 @@ type finding struct {
 	contradicted bool
 	// mislabelled lists the enums whose stored values are not to be trusted.
 	mislabelled []uint32
-	// before has only as much of its stamp as holds.
-	before   *catalog.Catalog
-	versions map[string]int64
-	known    map[string]string
+	// stamp is as much of the last one as holds. before has it too, until spareContents has changed that.
+	stamp          *catalog.Stamp
+	before         *catalog.Catalog
+	versions       map[string]int64
+	known, dropped map[string]string
+	// floor is a transaction ID from which on all changes since the last look were made, or zero.
+	floor uint32
+	// steady has the names of kindName that went straight from one description to the next, and unrenamed some schemas that had no other name.
+	steady    map[string]bool
+	unrenamed []uint32
 	// passing has those of changes that dead rows have shown.
 	changes, passing changes
 	newcomers        newcomers
 	// affected names what holds or gives a changed type, and users the tables and views whose definitions use any of that.
 	affected []string
 	users    []uint32
-	// earlier is the inventory of the last look, if this reader made that. This look takes one if it has anything to learn.
+	// earlier is the inventory of the last look, if that still holds. This look takes one if it has anything to learn.
 	earlier, inventory *inventory
 	shares             map[share]int64
 	// tables and presets have the histories of changed tables, and of roles' changed settings, as far as those are known.
@@ -70,19 +76,14 @@ func (f *finding) settingsOf(role string) answer {
 	return all
 }
 
-// spares reports whether the look may have spared something that a reader with the old stamp would doubt or copy.
-func (f *finding) spares(after *catalog.Catalog) bool {
-	for _, v := range f.verdicts {
-		if v.answer != unknown {
-			return true
-		}
-	}
+// outdatesStamp reports whether a reader with the old stamp would doubt or copy what this look may have spared, or could not trust its inventory.
+func (f *finding) outdatesStamp(after *catalog.Catalog) bool {
 	for id, rows := range after.Stamp.Rows {
 		if old := f.before.Stamp.Rows[id]; old != nil && old.Key != rows.Key {
 			return true
 		}
 	}
-	return len(f.presets)+len(f.changes[kindOwner]) > 0
+	return f.changesInventory()
 }
 
 // readDependents fills in what the database knows to depend on the changes.
@@ -133,7 +134,7 @@ func (f *finding) scope() scope {
 	}
 	s := scope{bare: setOf(slices.Concat(bare, detailNames)), places: setOf(slices.Concat(places, f.places(details))), onlyDetails: map[catalog.TableID]bool{}}
 	redefined := scope{bare: setOf(bare), places: setOf(places)}
-	for id, r := range f.inventory.relations {
+	for id, r := range f.inventory.Relations {
 		if s.has(r.place()) {
 			s.ids, s.onlyDetails[catalog.TableID(id)] = append(s.ids, id), !redefined.has(r.place())
 		}
@@ -173,28 +174,27 @@ func readNamesDoubt(names []string, after *catalog.Catalog) *catalog.Doubt {
 // relationsDoubt spares the tables that have gone straight from one description to the next, and the namesakes of the others.
 func (f *finding) relationsDoubt(after *catalog.Catalog) *catalog.Doubt {
 	ids, names := f.changed(kindRelation)
-	places, names := f.placeByStamp(names)
-	places = append(places, f.places(slices.DeleteFunc(ids, func(id uint32) bool { return f.verdicts[catalog.TableID(id)].answer != unknown }))...)
+	ids = slices.DeleteFunc(ids, func(id uint32) bool { return f.verdicts[catalog.TableID(id)].answer != unknown })
 	parts := map[string][]catalog.Part{}
 	for _, t := range after.Tables { // What is unread is in doubt anyway, but the tables above it are not.
 		if t.Partitioned && slices.Contains(after.Stamp.Unread, t.Name) && slices.Contains(f.changes[kindRelation], t.Name) {
 			parts[t.Name] = append(parts[t.Name], catalog.Part{Schema: t.Schema})
 		}
 	}
-	for _, place := range places {
-		if slices.Contains(after.Stamp.Unread, place.Name) {
+	for _, r := range f.states(ids) {
+		if slices.Contains(after.Stamp.Unread, r.Name) {
 			continue
 		}
-		parts[place.Name] = append(parts[place.Name], catalog.Part{Schema: place.Schema})
-		if slices.Contains(f.changes[kindName], place.Schema) { // It may have had another name.
-			parts[place.Name] = append(parts[place.Name], catalog.Part{})
+		parts[r.Name] = append(parts[r.Name], catalog.Part{Schema: r.Schema})
+		if slices.Contains(f.changes[kindName], r.Schema) && !slices.Contains(f.unrenamed, r.SchemaID) {
+			parts[r.Name] = append(parts[r.Name], catalog.Part{})
 		}
 	}
 	return catalog.DoubtOfParts(parts).Join(readNamesDoubt(names, after))
 }
 
 func (f *finding) otherNamesDoubt(after *catalog.Catalog) *catalog.Doubt {
-	return readNamesDoubt(f.newcomers.narrow(f.changes[kindName], after), after)
+	return readNamesDoubt(slices.DeleteFunc(f.newcomers.narrow(f.changes[kindName], after), func(name string) bool { return f.steady[name] }), after)
 }
 
 // castsDoubt has everyone, since planning does not record the types that it casts, unless those are new.

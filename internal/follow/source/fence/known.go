@@ -19,6 +19,8 @@ import (
 type numbered struct {
 	// identity is the column with those and index the one on it, if they are not the usual ones.
 	identity, index string
+	// objects is the catalog that has those OIDs, if it is another.
+	objects string
 	// since is the first release in which the rows have OIDs.
 	since int
 	// mover is the kind of version that changes if a known row takes another name or place for a while.
@@ -28,28 +30,28 @@ type numbered struct {
 // statement fills in a statement about any numbered catalog.
 func (c *systemCatalog) statement(sql string) string {
 	n := c.numbered
-	return strings.NewReplacer("CATALOG", c.name, "IDENTITY", cmp.Or(n.identity, "oid"), "INDEX", cmp.Or(n.index, c.name+"_oid_index")).Replace(sql)
+	return strings.NewReplacer("CATALOG", c.name, "OBJECTS", cmp.Or(n.objects, c.name), "IDENTITY", cmp.Or(n.identity, "oid"), "INDEX", cmp.Or(n.index, c.name+"_oid_index")).Replace(sql)
 }
 
-// readKnown gives the next catalog.Stamp.Known, in the transaction that read its versions.
-func readKnown(ctx context.Context, conn *pgx.Conn, before map[string]string) (map[string]string, error) {
+// readKnown gives the next stamp's Known and Dropped, in the transaction that read its versions.
+func readKnown(ctx context.Context, conn *pgx.Conn, before map[string]string) (known, dropped map[string]string, err error) {
 	release, err := readRelease(ctx, conn)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	known := map[string]string{}
+	known, dropped = map[string]string{}, map[string]string{}
 	var batch pgx.Batch
 	for _, n := range numberedCatalogs {
 		if release >= n.numbered.since {
 			batch.Queue(n.statement(knownSQL), cmp.Or(before[n.name], "{}")).QueryRow(func(row pgx.Row) error {
-				var ids string
-				err := row.Scan(&ids)
-				known[n.name] = ids
+				var ids, gone string
+				err := row.Scan(&ids, &gone)
+				known[n.name], dropped[n.name] = ids, gone
 				return err
 			})
 		}
 	}
-	return known, conn.SendBatch(ctx, &batch).Close()
+	return known, dropped, conn.SendBatch(ctx, &batch).Close()
 }
 
 // explains reports whether a stamp knows all the dead rows of a catalog. changed is how the versions differ from it.
@@ -59,13 +61,17 @@ func explains(ctx context.Context, conn *pgx.Conn, stamp *catalog.Stamp, changed
 		return false, nil
 	}
 	n, mover := numberedCatalogs[i], numberedCatalogs[i].numbered.mover
-	if mover == kindName && len(changed[kindEdited]) > 0 || slices.ContainsFunc(changed[mover], func(name string) bool { _, was := stamp.Versions[mover+" "+name]; return was }) {
+	known := stamp.Known[name]
+	if slices.ContainsFunc(changed[mover], func(name string) bool { _, was := stamp.Versions[mover+" "+name]; return was }) {
+		known = stamp.Dropped[name] // Any other may have moved.
+	}
+	if known == "" || mover == kindName && len(changed[kindEdited]) > 0 {
 		return false, nil
 	}
 	var unseenDeadRows bool
-	err := conn.QueryRow(ctx, n.statement(unseenSQL), stamp.Known[name]).Scan(&unseenDeadRows)
+	err := conn.QueryRow(ctx, n.statement(unseenSQL), known).Scan(&unseenDeadRows)
 	if err == nil && unseenDeadRows { // That has cleared the dead rows that nobody needs.
-		err = conn.QueryRow(ctx, n.statement(unseenSQL), stamp.Known[name]).Scan(&unseenDeadRows)
+		err = conn.QueryRow(ctx, n.statement(unseenSQL), known).Scan(&unseenDeadRows)
 	}
 	return !unseenDeadRows, err
 }

@@ -59,14 +59,18 @@ func cameOrWent(before, after map[string]int64, kind, name string) bool {
 }
 
 // readVersions gives a stamp's Versions, and each relation's shares of them.
-func readVersions(ctx context.Context, conn *pgx.Conn) (versions map[string]int64, shares map[share]int64, err error) {
+func readVersions(ctx context.Context, conn *pgx.Conn) (map[string]int64, map[share]int64, error) {
+	return readDigests(ctx, conn, versionsSQL)
+}
+
+func readDigests(ctx context.Context, conn *pgx.Conn, sql string, args ...any) (versions map[string]int64, shares map[share]int64, err error) {
 	versions, shares = map[string]int64{}, map[share]int64{}
 	var s share
 	var name string
 	var version int64
-	rows, _ := conn.Query(ctx, versionsSQL)
-	_, err = pgx.ForEachRow(rows, []any{&s.kind, &name, &s.relation, &version}, func() error {
-		if versions[s.kind+" "+name] ^= version; s.kind == kindRelation || s.kind == kindDetail {
+	rows, _ := conn.Query(ctx, sql, args...)
+	_, err = pgx.ForEachRow(rows, []any{&s.Kind, &name, &s.Relation, &version}, func() error {
+		if versions[s.Kind+" "+name] ^= version; s.Kind == kindRelation || s.Kind == kindDetail {
 			shares[s] = version
 		}
 		return nil

@@ -2,6 +2,7 @@ package fence
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -13,13 +14,38 @@ import (
 const mayCountSQL = `SELECT has_function_privilege('currtid2(text, tid)', 'EXECUTE') AND has_function_privilege('pg_relation_size(regclass)', 'EXECUTE')
 	AND has_function_privilege('pg_stat_get_xact_blocks_fetched(oid)', 'EXECUTE')`
 
+// counts reports whether the places in the earlier inventory are this server's.
+func (f *finding) counts() bool { return f.earlier != nil && !f.foreign }
+
+func (f *finding) changesInventory() bool {
+	return len(f.changes[kindRelation])+len(f.changes[kindName])+len(f.changes[kindSettings])+len(f.changes[kindOwner]) > 0
+}
+
+// readUnrenamed asks about the changed schemas that have changed relations. It needs indexPlans.
+func (f *finding) readUnrenamed(ctx context.Context, conn *pgx.Conn) error {
+	schemas := map[uint32]bool{}
+	ids, _ := f.changed(kindRelation)
+	for _, r := range f.states(ids) {
+		if slices.Contains(f.changes[kindName], r.Schema) {
+			schemas[r.SchemaID] = true
+		}
+	}
+	if len(schemas) == 0 || !f.counts() {
+		return nil
+	}
+	return conn.QueryRow(ctx, unrenamedSQL, slices.Collect(maps.Keys(schemas))).Scan(&f.unrenamed)
+}
+
 // readHistories gathers what history.go judges. It needs indexPlans.
 func (f *finding) readHistories(ctx context.Context, conn *pgx.Conn) error {
-	if f.earlier == nil || len(f.changes[kindRelation])+len(f.changes[kindSettings])+len(f.changes[kindOwner]) == 0 {
+	if !f.counts() || !f.changesInventory() {
 		return nil
 	}
 	var mayCount bool
 	if err := conn.QueryRow(ctx, mayCountSQL).Scan(&mayCount); err != nil || !mayCount {
+		return err
+	}
+	if err := f.readNamedHistories(ctx, conn); err != nil {
 		return err
 	}
 	var batch pgx.Batch
@@ -32,24 +58,28 @@ func (f *finding) readHistories(ctx context.Context, conn *pgx.Conn) error {
 	for _, role := range f.changes[kindSettings] {
 		f.presets[role] = f.askPresets(&batch, role)
 	}
-	f.database.ask(&batch, "pg_database", f.earlier.database, f.inventory.database)
-	return conn.SendBatch(ctx, &batch).Close()
+	f.database.ask(&batch, "pg_database", f.earlier.Database, f.inventory.Database)
+	if err := conn.SendBatch(ctx, &batch).Close(); err != nil {
+		return err
+	}
+	return f.countAcrossRewrite(ctx, conn)
 }
 
 // askTable gives a history that the batch completes, or nil if none can be had.
 func (f *finding) askTable(batch *pgx.Batch, id uint32) *tableHistory {
-	old, now, own := f.earlier.relations[id], f.inventory.relations[id], share{kindRelation, id}
+	old, now, own := f.earlier.Relations[id], f.inventory.Relations[id], share{kindRelation, id}
 	h := &tableHistory{
-		old: old, now: now, oldColumns: f.earlier.columns[id], newColumns: f.inventory.columns[id], formerNames: f.earlier.formerNames[id],
-		rest: f.earlier.shares[own] ^ old.Version ^ f.inventory.shares[own] ^ now.Version,
+		old: old, now: now, oldColumns: f.earlier.Columns[id], newColumns: f.inventory.Columns[id], formerNames: f.earlier.FormerNames[id],
+		rest: f.earlier.Shares[own] ^ old.Version ^ f.inventory.Shares[own] ^ now.Version,
 	}
-	if !old.IsTable || !now.IsTable || old.place() != now.place() || len(h.oldColumns) > len(h.newColumns) {
+	// The inventory has no columns of a view, so any change to those stays in rest.
+	if !now.IsTable && !now.IsView || old.IsTable != now.IsTable || old.place() != now.place() || len(h.oldColumns) > len(h.newColumns) {
 		return nil
 	}
-	h.row.ask(batch, "pg_class", old.rowVersion, now.rowVersion)
+	h.row.ask(batch, "pg_class", old.RowVersion, now.RowVersion)
 	h.columns = make([]rowHistory, len(h.oldColumns))
 	for i, was := range h.oldColumns {
-		h.columns[i].ask(batch, "pg_attribute", was.rowVersion, h.newColumns[i].rowVersion)
+		h.columns[i].ask(batch, "pg_attribute", was.RowVersion, h.newColumns[i].RowVersion)
 	}
 	var columns int64
 	for _, c := range slices.Concat(h.oldColumns, h.newColumns) {
@@ -71,11 +101,11 @@ func (f *finding) askNames(batch *pgx.Batch, h *tableHistory) {
 		var counts []int
 		err := row.Scan(&h.deadRows, &counts)
 		h.deadByName = map[string]int{}
-		delete(f.inventory.formerNames, id)
+		delete(f.inventory.FormerNames, id)
 		for i, dead := range counts {
 			h.deadByName[names[i]] = dead
 			if dead > 0 && !slices.Contains(present, names[i]) {
-				f.inventory.formerNames[id] = append(f.inventory.formerNames[id], names[i])
+				f.inventory.FormerNames[id] = append(f.inventory.FormerNames[id], names[i])
 			}
 		}
 		return err
@@ -113,8 +143,8 @@ func (f *finding) readNewPartitions(ctx context.Context, conn *pgx.Conn, after *
 // askPresets gives the histories of a role's rows of settings, which the batch completes.
 func (f *finding) askPresets(batch *pgx.Batch, role string) (histories []*presetHistory) {
 	others := func(p preset) bool { return p.RoleName != role }
-	left := slices.DeleteFunc(slices.Clone(f.earlier.presets), others)
-	for _, now := range slices.DeleteFunc(slices.Clone(f.inventory.presets), others) {
+	left := slices.DeleteFunc(slices.Clone(f.earlier.Presets), others)
+	for _, now := range slices.DeleteFunc(slices.Clone(f.inventory.Presets), others) {
 		h := &presetHistory{now: &now}
 		histories = append(histories, h)
 		i := slices.IndexFunc(left, func(p preset) bool { return p.Role == now.Role && p.Database == now.Database })
@@ -123,7 +153,7 @@ func (f *finding) askPresets(batch *pgx.Batch, role string) (histories []*preset
 			continue
 		}
 		h.old = new(left[i])
-		h.row.ask(batch, "pg_db_role_setting", h.old.rowVersion, now.rowVersion)
+		h.row.ask(batch, "pg_db_role_setting", h.old.RowVersion, now.RowVersion)
 		left = slices.Delete(left, i, i+1)
 	}
 	for _, old := range left {
@@ -133,7 +163,7 @@ func (f *finding) askPresets(batch *pgx.Batch, role string) (histories []*preset
 }
 
 // ask has a batch count the updates between two versions of a catalog's row.
-func (h *rowHistory) ask(batch *pgx.Batch, catalog string, old, now rowVersion) {
+func (h *rowHistory) ask(batch *pgx.Batch, catalog string, old, now RowVersion) {
 	h.old, h.now = old, now
 	if old.Version != now.Version && old.CatalogFile == now.CatalogFile {
 		batch.Queue(updatesSQL, catalog, old.At, now.At).QueryRow(func(row pgx.Row) error { return row.Scan(&h.updates) })

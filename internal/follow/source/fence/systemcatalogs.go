@@ -80,7 +80,7 @@ var systemCatalogs = []*systemCatalog{
 		probe: probe{byRelation: true, read: []reading{{
 			"inhparent = ANY ($1::oid[])", "concat($1::oid[], bit_xor(hashint8extended(int8in(xidout(xmin)), (inhparent::int8 << 32) + inhrelid::int8)))",
 		}}},
-		numbered: &numbered{identity: "inhrelid", index: "pg_inherits_relid_seqno_index", mover: kindRelation},
+		numbered: &numbered{identity: "inhrelid", index: "pg_inherits_relid_seqno_index", objects: pgClass, mover: kindRelation},
 	},
 	{
 		name: "pg_index", key: "indexrelid::int8", relation: "indrelid", joins: []string{"pg_class r ON r.oid = indrelid"},
@@ -112,14 +112,8 @@ var systemCatalogs = []*systemCatalog{
 		name: "pg_namespace", spared: []string{"starts_with(nspname, 'pg_temp')", "starts_with(nspname, 'pg_toast')"},
 		claims: []claim{{"NOT starts_with(nspname, 'pg_') OR nspname = 'pg_catalog'", kindName, "nspname"}},
 		// A schema that had another name for a while may have put all that is in it on a search path.
-		also: []string{`SELECT kind, name, relation, -id::int8, x.xmin FROM pg_namespace x JOIN (
-			SELECT CASE WHEN relkind IN ('r', 'p', 'v', 'm', 'f') THEN 'relation' ELSE 'name' END, relname, oid, oid, relnamespace FROM relations
-				WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'c') OR (relname IN (SELECT relname FROM readable)) IS TRUE
-			UNION ALL SELECT 'name', typname, 0, oid, typnamespace FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND (typarray <> 0 OR typelem = 0)
-			UNION ALL SELECT 'name', proname, 0, oid, pronamespace FROM pg_proc WHERE oid >= 16384
-			UNION ALL SELECT 'name', oprname, 0, oid, oprnamespace FROM pg_operator WHERE oid >= 16384
-			UNION ALL SELECT 'name', collname, 0, oid, collnamespace FROM pg_collation WHERE oid >= 16384
-		) inside (kind, name, relation, id, schema) ON x.oid = schema WHERE nspname <> 'fanlight' AND NOT starts_with(nspname, 'pg_')`},
+		also: []string{`SELECT kind, name, relation, -id::int8, x.xmin FROM pg_namespace x JOIN ` + schemaContents + `
+			ON x.oid = schema WHERE nspname <> 'fanlight' AND NOT starts_with(nspname, 'pg_')`},
 		probe:   probe{read: []reading{{where: "nspname < 'pg_'"}, {where: "nspname >= 'pg`'"}, {where: "nspname = 'pg_catalog'"}}},
 		lasting: "whatever was in it has left a dead row of its own",
 	},
@@ -219,9 +213,8 @@ var systemCatalogs = []*systemCatalog{
 	},
 	{
 		name: "pg_auth_members", shared: true, key: "(roleid::int8 << 32) + grantor::int8", joins: []string{"pg_roles r ON r.oid = member"},
-		claims: []claim{{"", kindRole, "rolname"}},
-		also: []string{`SELECT 'row', concat('member ', member, '/', roleid)::name, 0, 0, '0' FROM pg_auth_members
-			WHERE int4in(textout(current_setting('server_version_num'))) < 160000`},
+		claims:   []claim{{"", kindRole, "rolname"}},
+		also:     []string{`SELECT 'row', concat('member ', member, '/', roleid)::name, 0, 0, '0' FROM pg_auth_members`},
 		probe:    probe{cached: "pg_has_role(1::oid, 2::oid, 'MEMBER')", index: "pg_auth_members_member_role_index"},
 		numbered: &numbered{since: 16}, locked: true,
 	},
@@ -287,6 +280,16 @@ const (
 	// describedRoutine also holds for a built-in one that has grants, or a body that may have been replaced.
 	describedRoutine = "(oid >= 16384 OR proacl IS NOT NULL OR prolang NOT IN (12, 13) AND prosqlbody IS NULL)"
 )
+
+// schemaContents has all that counts its schema's version.
+const schemaContents = `(
+	SELECT CASE WHEN relkind IN ('r', 'p', 'v', 'm', 'f') THEN 'relation' ELSE 'name' END, relname, oid, oid, relnamespace FROM relations
+		WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'c') OR (relname IN (SELECT relname FROM readable)) IS TRUE
+	UNION ALL SELECT 'name', typname, 0, oid, typnamespace FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND (typarray <> 0 OR typelem = 0)
+	UNION ALL SELECT 'name', proname, 0, oid, pronamespace FROM pg_proc WHERE oid >= 16384
+	UNION ALL SELECT 'name', oprname, 0, oid, oprnamespace FROM pg_operator WHERE oid >= 16384
+	UNION ALL SELECT 'name', collname, 0, oid, collnamespace FROM pg_collation WHERE oid >= 16384
+) inside (kind, name, relation, id, schema)`
 
 // editedBuiltins gives versions to those of a catalog's thousands of fixed rows that have been written since initdb.
 // One has another key than usual, since two equal rows would cancel out.

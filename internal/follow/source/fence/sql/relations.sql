@@ -1,5 +1,5 @@
 -- The tables and views, in the order of the fields of relation in inventory.go.
-SELECT c.oid, nspname::text, relname::text, relkind IN ('r', 'p'), relfilenode,
+SELECT c.oid, n.oid, nspname::text, relname::text, relkind IN ('r', 'p'), relkind = 'v', relfilenode,
   c.ctid, pg_relation_filenode('pg_class'), hashint8extended(int8in(xidout(c.xmin)), c.oid::int8),
   relnatts, relchecks, relhastriggers, relhassubclass, reltoastrelid <> 0
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
