@@ -252,7 +252,7 @@ func (f *Fence) round(ctx context.Context) (int, error) {
 	if err != nil {
 		return 0, f.failures.excuse(ctx, f.watch.conn, err)
 	}
-	t.late, f.tickedAt = time.Since(f.tickedAt) >= unwatchedAfter, time.Now()
+	t.unticked, f.tickedAt = time.Since(f.tickedAt), time.Now()
 	t.join(f.owed)
 	err = f.review(ctx, &t.alarm)
 	rezoned := f.takeSurvey()

@@ -67,7 +67,7 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 	if _, err := conn.Exec(ctx, beginLook); err != nil {
 		return nil, err
 	}
-	found = &finding{before: new(*f.account.catalog), earlier: f.inventory, floor: f.floor, changes: changes{}, passing: changes{}, tickedLate: a.late}
+	found = &finding{before: new(*f.account.catalog), earlier: f.inventory, floor: f.floor, changes: changes{}, passing: changes{}, unticked: a.unticked}
 	if found.session, err = awaitTold(ctx, conn); err != nil {
 		return nil, err
 	}
@@ -209,7 +209,7 @@ func (f *finding) judgeTables(ctx context.Context, conn *pgx.Conn, after *catalo
 func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	conn := f.watch.conn
 	var settings fields
-	var loaded time.Time
+	var loaded loading
 	var settingsErr error
 	var beside sync.WaitGroup
 	beside.Go(func() { settings, loaded, settingsErr = f.readSettings(ctx, found.reloaded) })
@@ -246,7 +246,7 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	if stamp.Server.Timeline != found.before.Stamp.Server.Timeline {
 		f.account.suspect(math.MaxInt64, until, found.before.Stamp.ReloadedUnwatched) // Any commit may be the old primary's.
 	} else if found.reloaded {
-		f.account.suspect(loaded.UnixMicro(), until, found.reloadedUnwatched(f.watch, loaded.UnixMicro()))
+		f.account.suspect(loaded.at.UnixMicro(), until, found.reloadedUnwatched(f.watch, loaded))
 	}
 	if found.reloaded {
 		f.askForSurvey()

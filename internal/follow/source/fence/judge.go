@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -57,8 +58,9 @@ type finding struct {
 	relabelled []string
 	// unwatched is the look's snapshot, if roles may have had other attributes unseen.
 	unwatched *moment
-	// reloaded is set if the server has read its configuration again, and tickedLate is the alarm's late.
-	reloaded, tickedLate bool
+	// reloaded is set if the server has read its configuration again, and unticked is the alarm's.
+	reloaded bool
+	unticked time.Duration
 	// zones is what the last survey found.
 	zones string
 }

@@ -24,8 +24,15 @@ type reload struct {
 	unwatched bool
 }
 
-// unwatchedAfter is the time between two ticks from which they are not trusted to have seen each reload.
-const unwatchedAfter = time.Second
+// Two ticks that are this far apart are not trusted to have seen each reload. Where nothing shows whether the files were
+// edited, most reloads change no setting, so that takes longer.
+const unwatchedAfter, blindlyUnwatchedAfter = 2 * idleEvery, time.Second
+
+// loading is when the server last read its configuration, and when that was last edited, if that is known.
+type loading struct {
+	at       time.Time
+	editedAt *time.Time
+}
 
 // doubt spares those whom other values would only have failed, unless the reload was unwatched. That is nearly everyone.
 func (r *reload) doubt(cat *catalog.Catalog) *catalog.Doubt {
@@ -35,13 +42,20 @@ func (r *reload) doubt(cat *catalog.Catalog) *catalog.Doubt {
 	return catalog.DoubtOfServerSettings(cat)
 }
 
-// reloadedUnwatched takes the time of the server's last reload. It is false for a restart or a promotion, which nobody can watch.
-func (f *finding) reloadedUnwatched(w *watch, loadedMicros int64) bool {
-	stamp := f.before.Stamp
-	if stamp.LoadedMicros == 0 {
+// reloadedUnwatched is false for a restart or a promotion, which nobody can watch.
+func (f *finding) reloadedUnwatched(w *watch, last loading) bool {
+	stamp, limit := f.before.Stamp, unwatchedAfter
+	switch {
+	case stamp.LoadedMicros == 0:
 		return stamp.ReloadedUnwatched
+	case w.server != stamp.Server || last.at.UnixMicro() <= stamp.LoadedMicros:
+		return false
+	case last.editedAt == nil:
+		limit = blindlyUnwatchedAfter
+	case last.editedAt.Add(time.Second).UnixMicro() <= stamp.LoadedMicros:
+		return false
 	}
-	return w.server == stamp.Server && loadedMicros > stamp.LoadedMicros && (f.tickedLate || loadedMicros > w.loadedMicros)
+	return f.unticked >= limit || last.at.UnixMicro() > w.loadedMicros
 }
 
 // reloadSlackMicros lets one doubt cover commits whose times are not in the order of their positions.

@@ -22,7 +22,7 @@ func readRelease(ctx context.Context, db querier) (release int, err error) {
 }
 
 // readSettings describes those of a login. After a reload, it also gives the time since which they have held.
-func (f *Fence) readSettings(ctx context.Context, reloaded bool) (settings fields, loaded time.Time, err error) {
+func (f *Fence) readSettings(ctx context.Context, reloaded bool) (settings fields, loaded loading, err error) {
 	if reloaded {
 		renew(ctx, f.pool) // An open session takes up a reload too, apart from what holds from its login.
 	}
@@ -33,7 +33,7 @@ func (f *Fence) readSettings(ctx context.Context, reloaded bool) (settings field
 		if err != nil || !reloaded {
 			return err
 		}
-		return spare.QueryRow(ctx, "SELECT pg_conf_load_time()").Scan(&loaded)
+		return spare.QueryRow(ctx, "SELECT pg_conf_load_time(), fanlight.configured_at()").Scan(&loaded.at, &loaded.editedAt)
 	})
 	return settings, loaded, err
 }

@@ -95,8 +95,8 @@ type alarm struct {
 	classes bool
 	// other is set if a small catalog has changed, and reloaded if the server has read its configuration.
 	other, reloaded bool
-	// late is set if the tick before was at least unwatchedAfter ago, or there was none.
-	late bool
+	// unticked is the time since the fence's tick before.
+	unticked time.Duration
 	// audit, if set, ended before the tick.
 	audit *audit
 }
@@ -116,7 +116,7 @@ func (a *alarm) join(earlier alarm) {
 	for _, name := range earlier.stirred {
 		a.note(name, true)
 	}
-	a.audit, a.late = cmp.Or(a.audit, earlier.audit), a.late || earlier.late
+	a.audit, a.unticked = cmp.Or(a.audit, earlier.audit), max(a.unticked, earlier.unticked)
 	a.roles, a.tables = append(a.roles, earlier.roles...), append(a.tables, earlier.tables...)
 	a.anyRole, a.anyTable = a.anyRole || earlier.anyRole, a.anyTable || earlier.anyTable
 	a.classes, a.other, a.reloaded = a.classes || earlier.classes, a.other || earlier.other, a.reloaded || earlier.reloaded

@@ -19,7 +19,7 @@ func InstallScript(options Options) (string, error) {
 
 // creation makes the schema and all that is in it.
 func creation() string {
-	return concatenate("objects", "reach") + description() + concatenate("trust", "publish", "choose", "recall", "control", "sessions", "wordlists", "engine")
+	return concatenate("objects", "reach") + description() + concatenate("trust", "publish", "choose", "recall", "control", "sessions", "serverfiles", "engine")
 }
 
 var created = regexp.MustCompile(`(?m)^CREATE (?:OR REPLACE |UNLOGGED )?(\w+) (?:IF NOT EXISTS )?fanlight\.(\w+)`)

@@ -12,3 +12,14 @@ BEGIN
     FROM pg_extension WHERE extname = 'unaccent');
 EXCEPTION WHEN insufficient_privilege OR undefined_file OR data_exception THEN
 END $$;
+
+-- When a file of the server's configuration was last written, to the second. It is NULL unless the setup's login may see that.
+CREATE OR REPLACE FUNCTION fanlight.configured_at() RETURNS timestamptz
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN (SELECT max(greatest(modification, change)) FROM (
+    SELECT sourcefile FROM pg_file_settings UNION SELECT current_setting('config_file') UNION SELECT 'postgresql.auto.conf') files (name),
+    pg_stat_file(name, true));
+EXCEPTION WHEN insufficient_privilege THEN
+  RETURN NULL;
+END $$;
