@@ -255,7 +255,7 @@ func TestDeadRowsThatStayAfterThePasswordIsReplacedCostNoSession(t *testing.T) {
 	check(t, r.pool.Ping(t.Context()))
 	replaced.Store(true)
 	var seen alarm
-	check(t, r.awaitRelease(t.Context(), &seen, kindSettings, &release{oldest: r.watch.oldest}))
+	check(t, r.awaitRelease(t.Context(), &seen, passingRows[0][1], &release{oldest: r.watch.oldest}))
 	if check(t, r.pool.Ping(t.Context())); !seen.raised() {
 		t.Error("the dead row raised no alarm")
 	}

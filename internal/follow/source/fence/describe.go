@@ -103,8 +103,9 @@ type scope struct {
 	bare   map[string]bool
 	places map[catalog.Place]bool
 	ids    []uint32
-	// onlyDetails has those of them whose definitions are known to be as they were. So is a function's, unless mentionsChange holds for it or is nil.
-	onlyDetails    map[catalog.TableID]bool
+	// samePolicies has those of them that have not changed, and use nothing that has. Their policies, and any
+	// function, print as they did unless mentionsChange holds for them. It is nil if all is set.
+	samePolicies   map[catalog.TableID]bool
 	mentionsChange func(text []byte) bool
 }
 
@@ -217,7 +218,8 @@ func (d *description) assemble(old *catalog.Catalog, stamp *catalog.Stamp, setti
 		stamp.Unread = slices.Sorted(slices.Values(unread(cat)))
 	}
 	if d.builtins != nil {
-		cat.Edited = distinct(slices.Concat(editedNames(listedBuiltins(cat.Release), d.builtins), alteredSupports(cat, d.supports)))
+		cat.Edited = editedNames(listedBuiltins(cat.Release), d.builtins)
+		noteAlteredSupports(cat, d.supports)
 	}
 	if !d.all {
 		keepOthers(cat, old, d.scope)

@@ -20,7 +20,7 @@ import (
 var (
 	migrationSeed  = flag.Uint64("migration-seed", 1, "the first seed of the generated migrations")
 	migrationSeeds = flag.Uint64("migration-seeds", 2, "how many seeds to run")
-	migrationLooks = flag.Int("migration-looks", 30, "how often the fence looks at each seed's migrations")
+	migrationLooks = flag.Int("migration-looks", 25, "how often the fence looks at each seed's migrations")
 )
 
 //go:embed testdata/migrations.txt
@@ -42,10 +42,10 @@ const (
 		CREATE FUNCTION late.a(int) RETURNS int IMMUTABLE RETURN $1 - 1; CREATE POLICY a ON late.a USING (late.a(x) > 0);
 		ALTER TABLE late.a ENABLE ROW LEVEL SECURITY;
 		CREATE TABLE late.c (x int PRIMARY KEY, y text) PARTITION BY LIST (x); CREATE TABLE early.d PARTITION OF late.c FOR VALUES IN (1);
-		CREATE FUNCTION public.answer(query text) RETURNS text LANGUAGE plpgsql AS $$
+		CREATE FUNCTION public.answer(asked text) RETURNS text LANGUAGE plpgsql AS $$
 		BEGIN
-			EXECUTE format('SELECT concat(array_agg(to_jsonb(q) ORDER BY to_jsonb(q))) FROM (%s) q', query) INTO query;
-			RETURN query;
+			EXECUTE format('SELECT concat(array_agg(to_jsonb(q) ORDER BY to_jsonb(q))) FROM (%s) q', asked) INTO asked;
+			RETURN asked;
 		EXCEPTION WHEN OTHERS THEN RETURN SQLSTATE;
 		END $$`
 	fillTables = `SELECT fanlight.add_tables(ARRAY(SELECT id FROM fanlight.chores()), true); DO $$
@@ -55,6 +55,8 @@ const (
 				BEGIN EXECUTE format('INSERT INTO %s (x) VALUES (%s)', t, n); EXCEPTION WHEN OTHERS THEN END;
 			END LOOP;
 		END $$`
+	// buildingForms counts the first forms, which make what the others need.
+	buildingForms = 7
 	// bystander depends on nothing that a migration names.
 	bystander = "SELECT id FROM public.teams"
 )
@@ -65,6 +67,8 @@ type migrator struct {
 	random         *rand.Rand
 	forms, history []string
 	queries        []string
+	// wide is set from a migration for which anyone may be reset, until its dead rows are cleared.
+	wide bool
 }
 
 func newMigrator(t *testing.T, seed uint64) *migrator {
@@ -103,9 +107,9 @@ func (m *migrator) try(sql string) bool {
 	return err == nil
 }
 
-// migrate runs one form, and calls committed after each of its transactions. It reports whether anyone may be reset for it.
-func (m *migrator) migrate(committed func()) (wide bool) {
-	form, wide := strings.CutPrefix(m.forms[m.random.IntN(len(m.forms))], "!")
+// migrate runs one of some forms, and calls committed after each of its transactions.
+func (m *migrator) migrate(forms []string, committed func()) {
+	form, wide := strings.CutPrefix(forms[m.random.IntN(len(forms))], "!")
 	for range 30 { // Most name something that is not there.
 		if steps := strings.Split(m.draw(form), "~"); m.try(steps[0]) {
 			committed()
@@ -113,10 +117,10 @@ func (m *migrator) migrate(committed func()) (wide bool) {
 				m.try(step)
 				committed()
 			}
-			return wide
+			m.wide = m.wide || wide
+			return
 		}
 	}
-	return false
 }
 
 // answers gives PostgreSQL's to a new login.
@@ -143,25 +147,27 @@ func (m *migrator) keepsLive(before *catalog.Catalog, sql string) bool {
 }
 
 func (m *migrator) checkOneLook() {
+	m.migrate(m.forms[:buildingForms], func() {})
 	m.exec(fillTables)
+	m.history = append(m.history, "-- rows, and a look")
 	m.findings()
 	before, first := m.account.catalog, m.answers()
-	differences, wide := map[string]string{}, false
+	differences := map[string]string{}
 	for range 1 + m.random.IntN(3) {
-		wide = m.migrate(func() {
+		m.migrate(m.forms, func() {
 			for i, answer := range m.answers() {
 				if answer != first[i] {
 					differences[m.queries[i]] = first[i] + " to " + answer
 				}
 			}
-		}) || wide
+		})
 	}
 	switch m.history = append(m.history, "-- a look"); m.random.IntN(10) {
 	case 0, 1:
 		m.history = append(m.history, "-- by a new reader")
 		m.start(before)
 	case 2:
-		m.history, wide = append(m.history, "-- after a failover"), true
+		m.history, m.wide = append(m.history, "-- after a failover"), true
 		m.failOver(before, 0)
 	}
 	m.tick()
@@ -170,13 +176,14 @@ func (m *migrator) checkOneLook() {
 			m.t.Errorf("%s is trusted, though its answer went from %s", sql, difference)
 		}
 	}
-	if !wide && !m.keepsLive(before, bystander) {
+	if !m.wide && !m.keepsLive(before, bystander) {
 		m.t.Errorf("a bystander is in the doubt %+v", m.account.catalog.Doubt)
 	}
 	m.wantTruth()
-	if m.random.IntN(6) == 0 {
-		m.history = append(m.history, "-- the slot moves")
+	if m.random.IntN(8) == 0 || m.wide && m.random.IntN(3) > 0 {
+		m.history, m.wide = append(m.history, "-- the slot moves"), false
 		m.letGo()
+		m.exec("VACUUM (INDEX_CLEANUP on)")
 	}
 }
 

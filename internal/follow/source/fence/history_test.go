@@ -144,8 +144,9 @@ func TestANewReaderCountsUpdatesOnlyOnTheSameServer(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
 	r.exec("ALTER TABLE notes ADD c int")
-	if r.failOver(r.account.catalog, afterAll); r.parts() != "public.notes public.notes+c" {
-		t.Error("only a part of the table is in doubt")
+	r.failOver(r.account.catalog, afterAll)
+	if got := r.parts(); got != "public.notes public.notes+c" {
+		t.Errorf("found %q", got)
 	}
 }
 

@@ -130,15 +130,15 @@ func (f *finding) scope() scope {
 			places = append(places, catalog.Place{Schema: part.Schema, Name: name})
 		}
 	}
+	redefined := scope{bare: setOf(bare), places: setOf(places)}
 	if len(changed)+len(relations) > 0 {
 		byName, byPlace := mentions(changed), mentionsRelations(f.places(relations))
 		places = append(places, relationsWhere(f.before, func(text []byte) bool { return byName(text) || byPlace(text) })...)
 	}
-	s := scope{bare: setOf(slices.Concat(bare, detailNames)), places: setOf(slices.Concat(places, f.places(details))), onlyDetails: map[catalog.TableID]bool{}}
-	redefined := scope{bare: setOf(bare), places: setOf(places)}
+	s := scope{bare: setOf(slices.Concat(bare, detailNames)), places: setOf(slices.Concat(places, f.places(details))), samePolicies: map[catalog.TableID]bool{}}
 	for id, r := range f.inventory.Relations {
 		if s.has(r.place()) {
-			s.ids, s.onlyDetails[catalog.TableID(id)] = append(s.ids, id), !redefined.has(r.place())
+			s.ids, s.samePolicies[catalog.TableID(id)] = append(s.ids, id), !redefined.has(r.place())
 		}
 	}
 	words := slices.Concat(changed, c[kindRelation], doubted.Names)

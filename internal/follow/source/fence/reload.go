@@ -50,10 +50,10 @@ func (f *finding) reloadedUnwatched(w *watch, last loading) bool {
 		return stamp.ReloadedUnwatched
 	case w.server != stamp.Server || last.at.UnixMicro() <= stamp.LoadedMicros:
 		return false
-	case last.editedAt == nil:
-		limit = blindlyUnwatchedAfter
-	case last.editedAt.Add(time.Second).UnixMicro() <= stamp.LoadedMicros:
+	case last.editedAt != nil && last.editedAt.Add(time.Second).UnixMicro() <= stamp.LoadedMicros:
 		return false
+	case last.editedAt == nil || last.editedAt.UnixMicro() <= stamp.LoadedMicros:
+		limit = blindlyUnwatchedAfter
 	}
 	return f.unticked >= limit || last.at.UnixMicro() > w.loadedMicros
 }

@@ -44,7 +44,7 @@ func TestAnUnwatchedReloadConcernsThoseWhomAnotherSettingFails(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
 	for manner, interrupt := range map[string]func(){
-		"held up":  func() { r.tickedAt = r.tickedAt.Add(-unwatchedAfter) },
+		"held up":  func() { r.tickedAt = r.tickedAt.Add(-blindlyUnwatchedAfter) },
 		"replaced": func() { r.start(r.account.catalog) },
 		"replaced twice": func() {
 			r.start(r.account.catalog)

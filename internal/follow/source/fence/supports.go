@@ -16,18 +16,20 @@ type support struct {
 	Name     string
 }
 
-// alteredSupports names the types and casts that rest on an altered function.
-func alteredSupports(cat *catalog.Catalog, supports []support) (names []string) {
-	altered := map[uint32]bool{}
-	for _, s := range cat.Signatures {
-		altered[s.ID] = s.Altered
-	}
-	for _, s := range supports {
-		if altered[s.Function] {
-			names = append(names, s.Name)
+// noteAlteredSupports adds to a catalog's Edited the types and casts that rest on an altered function.
+func noteAlteredSupports(cat *catalog.Catalog, supports []support) {
+	for _, f := range cat.Signatures {
+		for _, s := range supports {
+			if !f.Altered || f.ID != s.Function {
+				continue
+			}
+			cat.Edited = distinct(append(cat.Edited, s.Name))
+			if from, to, isCast := strings.Cut(s.Name, "::"); isCast {
+				calls := catalog.Reference{Schema: f.Schema, Name: f.Name, ID: f.ID}
+				cat.Casts = append(cat.Casts, &catalog.Cast{Name: from, Target: to, Context: "a", Method: "f", Calls: calls})
+			}
 		}
 	}
-	return names
 }
 
 // holdsEditedType gives a test of whether a column may have values of such a type inside, whose text in the log is then not to be trusted.

@@ -85,7 +85,7 @@ func TestNoRowOfACatalogChangesUnseen(t *testing.T) {
 		{"spoken", "CREATE LANGUAGE dialect HANDLER plpgsql_call_handler; CREATE FUNCTION spoken() RETURNS int LANGUAGE dialect AS ''", "ALTER LANGUAGE dialect RENAME TO slang"},
 
 		// Nothing claims these.
-		{"everyone", "SELECT", "ALTER DOMAIN information_schema.cardinal_number SET NOT NULL"},
+		{"everyone", "SELECT", "ALTER DOMAIN information_schema.time_stamp SET NOT NULL"},
 		{"everyone", "SELECT", "ALTER DOMAIN information_schema.yes_or_no DROP CONSTRAINT yes_or_no_check"},
 		{"everyone", "SELECT", "ALTER VIEW pg_catalog.pg_cursors RENAME TO teams"},
 	} {

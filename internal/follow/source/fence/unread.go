@@ -19,7 +19,7 @@ func isLocked(text []byte) bool { return bytes.Contains(text, []byte(lockedText)
 func (s scope) keepDefinitions(cat, old *catalog.Catalog) {
 	tables := tablesByID(old)
 	for _, table := range cat.Tables {
-		if was := tables[table.ID]; was != nil && s.onlyDetails[table.ID] && isLocked(asJSON(table.Policies)) {
+		if was := tables[table.ID]; was != nil && s.samePolicies[table.ID] && isLocked(asJSON(table.Policies)) && !s.mentionsChange(asJSON(was.Policies)) {
 			table.Policies = was.Policies
 		}
 	}
