@@ -4,10 +4,10 @@
 
 **Cause.** Nodes have the lists that PostgreSQL comes with, and no catalog shows the server's files.
 
-**Fix.** With the settings, the reader asks the dictionaries about the known stop words, about 13,000 characters, and all that the two files list. A difference refuses the search.
+**Fix.** At a reload and with each whole description, the reader asks the dictionaries about the known stop words, about 13,000 characters, and all that the two files list. A difference refuses the search.
 Only a superuser can read the files, so a function of the setup's does that. It gives only the first word of each of their lines. The periodic comparison finds an edit that no reload follows.
 
 **Still open.** If no superuser ran the setup, an added stop word is missed, as is a rule for several characters or for one outside the sample. No question lists a dictionary's words.
-And an edit has no place in the log, so it counts only from the next reload, migration or comparison.
+And an edit has no place in the log, so it counts only from the next reload or comparison.
 
 **Test.** `TestASearchIsRefusedIfTheServersWordListWasEdited`, whose last case is expected to fail.

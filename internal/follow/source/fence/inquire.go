@@ -212,7 +212,8 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	var loaded loading
 	var settingsErr error
 	var beside sync.WaitGroup
-	beside.Go(func() { settings, loaded, settingsErr = f.readSettings(ctx, found.reloaded) })
+	wordLists := found.reloaded || found.describesAll()
+	beside.Go(func() { settings, loaded, settingsErr = f.readSettings(ctx, found.reloaded, wordLists) })
 	read, err := found.describe(ctx, conn)
 	_, endErr := conn.Exec(ctx, "ROLLBACK")
 	beside.Wait()

@@ -105,11 +105,13 @@ func (f *finding) readDependents(ctx context.Context, conn *pgx.Conn) error {
 	return err
 }
 
+func (f *finding) describesAll() bool { return f.foreign || f.contradicted || !f.changes.scoped() }
+
 // scope gives what must be described again. That includes all that is in doubt, since it may have
 // been printed while a name in it was changing.
 func (f *finding) scope() scope {
 	c := f.changes
-	if f.foreign || f.contradicted || !c.scoped() {
+	if f.describesAll() {
 		return scope{all: true}
 	}
 	relations, relationNames := f.changed(kindRelation)

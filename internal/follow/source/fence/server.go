@@ -22,12 +22,12 @@ func readRelease(ctx context.Context, db querier) (release int, err error) {
 }
 
 // readSettings describes those of a login. After a reload, it also gives the time since which they have held.
-func (f *Fence) readSettings(ctx context.Context, reloaded bool) (settings fields, loaded loading, err error) {
+func (f *Fence) readSettings(ctx context.Context, reloaded, wordLists bool) (settings fields, loaded loading, err error) {
 	if reloaded {
 		renew(ctx, f.pool) // An open session takes up a reload too, apart from what holds from its login.
 	}
 	err = WithSpare(ctx, f.pool, func(spare *pgx.Conn) (err error) {
-		if settings, err = readFields(ctx, spare, settingsSQL); err == nil {
+		if settings, err = readFields(ctx, spare, settingsSQL); err == nil && wordLists {
 			err = addEditedSearches(ctx, spare, settings)
 		}
 		if err != nil || !reloaded {

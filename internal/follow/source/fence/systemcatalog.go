@@ -57,8 +57,9 @@ type probe struct {
 	counted []reading
 	// index lists all that the planner might choose.
 	index string
-	// read has rows that are only compared with the last tick's.
-	read []reading
+	// read has conditions for rows whose keys and versions are only compared with the last tick's, and digest is an expression that is.
+	read   []string
+	digest string
 	// byRelation is set if a change makes sessions forget its relation, which the probe of pg_class notices.
 	byRelation bool
 }
@@ -105,8 +106,10 @@ func eachCatalog(part string) string {
 		return join(versionedCatalogs, unionAll, (*systemCatalog).versionsSQL)
 	case "passing":
 		return join(versionedCatalogs, unionAll, (*systemCatalog).passingSQL)
+	case "hashes":
+		return join(versionedCatalogs, unionAll, func(c *systemCatalog) string { return c.readingsSQL(c.probe.read, c.hashSQL()) })
 	case "digest":
-		return join(versionedCatalogs, ", ", func(c *systemCatalog) string { return strings.Join(c.readingsSQL("", c.probe.read), ", ") })
+		return join(versionedCatalogs, ", ", func(c *systemCatalog) string { return c.probe.digest })
 	case "dropped":
 		return join(cachedCatalogs, ", ", func(c *systemCatalog) string { return fmt.Sprintf("SCANS{%s: %s} > 0", c.probe.index, c.probe.cached) })
 	case "count":
@@ -152,18 +155,26 @@ func (c *systemCatalog) passingSQL() string {
 	return query
 }
 
-// readingsSQL gives a query for each reading's digest, after some other columns.
-func (c *systemCatalog) readingsSQL(columns string, readings []reading) (queries []string) {
-	usual := "bit_xor(hashint8extended(int8in(xidout(x.xmin)), " + c.keySQL() + "))"
-	for _, r := range readings {
-		digest := strings.ReplaceAll(cmp.Or(r.digest, "DIGEST"), "DIGEST", usual)
-		queries = append(queries, fmt.Sprintf("(SELECT %s%s FROM %s WHERE %s)", columns, digest, c.fromSQL(), r.where))
+func (c *systemCatalog) hashSQL() string {
+	return "hashint8extended(int8in(xidout(x.xmin)), " + c.keySQL() + ")"
+}
+
+// readingsSQL selects something from the rows that meet each of some conditions.
+func (c *systemCatalog) readingsSQL(conditions []string, columns string) string {
+	var queries []string
+	for _, where := range conditions {
+		queries = append(queries, fmt.Sprintf("SELECT %s FROM %s WHERE %s", columns, c.fromSQL(), where))
 	}
-	return queries
+	return strings.Join(queries, unionAll)
 }
 
 func (c *systemCatalog) countSQL() string {
-	query := strings.Join(c.readingsSQL("count(*), ", c.probe.counted), unionAll)
+	var queries []string
+	for _, r := range c.probe.counted {
+		digest := strings.ReplaceAll(cmp.Or(r.digest, "DIGEST"), "DIGEST", "bit_xor("+c.hashSQL()+")")
+		queries = append(queries, c.readingsSQL([]string{r.where}, "count(*), "+digest))
+	}
+	query := strings.Join(queries, unionAll)
 	if len(c.probe.counted) > 1 {
 		query = "SELECT sum(rows)::int8, bit_xor(digest) FROM (" + query + ") parts (rows, digest)"
 	}

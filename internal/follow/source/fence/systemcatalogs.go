@@ -27,7 +27,7 @@ const (
 )
 
 var (
-	everyRow   = []reading{{where: "oid > 0"}}
+	everyRow   = []string{"oid > 0"}
 	addedRows  = []reading{{where: "oid >= 16384"}}
 	byRelation = probe{byRelation: true}
 )
@@ -77,9 +77,8 @@ var systemCatalogs = []*systemCatalog{
 		spared: []string{"UNNAMED{r}", "UNNAMED{child}", "r.relkind = 'I'"},
 		claims: []claim{{"", kindRelation, "r.relname"}},
 		// To take an heir from a parent without columns invalidates nothing. $1 lists the parents that are not partitioned.
-		probe: probe{byRelation: true, read: []reading{{
-			"inhparent = ANY ($1::oid[])", "concat($1::oid[], bit_xor(hashint8extended(int8in(xidout(xmin)), (inhparent::int8 << 32) + inhrelid::int8)))",
-		}}},
+		probe: probe{byRelation: true, digest: `concat($1::oid[], (
+			SELECT bit_xor(hashint8extended(int8in(xidout(xmin)), (inhparent::int8 << 32) + inhrelid::int8)) FROM pg_inherits WHERE inhparent = ANY ($1)))`},
 		numbered: &numbered{identity: "inhrelid", index: "pg_inherits_relid_seqno_index", objects: pgClass, mover: kindRelation},
 	},
 	{
@@ -114,7 +113,7 @@ var systemCatalogs = []*systemCatalog{
 		// A schema that had another name for a while may have put all that is in it on a search path.
 		also: []string{`SELECT kind, name, relation, -id::int8, x.xmin FROM pg_namespace x JOIN ` + schemaContents + `
 			ON x.oid = schema WHERE nspname <> 'fanlight' AND NOT starts_with(nspname, 'pg_')`},
-		probe:   probe{read: []reading{{where: "nspname < 'pg_'"}, {where: "nspname >= 'pg`'"}, {where: "nspname = 'pg_catalog'"}}},
+		probe:   probe{read: []string{"nspname < 'pg_'", "nspname >= 'pg`'", "nspname = 'pg_catalog'"}},
 		lasting: "whatever was in it has left a dead row of its own",
 	},
 	{
@@ -124,7 +123,7 @@ var systemCatalogs = []*systemCatalog{
 		claims: []claim{{"oid < 10000", kindBuiltin, nameless}, {"oid >= 16384", kindName, "typname"}},
 		probe: probe{
 			counted: []reading{{"oid >= 16384", "DIGEST FILTER (WHERE typrelid = 0 AND typarray <> 0)"}}, index: "pg_type_oid_index",
-			read: []reading{{where: "oid < 10000"}, {where: "typname IN ('cardinal_number', 'character_data', 'sql_identifier', 'time_stamp', 'yes_or_no')"}},
+			read: []string{"oid < 10000", "typname IN ('cardinal_number', 'character_data', 'sql_identifier', 'time_stamp', 'yes_or_no')"},
 		},
 	},
 	{
@@ -145,7 +144,7 @@ var systemCatalogs = []*systemCatalog{
 	{
 		name: "pg_aggregate", key: "aggfnoid::int8", spared: []string{"aggfnoid::oid >= 16384"}, // Those are written with their rows of pg_proc.
 		claims: []claim{{"aggfnoid::oid < 10000", kindBuiltin, nameless}},
-		probe:  probe{read: []reading{{where: "aggfnoid::oid < 16384"}}}, lasting: onlyByOID,
+		probe:  probe{read: []string{"aggfnoid::oid < 16384"}}, lasting: onlyByOID,
 	},
 	{
 		name: "pg_operator", spared: []string{"oid < 10000"}, claims: []claim{{"oid >= 16384", kindName, "oprname"}},
@@ -163,7 +162,7 @@ var systemCatalogs = []*systemCatalog{
 		// A cast counts for the type that it came with, which is the newer one.
 		name: "pg_cast", joins: []string{"pg_type t ON t.oid = greatest(castsource, casttarget)", "pg_type e ON e.oid = t.typelem AND e.typarray = t.oid"},
 		claims:   []claim{{"x.oid < 16384", kindBuiltin, nameless}, {"", kindCast, "coalesce(e.typname, t.typname)"}},
-		probe:    probe{counted: addedRows, index: "pg_cast_oid_index", read: []reading{{where: "oid < 16384"}}},
+		probe:    probe{counted: addedRows, index: "pg_cast_oid_index", read: []string{"oid < 16384"}},
 		numbered: &numbered{},
 	},
 	{
@@ -208,7 +207,7 @@ var systemCatalogs = []*systemCatalog{
 		key: "hashtext((x.oid, rolsuper, rolinherit, rolbypassrls)::text)", version: "coalesce(v.version, '0')",
 		claims:  []claim{{"", kindRole, "rolname"}},
 		also:    []string{`SELECT 'rolename', rolname, 0, oid::int8, '0' FROM pg_roles`},
-		probe:   probe{read: []reading{{"true", "concat(count(*), ' ', bit_xor(hashtextextended(rolname, oid::int8)))"}}},
+		probe:   probe{digest: "(SELECT concat(count(*), ' ', bit_xor(hashtextextended(rolname, oid::int8))) FROM pg_roles)"},
 		lasting: onlyByOID,
 	},
 	{
@@ -220,7 +219,7 @@ var systemCatalogs = []*systemCatalog{
 	},
 	{
 		name: "pg_database", shared: true, spared: []string{"datname <> current_database()"}, claims: []claim{{"", kindOwner, nameless}},
-		probe: probe{read: []reading{{where: "datname = current_database()"}}}, lasting: "a database outlasts its sessions",
+		probe: probe{read: []string{"datname = current_database()"}}, lasting: "a database outlasts its sessions",
 	},
 	{
 		name: "pg_db_role_setting", shared: true, key: "(setrole::int8 << 32) + setdatabase::int8", joins: []string{"pg_roles r ON r.oid = setrole"},
@@ -238,11 +237,11 @@ var systemCatalogs = []*systemCatalog{
 		name: "pg_depend", key: "(classid::int8 << 32) + objid::int8",
 		spared: []string{"NOT (" + extensionMember + ")"}, // Any other row is written with the object that depends.
 		claims: []claim{{"", kindExtension, nameless}},
-		probe:  probe{read: []reading{{where: extensionMember}}}, lasting: onlyNodes,
+		probe:  probe{read: []string{extensionMember}}, lasting: onlyNodes,
 	},
 	{
 		name: "pg_description", key: "0", spared: []string{"NOT (" + ownComment + ")"}, claims: []claim{{"", kindSetup, nameless}},
-		probe: probe{read: []reading{{where: ownComment}}}, lasting: onlyNodes,
+		probe: probe{read: []string{ownComment}}, lasting: onlyNodes,
 	},
 	{name: "pg_publication", claims: []claim{{"", kindPublication, nameless}}, probe: probe{read: everyRow}, lasting: onlyNodes},
 	{name: "pg_publication_rel", claims: []claim{{"", kindPublication, nameless}}, probe: byRelation, lasting: onlyNodes},
