@@ -74,7 +74,7 @@ type migrator struct {
 func newMigrator(t *testing.T, seed uint64) *migrator {
 	m := &migrator{rig: newRig(t, pgtest.Start(t, "autovacuum=off"), true), random: rand.New(rand.NewPCG(seed, 0))}
 	m.forms = slices.DeleteFunc(strings.Split(migrationForms, "\n"), func(line string) bool { return line == "" || line[0] == '#' })
-	for _, name := range strings.Split("abcdef", "") {
+	for name := range strings.SplitSeq("abcdef", "") {
 		for _, shape := range []string{"SELECT x FROM %s", "SELECT * FROM %s", "SELECT count(*) FROM late.%s", "SELECT * FROM %s(1)", "SELECT 'x'::%s"} {
 			m.queries = append(m.queries, fmt.Sprintf(shape, name))
 		}

@@ -91,29 +91,8 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 	if _, err = conn.Exec(ctx, indexPlans); err != nil {
 		return nil, err
 	}
-	stirred := slices.DeleteFunc(slices.Clone(a.stirred), func(name string) bool { return name == pgOpclass && !a.classes })
-	// The probes may not have heard of a change that the versions show, and the next stamp will explain its dead rows.
-	if len(found.changes[kindName]) > 0 {
-		stirred = append(stirred, namesOf(catalogsWhere(func(c *systemCatalog) bool { return c.numbered != nil && c.numbered.mover == kindName }))...)
-	}
-	if len(found.changes[kindRelation]) > 0 {
-		if err = f.watch.touchLate(ctx, a); err != nil {
-			return nil, err
-		}
-	}
-	counted := *found.stamp
-	if counted.Buried, err = f.watch.bury(ctx, found); err != nil {
+	if err = f.findPassing(ctx, a, found); err != nil {
 		return nil, err
-	}
-	deadRows, err := f.watch.deadRows(ctx, &counted, found.changes, a.tables, stirred)
-	if err != nil {
-		return nil, err
-	}
-	for in, things := range deadRows {
-		found.passing.join(things)
-		if found.changes.join(things); !slices.Contains(f.unexplained, in) {
-			f.unexplained = append(f.unexplained, in)
-		}
 	}
 	// Without versions, only the probe shows that a role's attributes were switched and switched back.
 	if roles, watched := a.roles, !a.anyRole; !f.watch.versioned {
@@ -133,6 +112,35 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 	found.foreign = f.watch.server != stamp.Server || stamp.Edition != edition
 	found.zones, found.contradicted = f.surveyor.last.Load().patches, a.audit.contradicts(found)
 	return found, nil
+}
+
+// findPassing adds to a finding what dead rows show. It needs indexPlans.
+func (f *Fence) findPassing(ctx context.Context, a *alarm, found *finding) (err error) {
+	stirred := slices.DeleteFunc(slices.Clone(a.stirred), func(name string) bool { return name == pgOpclass && !a.classes })
+	// The probes may not have heard of a change that the versions show, and the next stamp will explain its dead rows.
+	if len(found.changes[kindName]) > 0 {
+		stirred = append(stirred, namesOf(catalogsWhere(func(c *systemCatalog) bool { return c.numbered != nil && c.numbered.mover == kindName }))...)
+	}
+	if len(found.changes[kindRelation]) > 0 {
+		if err = f.watch.touchLate(ctx, a); err != nil {
+			return err
+		}
+	}
+	counted := *found.stamp
+	if counted.Buried, err = f.watch.bury(ctx, found); err != nil {
+		return err
+	}
+	deadRows, err := f.watch.deadRows(ctx, &counted, found.changes, a.tables, stirred)
+	if err != nil {
+		return err
+	}
+	for in, things := range deadRows {
+		found.passing.join(things)
+		if found.changes.join(things); !slices.Contains(f.unexplained, in) {
+			f.unexplained = append(f.unexplained, in)
+		}
+	}
+	return nil
 }
 
 // conclude ends the transaction of a look that has nothing to learn.
