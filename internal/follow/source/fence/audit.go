@@ -13,7 +13,7 @@ import (
 
 // Now and then everything is described with no alarm, beside the fence. That bounds the life of a change that nothing
 // has noticed, such as one to the server's word lists. It cannot take back what was delivered meanwhile.
-const auditEvery = 10 * time.Minute
+const auditEvery, auditLimit = 10 * time.Minute, 30 * time.Second
 
 // audit is a whole description, and the fence's catalog from just before it.
 type audit struct{ before, described *catalog.Catalog }
@@ -26,6 +26,8 @@ func (f *Fence) auditIfDue(ctx context.Context) error {
 		return nil
 	}
 	auditedAt.Store(new(time.Now()))
+	ctx, cancel := context.WithTimeout(ctx, auditLimit)
+	defer cancel()
 	return WithSpare(ctx, f.pool, func(conn *pgx.Conn) error {
 		if _, err := conn.Exec(ctx, beginLook+"; SET LOCAL search_path = pg_catalog"); err != nil {
 			return err

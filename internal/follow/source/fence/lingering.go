@@ -31,8 +31,9 @@ const (
 // logged before it, whatever its session and the catalogs show now.
 const stillOpenSQL = "SELECT ARRAY(SELECT id::xid FROM unnest($1::xid8[]) id WHERE pg_xact_status(id) <> 'committed')"
 
-// mayBeLoggedSQL gives whether one of the transactions in $1 may be waiting for a standby, and whether one may be committing.
-const mayBeLoggedSQL = `SELECT bool_or(fanlight.may_await_standby(pid)) IS TRUE, bool_or(fanlight.may_be_committing(pid)) IS TRUE FROM pg_lock_status()
+// mayBeLoggedSQL gives whether one of the transactions in $1 may be waiting for a standby, and whether one of those in $2 may be committing.
+const mayBeLoggedSQL = `SELECT bool_or(fanlight.may_await_standby(pid)) IS TRUE,
+	bool_or(fanlight.may_be_committing(pid)) FILTER (WHERE transactionid = ANY ($2::xid[])) IS TRUE FROM pg_lock_status()
 	WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND transactionid = ANY ($1::xid[])`
 
 // excuseLingering moves a tick's complete on, as far as the held commits need and the database allows.
@@ -97,7 +98,7 @@ func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32
 	doubt := found.doubt(nil, nil)
 	now := unsuspected
 	if doubt != nil {
-		if now, err = f.watch.stageOf(ctx, suspects); err != nil {
+		if now, err = f.stageOf(ctx, suspects); err != nil {
 			return err
 		}
 		if held < f.doubtAfter && now > was { // Each stage holds commits once.
@@ -115,9 +116,15 @@ func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32
 }
 
 // stageOf is for transactions that may have uncommitted rows in the catalogs.
-func (w *watch) stageOf(ctx context.Context, ids []uint32) (stage, error) {
+// A busy application always has one in its COMMIT, so that counts only for one that has lingered.
+func (f *Fence) stageOf(ctx context.Context, ids []uint32) (stage, error) {
 	var awaitsStandby, commits bool
-	err := w.conn.QueryRow(ctx, mayBeLoggedSQL, ids).Scan(&awaitsStandby, &commits)
+	w := f.watch
+	lingering := slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool {
+		r := w.forerunners.byID[id]
+		return r.stage == unsuspected && time.Since(r.heldAt) < f.doubtAfter
+	})
+	err := w.conn.QueryRow(ctx, mayBeLoggedSQL, ids, lingering).Scan(&awaitsStandby, &commits)
 	if awaitsStandby || commits || w.refused(err) {
 		return committing, nil
 	}

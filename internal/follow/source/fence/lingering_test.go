@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -106,28 +107,63 @@ func TestAnOpenMigrationThatCannotAwaitAStandbyDoubtsNobody(t *testing.T) {
 	r.exec("ROLLBACK PREPARED 'open'")
 }
 
-// A deferred trigger keeps the session in its COMMIT. From outside, that is how one looks that is stopped after its commit record.
-func TestAWriteAfterAMigrationThatIsHeldUpInItsCommitPassesInDoubt(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+// holdUpCommit runs a transaction that a deferred trigger keeps in its COMMIT, until end is called.
+// From outside, that is how one looks that is stopped after its commit record.
+func (r *rig) holdUpCommit(sql string) (end func()) {
+	ctx := r.t.Context()
 	r.exec(`CREATE FUNCTION spin() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(7); LOOP END LOOP; END';
 		CREATE CONSTRAINT TRIGGER spin AFTER INSERT ON private INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION spin()`)
 	r.settle()
-	r.doubtAfter = 0
-	migrator := pgtest.Connect(t, r.url).PgConn()
-	check(t, migrator.Exec(t.Context(), "BEGIN; ALTER POLICY seen ON notes USING (false); INSERT INTO private VALUES (1)").Close())
-	commit := migrator.Exec(t.Context(), "COMMIT")
-	testkit.Eventually(t, "the commit to begin", func() (begun bool) {
-		check(t, r.owner.QueryRow(t.Context(), "SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = $1)", migrator.PID()).Scan(&begun))
+	conn := pgtest.Connect(r.t, r.url).PgConn()
+	check(r.t, conn.Exec(ctx, "BEGIN; INSERT INTO private VALUES (1); "+sql).Close())
+	commit := conn.Exec(ctx, "COMMIT")
+	testkit.Eventually(r.t, "the commit to begin", func() (begun bool) {
+		check(r.t, r.owner.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = $1)", conn.PID()).Scan(&begun))
 		return begun
 	})
+	return func() {
+		_, err := r.owner.Exec(ctx, "SELECT pg_cancel_backend($1)", conn.PID())
+		if check(r.t, err); commit.Close() == nil {
+			r.t.Error("the commit was not held up")
+		}
+	}
+}
+
+func TestAWriteAfterAMigrationThatIsHeldUpInItsCommitPassesInDoubt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.doubtAfter = 0
+	defer r.holdUpCommit("ALTER POLICY seen ON notes USING (false)")()
 	if got := r.passWrite(); got != "notes" {
 		t.Errorf("a write passes with %q in doubt", got)
 	}
-	_, err := r.owner.Exec(t.Context(), "SELECT pg_cancel_backend($1)", migrator.PID())
-	if check(t, err); commit.Close() == nil {
-		t.Error("the commit was not held up")
+}
+
+func TestAnotherTransactionsCommitPutsNoOpenMigrationInDoubt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off", "max_prepared_transactions=1"), true)
+	r.doubtAfter = 0
+	r.exec("BEGIN; REVOKE SELECT ON teams FROM authenticated; PREPARE TRANSACTION 'open'")
+	r.passWrite()
+	r.doubtAfter = time.Hour
+	defer r.holdUpCommit("SELECT")()
+	if got := r.passWrite(); got != "" {
+		t.Errorf("%q is in doubt", got)
 	}
+}
+
+// The setup's login may not see the migration's session.
+func TestAWriteAfterAnUnseenSessionsCommitPassesInDoubt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.doubtAfter = 0
+	r.exec("ALTER FUNCTION fanlight.may_be_committing OWNER TO clerk")
+	defer r.holdUpCommit("ALTER POLICY seen ON notes USING (false)")()
+	var wrong error
+	if r.passWrite() == "" {
+		wrong = errors.New("a write passes a migration that may be in the log, with no doubt")
+	}
+	testkit.KnownBug(t, "fence-write-passes-ending-policy", wrong)
 }
 
 // Transaction 7 is logged between the tick and the first glance, is visible at the second, and still has its lock at the next tick.
