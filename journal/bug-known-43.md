@@ -19,7 +19,20 @@ Saving between slices would put half a transaction in the image. A layer of chan
 
 **What failed.** The first port took every read of a table without a key for a read of one row, which the model tests caught. Other seeds showed that a table's estimated size can fall below zero.
 
-## Still open
+## Clashes, and the writes during a later copy
 
-- The first clash of keys brings a table into memory: `TestTheFirstClashInALargeTableLeavesItOnDisk`. The rewrite gives up there, since clashes are counted in memory.
-- The writes that a table takes while it is copied again wait in memory.
+**Cause.** A table whose keys clash, and the backlog of a table that is copied again, could not be partial. A rewrite that met a clash gave up, and applied the whole commit again in memory.
+A first copy of a large table with a clash failed at every try.
+
+**Fix.** Both can now be partial, and the second try in memory is gone.
+
+- A large table's first clash rewrites it on the disk. Pending ops name rows by their bytes, so only the merge is repeated. Later inserts and deletes count their key's cold rows.
+- A first copy files the rows whose keys may clash apart, by their bytes, and adds them once it knows whether any do.
+- The writer reads the backlog under its own lock, and covers what it has read. Without the cover, each replay would pass all rows that earlier ones had deleted.
+
+**Cost.** A first copy writes a large table's rows twice as often if its key is `numeric`, `citext` or the like, and a rewrite reads them once more. Neither was timed.
+A large table keeps the longer keys after its last clash, until its next rewrite.
+
+**Wrong guess.** Rewriting the table first and then applying the commit to it looked simpler. But a new table is taken to be saved as of its commit, so those changes would never have reached the disk.
+
+**Test.** `TestTheFirstClashInALargeTableLeavesItOnDisk`, `TestAClashBringsNoOtherRowIntoMemory`, `TestClashesOnDiskAgreeWithThoseInMemory`, `TestALargeCopyLosesNoRowToAnEqualKey`, `TestTheWritesToATableThatIsCopiedAgainWaitOnDisk`.

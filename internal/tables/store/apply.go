@@ -19,16 +19,6 @@ import (
 func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 	s.writer.Lock()
 	defer s.writer.Unlock()
-	commit, err := s.apply(e)
-	if errors.Is(err, errClashOnDisk) {
-		s.tx.rewriting.givenUp = true
-		commit, err = s.apply(e)
-		s.tx.rewriting.givenUp = false
-	}
-	return commit, err
-}
-
-func (s *Store) apply(e *entry.Entry) (entry.Commit, error) {
 	before, tx := s.schema.Load(), &s.tx
 	tx.begin(before, e.Position)
 	defer tx.end()
@@ -105,7 +95,7 @@ func (s *Store) write(d *draft) *view {
 	if s.hasImage && !isNew { // A new table is saved whole.
 		s.noteUnsaved(v, d.changes)
 	}
-	if s.hasImage && !maps.Equal(v.tally.unreadable, d.tally.unreadable) {
+	if s.hasImage && !v.tally.equal(d.tally) {
 		v.pastTallies = append(v.pastTallies, pastTally{tx.position, v.tally})
 	}
 	if v.partial.Load() != nil || s.residence.crowded && v.divisible() {
@@ -165,6 +155,8 @@ type draft struct {
 	pending pendingOps
 	// outgrown has it rewritten even without ops.
 	outgrown bool
+	// clashed is set once its ops have brought two equal keys together.
+	clashed bool
 	// bytes is about the memory that the ops will take.
 	bytes int
 	// changes is zero beyond its length, as netting grows into that memory without clearing it.
@@ -182,7 +174,7 @@ func (tx *transaction) end() {
 	for i := range tx.drafts {
 		d := &tx.drafts[i]
 		d.ops, d.changes, d.bytes = recycle(d.ops), recycle(d.changes), 0
-		d.pending, d.outgrown = pendingOps{}, false
+		d.pending, d.outgrown, d.clashed = pendingOps{}, false, false
 	}
 	if cap(tx.scratch.entries) > 2*recycledItems || cap(tx.scratch.text) > recycledItems*longKeyBytes {
 		tx.scratch = batch{}

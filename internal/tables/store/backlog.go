@@ -1,6 +1,8 @@
 package store
 
 import (
+	"math"
+
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -85,11 +87,11 @@ func (r *replayer) first(table catalog.TableID, limit int) (rows []value.Row, er
 		return more()
 	}
 	if r.stored {
-		err = r.head.Read(&access.Request{
+		err = r.head.readUnlocked(r.head.schema.views[catalog.BacklogID], &access.Request{
 			Table:  catalog.BacklogID,
 			Ranges: []access.Range{{Equal: []access.Equal{{Column: catalog.BacklogTable, Value: value.Int(int64(table))}}}},
 			Order:  []value.Order{{Column: catalog.BacklogPosition}, {Column: catalog.BacklogPlace}},
-		}, offer)
+		}, math.MaxInt, offer)
 	}
 	for _, row := range r.added {
 		offer(row)

@@ -46,7 +46,7 @@ func (r *reading) startCold(s *stream) {
 }
 
 func (r *reading) isPoint(s *stream) bool {
-	return s.path.index == r.view.primary && !s.path.index.keyless && s.path.pinned == len(s.path.index.columns)
+	return s.path.index == r.view.primary && s.path.index.isUnique() && s.path.pinned == len(s.path.index.columns)
 }
 
 func (w *coldWalk) end(backward bool) string {
@@ -136,7 +136,7 @@ func (r *reading) pageShare() int { return min(max(r.share(allPageBytes), minPag
 
 // await has a page read for a stream, and reports whether the read goes on.
 func (r *reading) await(s *stream, p *page) bool {
-	p.view, p.at, p.maxBytes = r.view, r.snapshot.position, r.pageShare()
+	p.view, p.at, p.maxBytes, p.byWriter = r.view, r.snapshot.position, r.pageShare(), r.byWriter
 	// Rows that prove not to fit have been looked up in vain, so it asks for no more than are likely to.
 	likely := max(1, p.maxBytes/max(r.view.meanRowBytes(), 1))
 	p.maxRows, p.entries = min(p.maxRows, likely), p.entries[:min(len(p.entries), likely)]

@@ -8,7 +8,6 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
-	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
 
 // The database may hold rows that an ordinary plan cannot be run on:
@@ -16,6 +15,7 @@ import (
 //   - A value that could not be read is stored as one of value.KindFailed.
 //   - Two keys clash if the table's own index keeps them apart, and the type's equality does not. The table
 //     is then exact: its indexes also tell keys apart by their bytes, which is how the log names a row.
+//     A large table stays exact after its last clash, which spares it a rewrite.
 //
 // Such rows are kept and read like others, by plans that were made for the table's fault. That follows from
 // its rows alone, so all nodes agree on it, also after a checkpoint. A commit at which it changes reshapes the table.
@@ -47,14 +47,18 @@ type pastTally struct {
 	tally
 }
 
-// unreadableAt gives those counts for a position of the view. The writer's lock is held.
-func (v *view) unreadableAt(position lsn.Position) map[int]int {
+// tallyAt gives that of a position of the view. The writer's lock is held.
+func (v *view) tallyAt(position lsn.Position) tally {
 	for _, past := range v.pastTallies {
 		if past.until > position {
-			return past.unreadable
+			return past.tally
 		}
 	}
-	return v.tally.unreadable
+	return v.tally
+}
+
+func (t tally) equal(other tally) bool {
+	return t.clashes == other.clashes && maps.Equal(t.unreadable, other.unreadable)
 }
 
 func (t tally) faults(v *view) access.Fault {
@@ -102,54 +106,15 @@ func (t tally) countUnreadable(changes []change) tally {
 	return t.plus(more)
 }
 
-// clashesAfter counts those of an exact table after changes to its head.
-func (v *view) clashesAfter(changes []change, head lsn.Position) int {
-	added := map[string]int{}
-	for i := range changes {
-		switch c := &changes[i]; {
-		case c.old == "":
-			added[string(v.primary.appendColumns(nil, v, c.new))]++
-		case c.new == "":
-			added[string(v.primary.appendColumns(nil, v, c.old))]--
-		}
-	}
-	clashes := v.tally.clashes
-	for key, more := range added {
-		rows := v.rowsWithKey(key, head)
-		clashes += max(rows+more-1, 0) - max(rows-1, 0)
-	}
-	return clashes
-}
-
-func (v *view) rowsWithKey(key string, at lsn.Position) (rows int) {
-	var cursor tree.Cursor
-	defer cursor.Close()
-	cursor.Seek(v.primary.tree, key, key+string([]byte{pastAll}), at, false)
-	for _, found := cursor.Next(); found; _, found = cursor.Next() {
-		rows++
-	}
-	return rows
-}
-
-// netExactly nets a draft that has brought two equal keys together, on an exact copy of its table.
-func (tx *transaction) netExactly(d *draft) error {
-	v, ops := tx.schema.views[d.table], d.ops
-	d.ops, d.changes = nil, nil
-	if err := tx.insertAll(d); err != nil {
-		return err
-	}
-	d.ops = append(d.ops, ops...)
-	exact := *v
-	exact.exact = true
-	tx.replace(exact.withoutRows())
-	return tx.net(d)
-}
-
 // assess finds what a draft's changes do to its table's faults.
 func (tx *transaction) assess(d *draft) error {
 	v := tx.schema.views[d.table]
 	if d.tally = v.tally.countUnreadable(d.changes); v.exact {
-		if d.tally.clashes = v.clashesAfter(d.changes, tx.position); d.tally.clashes == 0 {
+		more, err := tx.addedClashes(v, d.changes)
+		if err != nil {
+			return err
+		}
+		if d.tally.clashes += more; d.tally.clashes == 0 && !tx.store.tooLargeToCopy(v) {
 			if err := tx.insertAll(d); err != nil {
 				return err
 			}
@@ -160,7 +125,7 @@ func (tx *transaction) assess(d *draft) error {
 			return tx.assess(d)
 		}
 	}
-	if len(d.tally.unreadable)+d.tally.clashes+len(v.faults.Unreadable) == 0 {
+	if len(d.tally.unreadable)+d.tally.clashes+len(v.faults.Unreadable) == 0 && !v.faults.Clash {
 		return nil
 	}
 	if faults := d.tally.faults(v); !faults.Equal(v.faults) {

@@ -48,18 +48,6 @@ func (f *fetching) need(row value.Row) {
 	}
 }
 
-// mayClash reports whether other bytes can make a key that is equal to a row's.
-func (v *view) mayClash(row value.Row) bool {
-	return row != "" && slices.ContainsFunc(v.definition.Key, func(column int) bool {
-		return !slices.Contains(plainKinds, v.value(row, column).Kind())
-	})
-}
-
-var plainKinds = []value.Kind{
-	value.KindInt, value.KindUUID, value.KindText, value.KindBytes, value.KindBool,
-	value.KindDate, value.KindTime, value.KindTimestamp, value.KindTimestampTZ,
-}
-
 func (f *fetching) read(d *disk, maxBytes int) error {
 	if len(f.rows) == 0 {
 		return nil

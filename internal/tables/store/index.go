@@ -114,11 +114,20 @@ func (ix *index) key(b *batch, v *view, row value.Row, slot uint32) string {
 	} else if ix.keyless {
 		b.text = value.AppendKey(b.text, value.Int(int64(slot)))
 	}
-	for _, column := range ix.exact {
-		b.text = value.AppendKey(b.text, value.Bytes(string(value.NewRow(v.value(row, column)))))
-	}
+	b.text = v.appendExactly(b.text, row, ix.exact)
 	return tree.Borrow(b.text[start:])
 }
+
+// appendExactly appends the bytes of some columns, which tell equal values apart.
+func (v *view) appendExactly(dst []byte, row value.Row, columns []int) []byte {
+	for _, column := range columns {
+		dst = value.AppendKey(dst, value.Bytes(string(value.NewRow(v.value(row, column)))))
+	}
+	return dst
+}
+
+// isUnique reports whether the index's columns are all that its keys have.
+func (ix *index) isUnique() bool { return !ix.keyless && ix.exact == nil }
 
 // keyOf is key for a table that needs no slots in it, and a row that was stored under any of its views.
 func (ix *index) keyOf(b *batch, row value.Row) string { return ix.key(b, ix.view, row, none) }

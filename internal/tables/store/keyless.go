@@ -61,11 +61,8 @@ func (v *view) hideSerials(changes []change) {
 	}
 }
 
-// name is the primary key of a row from the log or from a read. Without a key, it is how those of all its copies begin.
-func (v *view) name(b *batch, row value.Row) string {
-	if !v.primary.keyless {
-		return v.primary.key(b, v, row, none)
-	}
+// hashOf is how the primary keys of all copies of a row begin. The row is from the log or from a read.
+func (v *view) hashOf(b *batch, row value.Row) string {
 	if v.numbered {
 		row = withSerial(row, 0)
 	}
@@ -140,7 +137,7 @@ func (tx *transaction) netKeyless(v *view, d *draft) error {
 
 // appendDeletes appends one for each copy of a row in memory, up to so many.
 func (tx *transaction) appendDeletes(dst []change, v *view, row value.Row, copies int) []change {
-	name := v.name(new(batch), row)
+	name := v.hashOf(new(batch), row)
 	var cursor tree.Cursor
 	defer cursor.Close()
 	cursor.Seek(v.primary.tree, name, name+string([]byte{pastAll}), tx.position, false)
@@ -188,7 +185,7 @@ func (tx *transaction) fetchCopies(v *view, b balance) error {
 
 // coldCopies finds up to so many copies of a row that memory does not know.
 func (s *Store) coldCopies(from image.Image, v *view, row value.Row, copies int) (found []savedRow, err error) {
-	first := string(v.partial.Load().number.rowPrefix()) + v.name(new(batch), row)
+	first := string(v.partial.Load().number.rowPrefix()) + v.hashOf(new(batch), row)
 	err = from.Scan(image.Span{From: first, To: first + string([]byte{pastAll})}, func(key, stored []byte) error {
 		key = key[rowPrefixBytes:]
 		if known, _ := v.knows(tree.Borrow(key), s.horizon); !known && v.shown(value.Row(tree.Borrow(stored))) == row {

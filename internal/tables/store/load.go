@@ -100,6 +100,7 @@ func (l *Loader) addFitting(from image.Image, record Record, progress func(bytes
 		case err == nil:
 			share.take(v.memory(), mayStay(v))
 		case errors.Is(err, errNoRoom):
+			v.exact = table.Exact
 			v.withoutRows().filing.number = table.Number
 			large = append(large, v)
 		default:
@@ -145,7 +146,7 @@ func (s *Store) openPartial(from image.Image, v *view, table tableRecord) error 
 	v.numbered, v.primary.hashed, v.lastSerial, v.filing.otherKeys = v.primary.keyless, table.Hashed, table.LastSerial, false
 	v.rows.Store(table.Rows)
 	v.rowBytes.Store(table.RowBytes)
-	v.tally.unreadable = table.Unreadable
+	v.tally = tally{table.Unreadable, table.Clashes}
 	v.faults = v.tally.faults(v)
 	s.divide(v, s.Head(), 0)
 	v.partial.Load().planScrub(v, table, s.Head())

@@ -80,7 +80,9 @@ func (l *Loader) add(table catalog.TableID, rows []value.Row) error {
 		}
 	}
 	if t := l.spilling.byView[v]; t != nil {
-		l.spill(t, l.changes)
+		for i := range l.changes {
+			l.spill(t, l.changes[i].new, (*run).add)
+		}
 		return l.options.Image.Err()
 	}
 	before := v.memory()

@@ -56,7 +56,13 @@ func (g *growth) bytes(v *view) (added, others int64) {
 func (v *view) fittedRowBytes() int { return v.meanRowBytes() + v.defaultBytes }
 
 func (s *Store) canRewrite() bool {
-	return s.residence.maxBytes > 0 && s.disk.image.Load() != nil && !s.tx.rewriting.givenUp
+	return s.residence.maxBytes > 0 && s.disk.image.Load() != nil
+}
+
+// tooLargeToCopy reports whether inserting all of a table's rows again would bring too much into memory.
+func (s *Store) tooLargeToCopy(v *view) bool {
+	rows := int(v.rows.Load())
+	return s.canRewrite() && v.memoryFor(rows, rows*(v.fittedRowBytes()+draftOpBytes)) > s.commitBytes
 }
 
 // overflowing picks the tables that an entry must rewrite, so that the others' changes fit in memory.

@@ -21,6 +21,8 @@ type page struct {
 	byKey bool
 	// keep has its rows installed, if there is room, and cover has its interval covered too.
 	keep, cover bool
+	// byWriter is set if the writer's lock is held. What the writer keeps needs no room, since it is about to change it.
+	byWriter bool
 
 	// The interval is cut short if it has more than the page may.
 	low, high string
@@ -61,7 +63,11 @@ func (s *Store) readPage(p *page) error {
 		return err
 	}
 	p.preferMemory(floor)
-	if p.keep && s.residence.spareBytes.Load() > 0 {
+	if p.keep && p.byWriter {
+		s.keepPage(p)
+	} else if p.keep && s.residence.spareBytes.Load() > 0 {
+		s.writer.Lock()
+		defer s.writer.Unlock()
 		s.keepPage(p)
 	}
 	return nil
@@ -157,9 +163,8 @@ func (p *page) preferMemory(floor lsn.Position) {
 	}
 }
 
+// keepPage needs the writer's lock.
 func (s *Store) keepPage(p *page) {
-	s.writer.Lock()
-	defer s.writer.Unlock()
 	v, whole := p.view, true
 	if !s.isCurrent(v) || !slices.Contains(v.indexList(), p.index) {
 		return

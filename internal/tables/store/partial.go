@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
-	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
 
@@ -46,10 +45,8 @@ const (
 	evicted
 )
 
-// divisible reports whether a table can be partial. The backlog is read by the writer itself.
-func (v *view) divisible() bool {
-	return (!v.primary.keyless || v.primary.hashed != nil) && !v.exact && v.definition.ID != catalog.BacklogID
-}
+// divisible reports whether a table can be partial.
+func (v *view) divisible() bool { return !v.primary.keyless || v.primary.hashed != nil }
 
 // divide makes a table partial. The image has its rows as of savedAt.
 func (s *Store) divide(v *view, savedAt, since lsn.Position) {

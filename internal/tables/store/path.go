@@ -42,7 +42,7 @@ func (v *view) match(ix *index, r *access.Range, order []value.Order) path {
 			continue
 		}
 		if at = skipPinned(ix, at, r); at == len(ix.columns) {
-			if !ix.keyless && ix.exact == nil {
+			if ix.isUnique() {
 				p.sorted = len(order) // The table's key leaves no ties.
 			}
 			break

@@ -20,7 +20,27 @@ type pendingOps struct {
 	count  uint64
 }
 
-const placeBytes = 8
+const placeBytes, keySizeBytes = 8, 4
+
+// name tells a row from all others as the log does, also from those whose keys clash with its own. Names order as
+// primary keys do. In a table without a key, all copies of a row share one, and a few other rows may.
+func (v *view) name(b *batch, row value.Row) string {
+	if v.primary.keyless {
+		return v.hashOf(b, row)
+	}
+	start := len(b.text)
+	keyBytes := len(v.primary.key(b, v, row, none))
+	if !v.exact && v.mayClash(row) {
+		b.text = v.appendExactly(b.text, row, v.definition.Key)
+	}
+	b.text = binary.BigEndian.AppendUint32(b.text, uint32(keyBytes))
+	return tree.Borrow(b.text[start:])
+}
+
+// keyIn gives the primary key that a name begins with, in a table that has a key.
+func keyIn(name string) string {
+	return name[:binary.BigEndian.Uint32([]byte(name[len(name)-keySizeBytes:]))]
+}
 
 // pendingOp is what happens at one key. An update of the key is a delete, and an insert that has movedFrom.
 type pendingOp struct {

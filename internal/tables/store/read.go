@@ -48,6 +48,8 @@ type reading struct {
 	// partial is nil if memory has all rows. Otherwise the read may bring mayKeep more there.
 	partial *partial
 	mayKeep int
+	// byWriter is that of its pages.
+	byWriter bool
 	// heldBytes adds up those of the streams, and toldBytes is what Holding has heard of.
 	heldBytes, toldBytes int
 	// borrowed stands in for the request's, and reexamined counts the rows of later passes.

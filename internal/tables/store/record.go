@@ -102,7 +102,10 @@ type tableRecord struct {
 	// Hashed is that of its primary index, if it is numbered. No row has a serial past LastSerial.
 	Hashed     []int `json:",omitempty"`
 	LastSerial int64 `json:",omitempty"`
-	// Unreadable is that of its tally.
+	// Exact is set if its keys end in their bytes.
+	Exact bool `json:",omitempty"`
+	// Unreadable and Clashes are its tally.
+	Clashes    int           `json:",omitempty"`
 	Unreadable map[int]int   `json:",omitempty"`
 	Indexes    []indexRecord `json:",omitempty"`
 }

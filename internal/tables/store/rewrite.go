@@ -21,7 +21,7 @@ import (
 )
 
 // A commit whose changes to a table would not fit in memory rewrites that table: its rows, merged with the ops, go straight
-// to the image under new numbers. So does one that gives a large table another key. The result is a new partial
+// to the image under new numbers. So does one that gives a large table another key, or its first clash. The result is a new partial
 // table, as after a TRUNCATE. The old one stays for its readers, and is the record's until a Save passes the commit.
 
 // rewriting is a transaction's work in the image.
@@ -31,23 +31,19 @@ type rewriting struct {
 	// numbers has all that were used, and made the tables among them.
 	numbers []tableNumber
 	made    []*view
-	// givenUp is set while an entry is applied again in memory, which alone can hold keys that clash.
-	givenUp bool
 }
 
 // loudRewriteRows is the size of table whose rewrite is worth lines in the log.
 const loudRewriteRows = 100_000
 
-var (
-	errAbandoned   = errors.New("the tables are no longer wanted")
-	errClashOnDisk = errors.New("two rows of a rewritten table have equal keys")
-)
+var errAbandoned = errors.New("the tables are no longer wanted")
 
 // Abandon has a commit fail soon if it is rewriting a table, now or later. That can take minutes.
 func (s *Store) Abandon() { s.abandoned.Store(true) }
 
+// rewrites never holds for the backlog, whose rows the same commit may have to read.
 func (tx *transaction) rewrites(d *draft) bool {
-	return slices.Contains(tx.rewriting.tables, d.table) && tx.schema.views[d.table].divisible()
+	return slices.Contains(tx.rewriting.tables, d.table) && tx.schema.views[d.table].divisible() && d.table != catalog.BacklogID
 }
 
 func (tx *transaction) takeNumber() tableNumber {
@@ -95,7 +91,11 @@ func (tx *transaction) filePending(d *draft) error {
 
 // rewrite replaces a draft's table with one that has had its ops.
 func (tx *transaction) rewrite(d *draft) error {
-	next := tx.schema.views[d.table].emptied()
+	old := tx.schema.views[d.table]
+	next := old.emptied()
+	if old.tally.clashes > 0 || d.clashed {
+		next.beExact()
+	}
 	err := tx.rewriteInto(next, d)
 	tx.replace(next)
 	return err
@@ -115,8 +115,7 @@ func (tx *transaction) draftOutgrown() {
 
 // rekey brings a draft's table into a view that identifies rows in another way.
 func (tx *transaction) rekey(next *view, d *draft) error {
-	s, old := tx.store, tx.schema.views[d.table]
-	if rows := int(old.rows.Load()); s.canRewrite() && next.divisible() && old.memoryFor(rows, rows*(old.fittedRowBytes()+draftOpBytes)) > s.commitBytes {
+	if next.divisible() && tx.store.tooLargeToCopy(tx.schema.views[d.table]) {
 		tx.rewriting.tables = append(tx.rewriting.tables, d.table)
 	}
 	if tx.rewrites(d) && next.divisible() {
@@ -142,13 +141,12 @@ func (tx *transaction) rewriteInto(next *view, d *draft) error {
 		defer func() { log.Info("the table's rewrite has ended", "took", time.Since(began).Round(time.Millisecond)) }()
 	}
 	s.residence.spareBytes.Store(0) // A read that kept its rows would wait for the writer.
-	next.inheritIndexes(old)
-	next.beginFiling(tx.takeNumber)
-	r := &rewriter{tx: tx, image: *s.disk.image.Load(), old: old, next: next, pending: d.pending, open: new(run)}
-	d.pending = pendingOps{}
-	if err := r.run(); errors.Is(err, errDuplicateKey) || errors.Is(err, errLargeClash) {
-		return errClashOnDisk
-	} else if err != nil {
+	err := tx.file(old, next, d.pending)
+	if errors.Is(err, errSharedKey) && !next.exact {
+		next.beExact()
+		err = tx.file(old, next, d.pending)
+	}
+	if d.pending = (pendingOps{}); err != nil {
 		return fmt.Errorf("table %s: %w", old.definition.Name, err)
 	}
 	next.faults = next.tally.faults(next)
@@ -158,6 +156,15 @@ func (tx *transaction) rewriteInto(next *view, d *draft) error {
 	}
 	tx.rewriting.made = append(tx.rewriting.made, next)
 	return nil
+}
+
+// file writes the rows that pending ops leave of one table into another.
+func (tx *transaction) file(old, next *view, pending pendingOps) error {
+	next.inheritIndexes(old)
+	next.beginFiling(tx.takeNumber)
+	r := &rewriter{tx: tx, image: *tx.store.disk.image.Load(), old: old, next: next, pending: pending, open: new(run)}
+	r.mayClash = !next.numbered && !slices.Equal(old.definition.Key, next.definition.Key)
+	return r.run()
 }
 
 // inheritIndexes gives an empty table the automatic indexes of another, unless they have formulas. Their readers would wait for each.
@@ -179,6 +186,8 @@ type rewriter struct {
 	pending   pendingOps
 	open      *run
 	writers   errgroup.Group
+	// mayClash is set once two rows may have got the same key.
+	mayClash bool
 
 	// op is the next of the pending ones, if there is any more.
 	op     pendingOp
@@ -200,7 +209,7 @@ func (r *rewriter) run() error {
 	if err := cmp.Or(r.writers.Wait(), err); err != nil {
 		return err
 	}
-	return unavailable(r.next.finishFiling(r.image, !r.next.numbered && !slices.Equal(r.old.definition.Key, r.next.definition.Key)))
+	return unavailable(r.next.finishFiling(r.image, r.mayClash))
 }
 
 func (r *rewriter) merge() (err error) {
@@ -326,8 +335,9 @@ func (r *rewriter) traceBack(op pendingOp) (value.Row, error) {
 	return row, nil
 }
 
-// oldRow is the one that a key has before the pending ops.
-func (r *rewriter) oldRow(key string) (value.Row, error) {
+// oldRow is the one that has a name's key before the pending ops.
+func (r *rewriter) oldRow(name string) (value.Row, error) {
+	key := keyIn(name)
 	if p := r.old.partial.Load(); p != nil {
 		if known, _ := r.old.knows(key, r.tx.store.horizon); !known {
 			rows := []savedRow{{key: key}}
@@ -343,6 +353,7 @@ func (r *rewriter) add(row value.Row) error {
 	if hasUnreadable(row) {
 		r.next.tally = r.next.tally.countUnreadable([]change{{new: row, unreadable: true}})
 	}
+	r.mayClash = r.mayClash || r.next.mayClash(row)
 	r.open.add(r.next.toStore(row))
 	if r.open.bytes < r.tx.store.runBytes {
 		return nil

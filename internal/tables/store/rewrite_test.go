@@ -324,9 +324,8 @@ func TestTheFirstClashInALargeTableLeavesItOnDisk(t *testing.T) {
 	if held := s.TableStats()[0]; held.Rows != rows+1 {
 		t.Fatalf("it has %d rows", held.Rows)
 	} else if held.MemoryBytes > budget {
-		err = fmt.Errorf("it takes %d bytes of memory", held.MemoryBytes)
+		t.Errorf("it takes %d bytes of memory", held.MemoryBytes)
 	}
-	testkit.KnownBug(t, "known-43", err)
 }
 
 func TestOnlyALargePartOfATableOrAShortageHasItRewritten(t *testing.T) {

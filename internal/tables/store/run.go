@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -14,6 +15,9 @@ const (
 	// sortedBytes is about what sorting takes for a row, beside itself.
 	sortedBytes = 128
 )
+
+// errSharedKey says that two rows were filed under one key. Unless their table is exact, they may only clash.
+var errSharedKey = fmt.Errorf("%w on the disk", errDuplicateKey)
 
 func runBytesFor(maxBytes int64) int {
 	return int(min(max(maxBytes/runShare, minRunBytes), maxRunBytes))
@@ -69,7 +73,7 @@ func (r *run) writeRows(w *rowWriter, t *table) error {
 	entries := r.sort(t.primary)
 	for i, e := range entries {
 		if i > 0 && e.Key == entries[i-1].Key {
-			return errLargeClash
+			return errSharedKey
 		}
 		if err := w.put(e.Key, r.rows[e.Slot].row); err != nil {
 			return err
@@ -113,9 +117,9 @@ func (v *view) beginFiling(number func() tableNumber) {
 	}
 }
 
-// finishFiling follows the last run. If keys may clash, it makes sure that no row has replaced another.
-func (t *table) finishFiling(in image.Image, mayClash bool) error {
-	for _, ix := range t.indexList() {
+// finishFiling follows the last run.
+func (v *view) finishFiling(in image.Image, mayClash bool) error {
+	for _, ix := range v.indexList() {
 		if err := ix.disk.loadSample(in); err != nil {
 			return err
 		}
@@ -123,12 +127,7 @@ func (t *table) finishFiling(in image.Image, mayClash bool) error {
 	if !mayClash {
 		return nil
 	}
-	lost := t.rows.Load()
-	err := in.Scan(t.filing.number.rowSpan(), func(_, _ []byte) error { lost--; return nil })
-	if err == nil && lost > 0 {
-		return errLargeClash
-	}
-	return err
+	return v.countFiledClashes(in)
 }
 
 // filedRecord describes a table that has just been filed.

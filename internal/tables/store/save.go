@@ -108,11 +108,13 @@ func (s Snapshot) followChanges(savedBefore bool) (saves []*tableSave, follows b
 	}
 	outgrown := s.store.outgrown(s.schema)
 	for _, v := range s.schema.ordered() {
+		tally := v.tallyAt(s.position)
 		saves = append(saves, &tableSave{
 			view: v, unsaved: unsaved{slices.Clone(v.unsaved.chunks)}, headIndexes: v.indexList(), divides: slices.Contains(outgrown, v.definition.ID),
 			record: tableRecord{
 				Missing: []byte(value.NewRow(v.missing...)), Dropped: len(v.dropped), Divisible: v.divisible() && v.numbered == v.primary.keyless,
-				Rows: v.rows.Load(), RowBytes: v.rowBytes.Load(), Unreadable: v.unreadableAt(s.position), LastSerial: v.lastSerial,
+				Rows: v.rows.Load(), RowBytes: v.rowBytes.Load(), LastSerial: v.lastSerial,
+				Exact: v.exact, Clashes: tally.clashes, Unreadable: tally.unreadable,
 			},
 		})
 	}

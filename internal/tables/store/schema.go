@@ -253,8 +253,13 @@ func (t *table) storedAt(key string, at lsn.Position) value.Row {
 
 // each calls yield with every row of a table at a position, in the order of its primary index, until it returns false. The writer may call it.
 func (s *Store) each(v *view, at lsn.Position, yield func(value.Row) bool) error {
-	r := Snapshot{store: s, position: at}.startReading(v, &access.Request{Ranges: []access.Range{{}}}, yield)
-	r.mayKeep = 0
+	return Snapshot{store: s, position: at}.readUnlocked(v, &access.Request{Ranges: []access.Range{{}}}, 0, yield)
+}
+
+// readUnlocked never takes the writer's lock. To bring any rows into memory, the caller must hold it.
+func (s Snapshot) readUnlocked(v *view, request *access.Request, keptRows int, yield func(value.Row) bool) error {
+	r := s.startReading(v, request, yield)
+	r.mayKeep, r.byWriter = keptRows, true
 	r.run()
 	err := r.err
 	r.release()

@@ -2,13 +2,14 @@ package store
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/image"
+	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
 
 // maxRunWriters is how many runs a loader sorts and writes at once.
@@ -16,8 +17,6 @@ const maxRunWriters = 3
 
 // A loader weighs its tables so many times while they fill the budget.
 const weighings = 256
-
-var errLargeClash = errors.New("it has keys that are equal under their type, so it must fit in memory: raise --max-tables-mib")
 
 // spilling is the part of a Loader that sends tables which do not fit in memory straight to the image.
 type spilling struct {
@@ -34,18 +33,30 @@ type spilling struct {
 }
 
 type spilled struct {
-	view     *view
-	open     *run
-	mayClash bool
+	view *view
+	open *run
+	// doubtful takes the rows whose keys may clash, until all have come. It is exact, so that none replaces another.
+	doubtful *spilled
 }
 
-// spill takes inserts into a table that has left memory. All tables together have one run's worth open.
-func (l *Loader) spill(t *spilled, inserts []change) {
-	l.spilling.openBytes -= t.open.bytes
-	for i := range inserts {
-		t.open.add(t.view.toStore(inserts[i].new))
+// spill puts a row in a run of a table that has left memory.
+func (l *Loader) spill(t *spilled, row value.Row, put func(*run, value.Row)) {
+	if t.view.mayClash(row) {
+		if t.doubtful == nil {
+			rows := *t.view
+			rows.declared = nil
+			t.doubtful = l.startSpilling(rows.beExact())
+		}
+		t = t.doubtful
 	}
-	l.countOpen(t.open.bytes)
+	l.addToRun(t, row, put)
+}
+
+// addToRun leaves all tables together one run's worth open.
+func (l *Loader) addToRun(t *spilled, row value.Row, put func(*run, value.Row)) {
+	before := t.open.bytes
+	put(t.open, t.view.toStore(row))
+	l.countOpen(t.open.bytes - before)
 }
 
 // countOpen adds to the open runs, and writes the largest while they are too much.
@@ -59,7 +70,6 @@ func (l *Loader) countOpen(bytes int) {
 func (l *Loader) writeRun(t *spilled) {
 	r, v := t.open, t.view
 	t.open, l.spilling.openBytes = new(run), l.spilling.openBytes-r.bytes
-	t.mayClash = t.mayClash || len(r.rows) > 0 && v.mayClash(r.rows[0].row)
 	l.spilling.writers.Go(func() error { return whileLoading(v, r.writeAll(l.options.Image, v.table)) })
 }
 
@@ -83,14 +93,62 @@ func (l *Loader) moveOut(v *view) {
 		sp.writers.SetLimit(maxRunWriters)
 	}
 	v.table = newTable(v)
-	v.beginFiling(func() tableNumber { return sp.record.spareNumber(new(numbering)) })
-	t := &spilled{view: v, open: new(run)}
-	sp.tables, sp.byView[v] = append(sp.tables, t), t
+	t := l.startSpilling(v)
 	for slot := range uint32(held.residentRows) {
-		before := t.open.bytes
-		t.open.hold(v.toStore(held.stored(held.version(slot, l.schema.since))))
-		l.countOpen(t.open.bytes - before)
+		l.spill(t, held.stored(held.version(slot, l.schema.since)), (*run).hold)
 	}
+}
+
+// startSpilling is for an empty table.
+func (l *Loader) startSpilling(v *view) *spilled {
+	sp, t := &l.spilling, &spilled{view: v, open: new(run)}
+	v.beginFiling(sp.takeNumber)
+	sp.tables, sp.byView[v] = append(sp.tables, t), t
+	return t
+}
+
+func (sp *spilling) takeNumber() tableNumber { return sp.record.spareNumber(new(numbering)) }
+
+// endRuns writes the open runs, and merges all.
+func (l *Loader) endRuns() error {
+	for _, t := range l.spilling.tables {
+		if len(t.open.rows) > 0 {
+			l.writeRun(t)
+		}
+	}
+	if err := l.spilling.writers.Wait(); err != nil {
+		return err
+	}
+	return l.spilling.finishBulk()
+}
+
+// addDoubtful gives tables the rows that have waited. One whose keys do clash is filed again, as an exact one.
+func (l *Loader) addDoubtful(tables []*spilled) error {
+	tables = slices.DeleteFunc(slices.Clone(tables), func(t *spilled) bool { return t.doubtful == nil })
+	if len(tables) == 0 {
+		return nil
+	}
+	in := l.options.Image
+	l.spilling.finishBulk = in.Bulk()
+	for _, t := range tables {
+		v, doubtful := t.view, t.doubtful.view
+		err, sources := doubtful.countFiledClashes(in), []tableNumber{doubtful.filing.number}
+		if counts := (tally{v.tally.unreadable, doubtful.tally.clashes}); counts.clashes > 0 {
+			sources = append(sources, v.filing.number)
+			v.beExact().beginFiling(l.spilling.takeNumber)
+			v.tally, v.faults = counts, counts.faults(v)
+		}
+		for i := 0; i < len(sources) && err == nil; i++ {
+			err = in.Scan(sources[i].rowSpan(), func(_, row []byte) error {
+				l.addToRun(t, value.Row(tree.Borrow(row)), (*run).add)
+				return in.Err()
+			})
+		}
+		if err != nil {
+			return cmp.Or(l.spilling.writers.Wait(), whileLoading(v, err))
+		}
+	}
+	return l.endRuns()
 }
 
 // finishSpilled makes those tables partial ones of the new store.
@@ -99,14 +157,11 @@ func (l *Loader) finishSpilled(s *Store) error {
 	if sp.finishBulk == nil {
 		return nil
 	}
-	kept := slices.DeleteFunc(sp.tables, func(t *spilled) bool { return !s.isCurrent(t.view) })
-	for _, t := range kept {
-		l.writeRun(t)
-	}
-	if err := sp.writers.Wait(); err != nil {
+	if err := l.endRuns(); err != nil {
 		return err
 	}
-	if err := sp.finishBulk(); err != nil {
+	kept := slices.DeleteFunc(slices.Clone(sp.tables), func(t *spilled) bool { return !s.isCurrent(t.view) })
+	if err := l.addDoubtful(kept); err != nil {
 		return err
 	}
 	for _, t := range kept {
@@ -127,7 +182,7 @@ func (t *spilled) finish(s *Store, from image.Image) error {
 	for _, ix := range v.indexList() {
 		s.completeIndex(ix)
 	}
-	return v.finishFiling(from, t.mayClash)
+	return v.finishFiling(from, false)
 }
 
 func whileLoading(v *view, err error) error {
