@@ -82,11 +82,14 @@ func (t Tail) Records() iter.Seq[[]byte] {
 	}
 }
 
-// after gives the bytes that follow the record at a position.
+// after gives the bytes from the first record after a position on. It needs the header of the one before that.
 func (t Tail) after(position lsn.Position) (rest []byte, ok bool) {
 	for record := range t.search {
-		if record.position == position {
-			return record.rest, true
+		if record.position > position {
+			return rest, len(rest) == recordHeaderSize+len(record.data)+len(record.rest)
+		}
+		if rest = record.rest; record.position == position {
+			return rest, true
 		}
 	}
 	return nil, false

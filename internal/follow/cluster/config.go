@@ -49,7 +49,7 @@ type Config struct {
 	MaxLogBytes int64
 	// MaxTablesBytes bounds the rows and indexes in memory. Zero means a third of MemoryLimit.
 	MaxTablesBytes int64
-	// Memory, if set, is told what the tables and the cache of their image take.
+	// Memory, if set, is given its limit, and told what the tables and the cache of their image take.
 	Memory *memory.Node
 	// Registerer may be nil. A nil Logger means the default one.
 	Registerer prometheus.Registerer

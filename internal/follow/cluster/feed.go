@@ -16,6 +16,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source"
 	"github.com/fanlight/fanlight/internal/follow/stages"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/tables/image"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
 
@@ -80,8 +81,8 @@ func awaitRoom(ctx context.Context, held *holding) (err error) {
 }
 
 // open asks the feed's peer for something, and reports large things as they arrive.
-func (c *Cluster) open(ctx context.Context, f *feed, kind peer.Kind, meter *meter) (*peer.Receiver, error) {
-	return c.network.Open(ctx, f.Peer, peer.Request{Kind: kind, Format: replica.Format, History: f.History, After: f.After}, func(bytes int) {
+func (c *Cluster) open(ctx context.Context, f *feed, kind peer.Kind, meter *meter, kept ...string) (*peer.Receiver, error) {
+	return c.network.Open(ctx, f.Peer, peer.Request{Kind: kind, Format: replica.Format, History: f.History, After: f.After, Kept: kept}, func(bytes int) {
 		c.receiving(f, meter, bytes)
 	})
 }
@@ -227,7 +228,11 @@ func (c *Cluster) reopen(f *feed) (*replica.Replica, error) {
 }
 
 func (c *Cluster) fetch(ctx context.Context, f *feed) (*replica.Replica, error) {
-	upstream, err := c.open(ctx, f, peer.Checkpoint, c.newMeter("receiving a checkpoint"))
+	kept, err := image.Kept(c.dir)
+	if err != nil {
+		return nil, err
+	}
+	upstream, err := c.open(ctx, f, peer.Checkpoint, c.newMeter("receiving a checkpoint"), kept...)
 	if err != nil {
 		return nil, err
 	}

@@ -48,7 +48,7 @@ func (h handler) Serve(ctx context.Context, request peer.Request, sender *peer.S
 		err = held.Send(io.MultiWriter(sender, replica.Progress(func(bytes int) error {
 			h.metrics.sentBytes.Add(float64(bytes))
 			return ctx.Err()
-		})))
+		})), request.Kept...)
 	} else {
 		err = h.relay(ctx, held.Cursor(request.After), sender)
 	}

@@ -51,7 +51,9 @@ func (d *database) noteRun(section string) bool {
 }
 
 func (d *database) rewrite(span Span) error {
-	fill := func(w Writer) error { return d.Scan(span, w.Set) }
+	fill := func(w, _ Writer) error { // Pieces are a section of their own, so no value is joined.
+		return d.scan(span, (*pebble.Iterator).First, (*pebble.Iterator).Next, (*joiner).ValueAndErr, w.Set)
+	}
 	return d.stage(fill, func(names []string) error {
 		_, err := d.db.IngestAndExcise(context.Background(), names, nil, nil, pebble.KeyRange{Start: []byte(span.From), End: []byte(span.To)})
 		return err

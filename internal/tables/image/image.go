@@ -38,7 +38,8 @@ type Image interface {
 	// Reclaim takes the bytes of cleared spans off the disk, at the latest when the scans under way have ended.
 	Reclaim([]Span) error
 	// Send writes the image of one moment, for Receive. It checks all of that, so damage does not spread.
-	Send(to io.Writer) error
+	// It may leave out what Kept gave for the receiver's directory.
+	Send(to io.Writer, kept ...string) error
 	// Bytes is the size on disk.
 	Bytes() int64
 	// Err reports a failure, which may be one of work in the background.
@@ -59,7 +60,7 @@ type Writer interface {
 type Format interface {
 	// Create makes an empty image, where no file has the prefix.
 	Create(dir vfs.Dir, prefix string) (Image, error)
-	// Receive is Create for an image with all that Send wrote. If it fails, the caller removes the files.
+	// Receive is Create for an image with all that Send wrote. If it fails, the caller removes the files that have the prefix.
 	Receive(dir vfs.Dir, prefix string, from io.Reader) (Image, error)
 	// Open fails with ErrDamaged if there is none. It does not read all entries, so a scan may still find damage.
 	Open(dir vfs.Dir, prefix string) (Image, error)

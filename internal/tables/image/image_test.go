@@ -14,7 +14,6 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/base/vfs"
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 const prefix = "image-"
@@ -354,7 +353,6 @@ func TestWritingALargeValueTakesLittleMemory(t *testing.T) {
 	check(t, in.Write(func(w Writer) error { return w.Set([]byte("key"), large) }))
 	runtime.ReadMemStats(&after)
 	if copies := int(after.TotalAlloc-before.TotalAlloc) / len(large); copies > 1 {
-		err = fmt.Errorf("it took %d times the value's size", copies)
+		t.Errorf("it took %d times the value's size", copies)
 	}
-	testkit.KnownBug(t, "known-46", err)
 }

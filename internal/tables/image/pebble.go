@@ -3,6 +3,7 @@ package image
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -89,6 +90,8 @@ type database struct {
 	merging   atomic.Int32
 	// stagings numbers the writes and the transfers.
 	stagings atomic.Int64
+	// id is another at each Open. Under one id, a sorted file's name always means the same bytes.
+	id string
 
 	mu sync.Mutex
 	// users counts the calls under way, and one more until Close. The last closes db.
@@ -102,7 +105,7 @@ type database struct {
 }
 
 func openPebble(dir vfs.Dir, prefix string, options *pebble.Options) (Image, error) {
-	d := &database{files: newFiles(dir, prefix), options: options, users: 1}
+	d := &database{files: newFiles(dir, prefix), options: options, users: 1, id: rand.Text()}
 	if err := d.files.removeStaged(stagedPrefix); err != nil {
 		return nil, err
 	}
@@ -231,27 +234,28 @@ func (d *database) Bytes() (bytes int64) {
 }
 
 func (d *database) Scan(span Span, yield func(key, value []byte) error) error {
-	return d.scan(span, (*pebble.Iterator).First, (*pebble.Iterator).Next, yield)
+	return d.scan(span, (*pebble.Iterator).First, (*pebble.Iterator).Next, (*joiner).value, yield)
 }
 
 func (d *database) ScanBackward(span Span, yield func(key, value []byte) error) error {
-	return d.scan(span, (*pebble.Iterator).Last, (*pebble.Iterator).Prev, yield)
+	return d.scan(span, (*pebble.Iterator).Last, (*pebble.Iterator).Prev, (*joiner).value, yield)
 }
 
 func (d *database) Get(keys []string, yield func(i int, value []byte)) error {
 	return d.use(func() error {
 		d.openCache()
 		d.readByKey.Store(true)
-		entries, err := d.db.NewIter(nil)
+		opened, err := d.db.NewIter(nil)
 		if err != nil {
 			return d.files.explain(err)
 		}
-		defer entries.Close()
+		entries := joiner{Iterator: opened}
+		defer entries.close()
 		for i := 0; i < len(keys) && entries.Error() == nil; i++ {
 			if !entries.SeekPrefixGE([]byte(keys[i])) {
 				continue
 			}
-			value, err := entries.ValueAndErr()
+			value, err := entries.value()
 			if err != nil {
 				return d.files.explain(err)
 			}
@@ -261,19 +265,16 @@ func (d *database) Get(keys []string, yield func(i int, value []byte)) error {
 	})
 }
 
-func (d *database) scan(span Span, first, next func(*pebble.Iterator) bool, yield func(key, value []byte) error) error {
+func (d *database) scan(span Span, first, next func(*pebble.Iterator) bool, read func(*joiner) ([]byte, error), yield func(key, value []byte) error) error {
 	return d.use(func() error {
-		bounds := &pebble.IterOptions{UpperBound: []byte(span.To)}
-		if span.From != "" {
-			bounds.LowerBound = []byte(span.From)
-		}
-		entries, err := d.db.NewIter(bounds)
+		opened, err := d.db.NewIter(span.bounds())
 		if err != nil {
 			return d.files.explain(err)
 		}
-		defer entries.Close()
-		for found := first(entries); found; found = next(entries) {
-			value, err := entries.ValueAndErr()
+		entries := joiner{Iterator: opened}
+		defer entries.close()
+		for found := first(opened); found; found = next(opened) {
+			value, err := read(&entries)
 			if err != nil {
 				return d.files.explain(err)
 			}
@@ -287,29 +288,31 @@ func (d *database) scan(span Span, first, next func(*pebble.Iterator) bool, yiel
 }
 
 func (d *database) Write(fill func(Writer) error) error {
-	return d.stage(fill, func(names []string) error { return d.db.Ingest(context.Background(), names) })
+	cut := func(values, pieces Writer) error { return d.cutting(values, pieces, fill) }
+	return d.stage(cut, func(names []string) error { return d.db.Ingest(context.Background(), names) })
 }
 
-func (d *database) stage(fill func(Writer) error, ingest func(names []string) error) error {
+// stage has two writers, since each takes its keys in order.
+func (d *database) stage(fill func(values, pieces Writer) error, ingest func(names []string) error) error {
 	return d.use(func() error {
-		w := &stagedWriter{
-			files: d.files, options: d.options.MakeWriterOptions(0, d.db.TableFormat()),
-			prefix: fmt.Sprint(stagedPrefix, d.stagings.Add(1), "-"), noteRun: d.noteRun,
-		}
-		err := fill(w)
-		if err = cmp.Or(err, w.finishFile()); err == nil && len(w.names) > 0 {
-			err = d.files.explain(ingest(w.names))
+		prefix := fmt.Sprint(stagedPrefix, d.stagings.Add(1), "-")
+		values := stagedWriter{files: d.files, options: d.options.MakeWriterOptions(0, d.db.TableFormat()), prefix: prefix, noteRun: d.noteRun}
+		pieces := values
+		pieces.prefix += "pieces-"
+		err := cmp.Or(fill(&values, &pieces), values.finishFile(), pieces.finishFile())
+		if names := slices.Concat(values.names, pieces.names); err == nil && len(names) > 0 {
+			err = d.files.explain(ingest(names))
 		}
 		if err != nil {
-			_ = d.files.removeStaged(w.prefix) // Only to free the space: the next Open does it too.
+			_ = d.files.removeStaged(prefix) // Only to free the space: the next Open does it too.
 		}
 		return err
 	})
 }
 
-// inPieces cuts spans after every few files of the lowest level. Other merges get their turns between those.
-func (d *database) inPieces(spans []Span) (pieces []Span, err error) {
-	const pieceFiles = 8
+// inStretches cuts spans after every few files of the lowest level. Other merges get their turns between those.
+func (d *database) inStretches(spans []Span) (stretches []Span, err error) {
+	const stretchFiles = 8
 	if len(spans) == 0 {
 		return nil, nil
 	}
@@ -319,23 +322,27 @@ func (d *database) inPieces(spans []Span) (pieces []Span, err error) {
 	}
 	lowest := levels[len(levels)-1]
 	for _, span := range spans {
-		for i := pieceFiles; i < len(lowest); i += pieceFiles {
+		for i := stretchFiles; i < len(lowest); i += stretchFiles {
 			if cut := string(lowest[i].Smallest.UserKey); span.From < cut && cut < span.To {
-				pieces, span.From = append(pieces, Span{span.From, cut}), cut
+				stretches, span.From = append(stretches, Span{span.From, cut}), cut
 			}
 		}
-		pieces = append(pieces, span)
+		stretches = append(stretches, span)
 	}
-	return pieces, nil
+	return stretches, nil
 }
 
 func (d *database) Reclaim(spans []Span) error {
 	return d.use(func() error {
-		pieces, err := d.inPieces(spans)
+		all := slices.Clone(spans)
+		for _, span := range spans {
+			all = append(all, span.pieces())
+		}
+		stretches, err := d.inStretches(all)
 		if err != nil {
 			return d.files.explain(err)
 		}
-		for _, span := range pieces {
+		for _, span := range stretches {
 			// After a failure Pebble retries its own merges for ever, so this one may never get its turn.
 			if err := d.db.Compact(d.files.working, []byte(span.From), []byte(span.To), false); err != nil {
 				return d.files.explain(err)

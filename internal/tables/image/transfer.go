@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -18,7 +19,10 @@ import (
 )
 
 // A transfer has, for each file, a line with its name and size, then its bytes and their CRC-32C. An empty line ends it.
+// From format 4 on, those follow a line with the sender's id, and one for each file that the receiver has kept.
 const (
+	senderMark, keptMark = "= ", "+ "
+
 	transferBytes = 256 << 10
 	// A node that receives has no log whose syncs could wait for these.
 	receiveSyncBytes = 16 << 20
@@ -29,13 +33,16 @@ var (
 	plainName  = regexp.MustCompile(`^[\w.-]+$`)
 )
 
-func (d *database) Send(to io.Writer) error {
+func (d *database) Send(to io.Writer, kept ...string) error {
 	dir := fmt.Sprint(outgoingPrefix, d.stagings.Add(1))
 	defer func() { _ = d.outgoing.RemoveAll(dir) }()
 	if err := d.use(func() error { return d.files.explain(d.db.Checkpoint(dir)) }); err != nil {
 		return err
 	}
 	names, err := d.outgoing.List(dir)
+	if err == nil {
+		names, err = d.sendHead(to, names, kept)
+	}
 	buffer := make([]byte, transferBytes)
 	for i := 0; i < len(names) && err == nil; i++ {
 		err = d.sendFile(to, dir, names[i], buffer)
@@ -44,6 +51,20 @@ func (d *database) Send(to io.Writer) error {
 		_, err = fmt.Fprintln(to)
 	}
 	return err
+}
+
+// sendHead gives the files that are left to send.
+func (d *database) sendHead(to io.Writer, names, kept []string) (lacking []string, err error) {
+	lines, sorted := []string{senderMark + d.id + "\n"}, slices.Sorted(slices.Values(kept))
+	for _, name := range names {
+		if _, found := slices.BinarySearch(sorted, keptName(d.id, name)); found {
+			lines = append(lines, keptMark+name+"\n")
+		} else {
+			lacking = append(lacking, name)
+		}
+	}
+	_, err = io.WriteString(to, strings.Join(lines, ""))
+	return lacking, err
 }
 
 func (d *database) sendFile(to io.Writer, dir, name string, buffer []byte) error {
@@ -88,23 +109,9 @@ func (d *database) checkBlocks(sorted pebblefs.File) error {
 
 // Receive implements Format.
 func (p Pebble) Receive(dir vfs.Dir, prefix string, from io.Reader) (Image, error) {
-	source, into := bufio.NewReaderSize(from, transferBytes), newFiles(dir, prefix)
-	for {
-		line, err := source.ReadSlice('\n')
-		if err == nil && len(line) == 1 {
-			break
-		}
-		if err == nil {
-			err = receiveFile(into, string(line), source)
-		}
-		if errors.Is(err, io.EOF) {
-			return nil, fmt.Errorf("receiving an image: %w", io.ErrUnexpectedEOF)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	if _, err := source.WriteTo(io.Discard); err != nil { // The sender's own failure comes last.
+	a := &arrival{into: newFiles(dir, prefix)}
+	if err := a.receive(bufio.NewReaderSize(from, transferBytes)); err != nil {
+		a.keep()
 		return nil, err
 	}
 	if err := dir.Sync(); err != nil {
@@ -113,12 +120,49 @@ func (p Pebble) Receive(dir vfs.Dir, prefix string, from io.Reader) (Image, erro
 	return p.Open(dir, prefix)
 }
 
-func receiveFile(into *files, line string, source io.Reader) error {
+func (a *arrival) receive(source *bufio.Reader) error {
+	for {
+		line, err := source.ReadSlice('\n')
+		if err == nil && len(line) == 1 {
+			_, err := source.WriteTo(io.Discard) // The sender's own failure comes last.
+			return err
+		}
+		if err == nil {
+			err = a.follow(string(line[:len(line)-1]), source)
+		}
+		if errors.Is(err, io.EOF) {
+			return fmt.Errorf("receiving an image: %w", io.ErrUnexpectedEOF)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// follow does what one line of a transfer says.
+func (a *arrival) follow(line string, source io.Reader) error {
+	if id, found := strings.CutPrefix(line, senderMark); found && plainName.MatchString(id) {
+		return a.meet(id)
+	}
+	if name, found := strings.CutPrefix(line, keptMark); found && plainName.MatchString(name) {
+		return a.reuse(name)
+	}
 	var name string
 	var size int64
 	if _, err := fmt.Sscanln(line, &name, &size); err != nil || !plainName.MatchString(name) {
 		return errors.New("receiving an image: a file has no proper name or size")
 	}
+	if err := a.dropNeedless(); err != nil {
+		return err
+	}
+	if err := receiveFile(a.into, name, size, source); err != nil {
+		return err
+	}
+	a.add(name, size)
+	return nil
+}
+
+func receiveFile(into *files, name string, size int64, source io.Reader) error {
 	made, err := into.dir.Create(into.onDisk(name))
 	if err != nil {
 		return err

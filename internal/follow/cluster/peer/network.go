@@ -54,6 +54,8 @@ type Request struct {
 	Question []byte
 	// Format is the newest of a checkpoint that the asker reads. Releases before 0.3.0 send none.
 	Format int
+	// Kept is what the asker has of a checkpoint whose transfer broke.
+	Kept []string
 }
 
 // Handler is the node behind a Network. Its methods are called concurrently.

@@ -69,6 +69,9 @@ func Create(dir vfs.Dir, options Options, history lsn.History, tables *store.Sto
 
 // Copy replaces whatever a directory holds with the first copy of a history, unless load fails. That must pass its options to a store.Loader.
 func Copy(dir vfs.Dir, options Options, history lsn.History, load func(store.Options) (*store.Store, error), progress Progress) (*Replica, *store.Store, error) {
+	if err := image.DropKept(dir); err != nil {
+		return nil, nil, err
+	}
 	var tables *store.Store
 	r, err := replace(dir, options, filledBy(dir, options, func(to image.Image) (err error) {
 		loading := options.Store
@@ -91,8 +94,8 @@ func Copy(dir vfs.Dir, options Options, history lsn.History, load func(store.Opt
 	return r, tables, nil
 }
 
-// Send writes the checkpoint for Receive. What it wrote is good only if the error is nil.
-func (r *Replica) Send(peer io.Writer) error {
+// Send writes the checkpoint for Receive. What it wrote is good only if the error is nil. kept is the peer's image.Kept.
+func (r *Replica) Send(peer io.Writer, kept ...string) error {
 	r.mu.Lock()
 	base := r.base
 	r.demand.note(base)
@@ -105,7 +108,7 @@ func (r *Replica) Send(peer io.Writer) error {
 	if err := (label{Format: format, History: r.history}).write(peer); err != nil {
 		return err
 	}
-	return asCorrupt(r.image.Send(io.MultiWriter(peer, stillSending)))
+	return asCorrupt(r.image.Send(io.MultiWriter(peer, stillSending), kept...))
 }
 
 // Receive replaces whatever a directory holds with a checkpoint that a peer sends, once all of it has come.
@@ -120,7 +123,7 @@ func Receive(dir vfs.Dir, options Options, peer io.Reader) (*Replica, error) {
 		return nil, err
 	}
 	if l.Format == streamFormat {
-		return replace(dir, options, filledBy(dir, options, func(to image.Image) error { return convertStream(to, line, source) }))
+		return replace(dir, options, filledBy(dir, options, func(to image.Image) error { return convertStream(to, options, line, source) }))
 	}
 	return replace(dir, options, func(prefix string) (image.Image, error) { return options.images().Receive(dir, prefix, source) })
 }

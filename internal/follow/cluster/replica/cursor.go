@@ -39,7 +39,7 @@ func (c *Cursor) Next() (batches []*chain.Batch, grown <-chan struct{}, err erro
 	if inMemory {
 		c.Close()
 	} else if err := c.readDisk(); err != nil {
-		return nil, nil, err
+		return nil, nil, c.replica.excuse(err, c.after)
 	}
 	return c.batches, grown, nil
 }

@@ -19,13 +19,13 @@ import (
 const streamFormat = 2
 
 // convertStream fills an image from a checkpoint in streamFormat.
-func convertStream(to image.Image, firstLine []byte, rest io.Reader) error {
+func convertStream(to image.Image, options Options, firstLine []byte, rest io.Reader) error {
 	defer frugal.Begin()()
 	var n note
 	if err := json.Unmarshal(firstLine, &n); err != nil {
 		return err
 	}
-	tables, err := store.ReadFrom(s2.NewReader(rest), store.Options{})
+	tables, err := store.ReadFrom(s2.NewReader(rest), store.Options{MaxBytes: options.Store.MaxBytes, Image: to})
 	if err != nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func migrate(dir vfs.Dir, options Options) (l label, err error) {
 			if err != nil {
 				return err
 			}
-			return convertStream(to, line, source)
+			return convertStream(to, options, line, source)
 		})
 	}))
 	if err != nil {

@@ -89,12 +89,19 @@ func tidy(dir vfs.Dir) (label, error) {
 	return l, labelErr
 }
 
-// removeImagesBut removes all if the name is empty. It syncs, so that no old file returns among a new image's.
+// removeImagesBut removes all if the name is empty.
 func removeImagesBut(dir vfs.Dir, kept string) error {
+	return removeAll(dir, func(name string) bool {
+		return strings.HasPrefix(name, imagePrefix) && (kept == "" || !strings.HasPrefix(name, kept))
+	})
+}
+
+// removeAll syncs, so that no old file returns among a new image's.
+func removeAll(dir vfs.Dir, unwanted func(name string) bool) error {
 	names, err := dir.List()
 	removed := false
 	for _, name := range names {
-		if err == nil && strings.HasPrefix(name, imagePrefix) && (kept == "" || !strings.HasPrefix(name, kept)) {
+		if err == nil && unwanted(name) {
 			err, removed = dir.Remove(name), true
 		}
 	}

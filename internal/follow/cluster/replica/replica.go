@@ -60,6 +60,8 @@ type Replica struct {
 	sent atomic.Bool
 	// expired is the last position that Erase was given.
 	expired atomic.Uint64
+	// soundFrom is a position before which the log has proved damaged.
+	soundFrom atomic.Uint64
 
 	// These belong to Maintain. purged and removed are as in the note, and purging is the removal that is next to be purged.
 	purged, removed, purging lsn.Position
@@ -90,6 +92,9 @@ type Replica struct {
 // Open recovers the replica in a directory. The error matches fs.ErrNotExist if there is none, and
 // changelog.ErrCorrupt if it cannot be trusted.
 func Open(dir vfs.Dir, options Options) (*Replica, error) {
+	if err := image.DropKept(dir); err != nil {
+		return nil, err
+	}
 	l, err := tidy(dir)
 	if err == nil && l.Format == streamFormat {
 		l, err = migrate(dir, options)
@@ -118,7 +123,7 @@ func openWith(dir vfs.Dir, options Options, opened image.Image) (*Replica, error
 		return nil, err
 	}
 	base := note.Mark.Position
-	log, err := changelog.Open(dir, changelog.Options{Start: base, SegmentBytes: options.segmentBytes()})
+	log, err := openLog(dir, options, base)
 	if err != nil {
 		return nil, err
 	}
@@ -178,7 +183,10 @@ func (r *Replica) Head() (chain.Mark, []byte) {
 }
 
 // Bounds says how far back the log reaches, and how far it is synced.
-func (r *Replica) Bounds() (start, durable lsn.Position) { return r.log.Bounds() }
+func (r *Replica) Bounds() (start, durable lsn.Position) {
+	start, durable = r.log.Bounds()
+	return max(start, lsn.Position(r.soundFrom.Load())), durable
+}
 
 // LogBytes is the size of the log on disk.
 func (r *Replica) LogBytes() int64 { return r.log.BytesAfter(0) }

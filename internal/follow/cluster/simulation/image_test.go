@@ -105,7 +105,7 @@ func encodeEntries(entries map[string]string) (content []byte) {
 	return content
 }
 
-func (f *fakeImage) Send(to io.Writer) error {
+func (f *fakeImage) Send(to io.Writer, _ ...string) error {
 	_, err := to.Write(encodeEntries(f.entries))
 	return errors.Join(f.failure, err)
 }
