@@ -22,4 +22,16 @@ The one full run after that took 481 s, with a peak of 755 MiB. Every answer was
 
 **Wrong guess.** Counting narrow rows for more was expected to shrink their saves. The batch's end decided that.
 
-**Left.** Each use has a bound, and those add up to about the memory. Nothing refuses work by the real heap, so a node whose every use is full at once has little room. The run at 4 GiB was not repeated.
+## One account
+
+Those bounds still added up to about twice what a node of 1 GiB has, and replaced rows, the log and connections were in no count.
+
+**Fix.** Each bound is now only a ceiling on what `memory.Node` has left. After each collection, the live heap that nobody has told of is counted as `other`. Each use keeps its order of refusals, by payer.
+Large new work must leave room for replaced rows, since no commit can be refused.
+
+**Rejected.** With one bound for all, slow readers could have shut out small queries. So small and live work may take that room and half of the margin too, and each use always has an eighth of its ceiling.
+Dropping the ceilings would have let one use take all that is free, and windows that do not grow are never taken back.
+
+**Cost.** A node whose heap is full refuses with `53000`, where it collected without a break or died. Such a node collects at least every 5 s. The tables give nothing back to clients. The run at 4 GiB was not repeated.
+
+**Test.** `TestAUseMayHoldWhatTheOthersLeave`, `TestMemoryThatNobodyToldOfCountsUntilItIsFreed`, `TestWhatTheRestOfTheNodeHoldsRefusesLargeUsersAndNoSmallOne`, `TestWhatTheRestOfTheNodeHoldsLeavesLessForOutput`.

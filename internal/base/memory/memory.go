@@ -1,6 +1,6 @@
 // Package memory is a node's one account of what it holds, and its queues for work that takes much.
 //
-// It counts and queues. Who is refused when memory is short is for each caller to say.
+// All uses draw on one limit: see Node.Bound. Within its bound, each use has a shortage fall on the payers who hold most.
 package memory
 
 import (
@@ -23,12 +23,13 @@ const (
 	Output   // what clients have yet to read
 	Streams  // the results that the node keeps for event streams
 	Working  // what unfinished jobs, copies and index builds have made
+	Other    // the rest of the live heap, such as replaced rows, the log and connections
 	uses
 )
 
 var useNames = [uses]string{
 	DiskCache: "disk_cache", Tables: "tables", Summaries: "summaries", Windows: "windows", Plans: "plans",
-	Requests: "requests", Output: "output", Streams: "streams", Working: "working",
+	Requests: "requests", Output: "output", Streams: "streams", Working: "working", Other: "other",
 }
 
 func (u Use) String() string { return useNames[u] }
@@ -54,23 +55,21 @@ func PayerOf[T comparable](who T) Payer {
 	return Payer(maphash.Comparable(payerSeed, who) | 1<<63)
 }
 
-// Node counts all that one node holds. Any goroutine may use it. The zero Node has no bounds.
+// Node counts all that one node holds. Any goroutine may use it. The zero Node has no limit.
 type Node struct {
 	ledgers [uses]ledger
 	lines   [4]line
+	limit   atomic.Pointer[Limit]
 }
 
 // ledger is the count of one use.
 type ledger struct {
-	used, bound atomic.Int64
+	used atomic.Int64
 
 	mu      sync.Mutex
 	byPayer map[Payer]int64
-	_       [32]byte // fills a cache line
+	_       [40]byte // fills a cache line
 }
-
-// SetBound bounds one use. Zero is no bound.
-func (n *Node) SetBound(use Use, bytes int64) { n.ledgers[use].bound.Store(bytes) }
 
 // Used is about what is held for a use.
 func (n *Node) Used(use Use) int64 { return n.ledgers[use].used.Load() }
@@ -90,16 +89,6 @@ func (n *Node) Add(use Use, payer Payer, bytes int64) {
 	if payer != 0 {
 		l.addFor(payer, bytes)
 	}
-}
-
-// TryAdd is Add, unless the use would pass its bound. Freeing always succeeds.
-func (n *Node) TryAdd(use Use, payer Payer, bytes int64) bool {
-	n.Add(use, payer, bytes)
-	if bound := n.ledgers[use].bound.Load(); bytes > 0 && bound > 0 && n.Used(use) > bound {
-		n.Add(use, payer, -bytes)
-		return false
-	}
-	return true
 }
 
 func (l *ledger) addFor(payer Payer, bytes int64) {

@@ -2,9 +2,11 @@ package memory
 
 import (
 	"errors"
+	"runtime"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 func TestAnAccountTellsOfLargeStepsAndOfItsEnd(t *testing.T) {
@@ -19,16 +21,42 @@ func TestAnAccountTellsOfLargeStepsAndOfItsEnd(t *testing.T) {
 	}
 }
 
-func TestGrowthStopsAtTheBoundOfItsUse(t *testing.T) {
+func TestAUseMayHoldWhatTheOthersLeave(t *testing.T) {
 	var n Node
-	n.SetBound(Output, 50_000)
-	if n.TryAdd(Output, 0, 60_000) || !n.TryAdd(Tables, 0, 90_000) || !n.TryAdd(Output, 0, 50_000) {
-		t.Error("the bound did not decide")
+	n.Add(Output, 0, 100)
+	for _, step := range []struct {
+		what string
+		do   func()
+		want int
+	}{
+		{"no limit", func() { n.Add(Tables, 0, 300) }, 800},
+		{"a large limit", func() { n.SetLimit(Limit{Bytes: 9000, Reserve: 200}) }, 800},
+		{"a small one", func() { n.SetLimit(Limit{Bytes: 1000, Reserve: 200}) }, 500},
+		{"the cache, outside the heap", func() { n.Add(DiskCache, 0, 900) }, 500},
+		{"less than the reserve", func() { n.Add(Other, 0, 150) }, 500},
+		{"more than the reserve", func() { n.Add(Other, 0, 150) }, 400},
+		{"another use that takes all", func() { n.Add(Windows, 0, 900) }, 101},
+		{"its end", func() { n.Add(Windows, 0, -900) }, 400},
+	} {
+		if step.do(); n.Bound(800, Output) != step.want {
+			t.Errorf("with %s the bound is %d, want %d", step.what, n.Bound(800, Output), step.want)
+		}
 	}
-	n.Add(Output, 0, 20_000)
-	if n.TryAdd(Output, 0, 1) || !n.TryAdd(Output, 0, -10_000) || n.Used(Output) != 60_000 {
-		t.Errorf("past its bound, the use came to %d bytes", n.Used(Output))
+	if n.SetLimit(Limit{Bytes: 1000, Reserve: 600, Overdraft: 50}); n.LastBound(800, Output) != 450 {
+		t.Errorf("the last bound is %d", n.LastBound(800, Output))
 	}
+}
+
+func TestMemoryThatNobodyToldOfCountsUntilItIsFreed(t *testing.T) {
+	const limit = 64 << 20
+	var n Node
+	n.SetLimit(Limit{Bytes: limit})
+	go n.FollowHeap(t.Context())
+	untold := make([]byte, limit)
+	runtime.GC()
+	testkit.Eventually(t, "the bound falls", func() bool { return n.Bound(limit, Windows) < limit/4 })
+	runtime.KeepAlive(untold)
+	testkit.Eventually(t, "it rises, though nothing makes garbage", func() bool { return n.Bound(limit, Windows) > limit/2 })
 }
 
 func giveUp(wait.Cause, <-chan struct{}) error { return errors.New("it would wait") }

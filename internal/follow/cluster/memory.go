@@ -32,12 +32,16 @@ func sharedMemory() int64 {
 
 func (c *Config) cacheBytes() int64 { return min(sharedMemory()/cacheShare, c.MaxTablesBytes) }
 
-// limitHeap keeps garbage from taking Go's heap past the node's memory. It leaves room for the image's cache, which is
+// limitHeap keeps garbage and clients from taking Go's heap past the node's memory. It leaves room for the image's cache, which is
 // outside the heap, and for about as much again that the cache's allocator holds.
 func (c *Config) limitHeap() {
-	const marginShare, minMarginBytes, maxMarginShare = 16, 192 << 20, 4
+	const marginShare, minMarginBytes, maxMarginShare, reserveShare = 16, 192 << 20, 4, 3
 	margin := min(max(MemoryLimit()/marginShare, minMarginBytes), MemoryLimit()/maxMarginShare)
-	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), MemoryLimit()-margin-2*c.cacheBytes()))
+	heap := MemoryLimit() - margin - 2*c.cacheBytes()
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), heap))
+	// No commit can be refused, so clients never get the room for replaced rows. That is less where the tables were given most.
+	reserve := min(sharedMemory()/pastShare, max(heap-c.MaxTablesBytes, 0)/reserveShare)
+	c.Memory.SetLimit(memory.Limit{Bytes: heap, Reserve: reserve, Overdraft: margin / 2})
 }
 
 // tableAccounts is one replica's part of the node's memory.

@@ -46,6 +46,8 @@ type Options struct {
 	Resume *Resume
 	// Congested, if set, reports whether the node has much unsent output. Then large results may start only within room bytes.
 	Congested func() (room int, congested bool)
+	// MakeRoom, if set, is asked about results that need more. It reports whether it has freed so many bytes.
+	MakeRoom func(bytes int) bool
 }
 
 // Resume is where a client stopped. Each of its subscriptions gets every step after Position, or

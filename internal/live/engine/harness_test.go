@@ -24,10 +24,10 @@ import (
 const patience = time.Minute
 
 type harness struct {
-	t                 testing.TB
-	db                *sqltest.DB
-	engine            *Engine
-	behind, congested atomic.Bool
+	t                            testing.TB
+	db                           *sqltest.DB
+	engine                       *Engine
+	behind, congested, makesRoom atomic.Bool
 	// provenFrom is the first position that is known to be fresh.
 	provenFrom atomic.Uint64
 	// provenAt, if set, is when the last heartbeat began.
@@ -134,7 +134,10 @@ func (c *client) open(resume *delivery.Resume) {
 	s := c.sink
 	c.mu.Unlock()
 	var err error
-	if c.session, err = c.h.engine.Open(c.who, delivery.Options{Merge: c.merge, Resume: resume, Congested: func() (int, bool) { return 0, c.h.congested.Load() }}, s); err != nil {
+	if c.session, err = c.h.engine.Open(c.who, delivery.Options{
+		Merge: c.merge, Resume: resume, Congested: func() (int, bool) { return 0, c.h.congested.Load() },
+		MakeRoom: func(int) bool { return c.h.makesRoom.Load() },
+	}, s); err != nil {
 		c.h.t.Fatal(err)
 	}
 }

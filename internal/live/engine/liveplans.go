@@ -41,10 +41,11 @@ func (s *session) payer() payer {
 	return payer{subject: s.who.Subject}
 }
 
-// hasRoomFor reports whether a subscription may start to hold its plan. A bound of zero is none.
-func (l *livePlans) hasRoomFor(sub *subscription, bound int) bool {
+// hasRoomFor reports whether a subscription may start to hold its plan. A ceiling of zero is none.
+func (l *livePlans) hasRoomFor(sub *subscription, ceiling int) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	bound := l.memory.LastBound(ceiling, memory.Plans)
 	if bound == 0 || sub.planned.holders > 0 {
 		return true
 	}

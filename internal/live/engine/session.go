@@ -42,6 +42,7 @@ type session struct {
 	waiting       []waiter
 	awaited       []lsn.Position
 	congested     func() (room int, congested bool)
+	makeRoom      func(bytes int) bool
 	// guestCost is what a visitor has cost its scope, and leaving is set once it is due to move for that.
 	guestCost expense
 	leaving   bool

@@ -39,18 +39,21 @@ func (s *session) mustNotStart(subscriptions ...*subscription) bool {
 	if !congested {
 		return false
 	}
-	room = max(room, smallResultBytes)
+	bytes := 0
 	for _, sub := range subscriptions {
-		if sub.parked() {
-			continue
+		if !sub.parked() {
+			result := sub.result()
+			bytes += result.HeadingBytes() + result.Measure(queuedBytes, max(room, maxMadeRoomBytes)-bytes)
 		}
-		result := sub.result()
-		if room -= result.HeadingBytes() + result.Measure(queuedBytes, room); room < 0 {
+		if bytes > max(room, maxMadeRoomBytes) {
 			return true
 		}
 	}
-	return false
+	return bytes > max(room, smallResultBytes) && (s.makeRoom == nil || !s.makeRoom(bytes))
 }
+
+// maxMadeRoomBytes is the size of the largest results that others must give way to.
+const maxMadeRoomBytes = 8 << 20
 
 // queuedBytes is the larger of a row's two forms, since it waits in one and then in the other.
 func queuedBytes(row value.Row, output []int) int { return max(len(row), row.TextSize(output)) }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -15,4 +16,6 @@ func TestACongestedNodeStartsOnlySmallResults(t *testing.T) {
 	c.want(c.subscribe(myNotes), "initial 1")
 	refreshing.session.Reidentify(user(3))
 	h.eventually("the client that is due a large reset is sent away", refreshing.refused)
+	h.makesRoom.Store(true)
+	c.want(c.subscribe(large), "initial "+strings.Repeat("x", 200000))
 }

@@ -47,7 +47,7 @@ func (p *Pass) leave() {
 
 // spareGarbage keeps the rows of refused work from doubling a crowded node's heap.
 func (t *ticket) spareGarbage(config *Config) {
-	bound, working := int64(config.NodeBytes), config.Memory.Used(memory.Working)
+	bound, working := int64(config.bound()), config.Memory.Used(memory.Working)
 	if t.endFrugality == nil && bound > 0 && working > bound/crowdedShare && working+config.Memory.Used(memory.Windows) > bound {
 		t.endFrugality = frugal.Begin()
 	}
@@ -78,7 +78,7 @@ func (t *ticket) proceed(job *Job) error {
 	}
 	if t.work == nil {
 		config := t.set.config
-		queue := memory.Queue{Starts: job.Kind.IsNew(), Visitors: t.set.User == "", RoomBytes: (config.NodeBytes + workShare - 1) / workShare}
+		queue := memory.Queue{Starts: job.Kind.IsNew(), Visitors: t.set.User == "", RoomBytes: (config.bound() + workShare - 1) / workShare}
 		t.work = new(config.Memory.Begin(queue, memory.PayerOf(t.set.User)))
 	}
 	if t.work.Grow(t.made, job.Worker.Wait) != nil {

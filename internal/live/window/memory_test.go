@@ -114,6 +114,24 @@ func TestAFullNodeRefusesLargeUsersFirstAndEndsNoSmallOne(t *testing.T) {
 	h.open(user(1), growing)
 }
 
+func TestWhatTheRestOfTheNodeHoldsRefusesLargeUsersAndNoSmallOne(t *testing.T) {
+	h := newBoard(t, 1000)
+	h.commit(`INSERT INTO members SELECT generate_series(3, 20), 1`)
+	h.config.NodeBytes = 4 << 20
+	h.config.Memory.SetLimit(memory.Limit{Bytes: 8 << 20})
+	h.config.Memory.Add(memory.Output, 0, 8<<20)
+	refused := 1
+	for ; h.try(user(refused), sqlgen.Query{SQL: growing}).err == nil; refused++ {
+		if bytes := h.config.Memory.Used(memory.Windows); bytes > 600<<10 || refused == 20 {
+			t.Fatalf("a full node gave %d users %d bytes", refused, bytes)
+		}
+	}
+	h.open(user(refused), `SELECT id FROM jobs WHERE id = 1`)
+	h.config.Memory.Add(memory.Output, 0, -8<<20)
+	h.open(user(refused), growing)
+	h.closeAll()
+}
+
 func TestLargeStartsDoNotAllRunAtOnce(t *testing.T) {
 	h := newBoard(t, 300)
 	h.config.HeldBytes, h.config.NodeBytes = 4<<20, 16<<20

@@ -33,7 +33,7 @@ type Limits struct {
 	ExaminedRows int
 	// HeldBytes bounds the rows that the Set's windows use together, and those that one commit makes.
 	HeldBytes int
-	// NodeBytes bounds what all sets of a Config hold. Past it, work is refused for now. Zero is no bound.
+	// NodeBytes bounds what all sets of a Config hold. Past it, or once Memory is full, work is refused for now. Zero is no bound.
 	NodeBytes int
 	// Time bounds the work of opening a window, or of applying one commit. Zero is no bound.
 	Time time.Duration

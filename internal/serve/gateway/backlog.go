@@ -9,10 +9,16 @@ func (c *connection) Backlog() int { return int(c.socket.backlog.Load() + c.spoo
 
 // congested is delivery.Options.Congested. Until half of the node's backlog is taken, a step of any size may start.
 func (c *connection) congested() (room int, congested bool) {
-	if output := c.gateway.outputMemory; output.used() <= output.bound/2 {
+	if output := c.gateway.outputMemory; output.used() <= output.bound()/2 {
 		return 0, false
 	}
 	return c.socket.memory.spare(NewWork) * heldPerFree / (heldPerFree + 1), true
+}
+
+// giveWay ends the connection, and drops its unsent output at once.
+func (c *connection) giveWay() {
+	c.end(errSlow)
+	c.socket.reset()
 }
 
 func (c *connection) tooFarBehind() bool {

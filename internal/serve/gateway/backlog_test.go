@@ -11,6 +11,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/live/delivery"
@@ -78,6 +79,45 @@ func TestSlowReadersLeaveRoomForAnothersResult(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestTheSlowVisitorWhoHoldsMostGivesWayToOneWhoAsksForLess(t *testing.T) {
+	t.Parallel()
+	const rowBytes, mostRows = 64 << 10, 384
+	n, token := gt.Start(t, withLimits(gateway.Limits{Stall: untimed, NodeBacklogBytes: 64 << 20})), hogs(t)["visitors"]
+	var sessions []*gt.Session
+	for _, rows := range []int{mostRows - 64, mostRows, 0} {
+		p, session := signIn(t, n, token)
+		p.subscribe(1, "q")
+		gt.Expect[delivery.Subscription](session)
+		result := gt.Result(strings.Repeat("x", rowBytes))
+		result.Rows = slices.Repeat(result.Rows, rows)
+		session.Send(delivery.Step{Position: 1, Resets: []delivery.Reset{{ID: 1, Result: *result}}})
+		sessions = append(sessions, session)
+	}
+	makeRoom := sessions[2].Options.MakeRoom
+	testkit.Eventually(t, "the largest gives way", func() bool { return makeRoom((mostRows - 16) * rowBytes / 2) })
+	if makeRoom((mostRows-16)*rowBytes/2) || sessions[0].Options.MakeRoom(1) {
+		t.Error("one gave way twice, or to a result of over half its size, or to itself")
+	}
+	testkit.Eventually(t, "its output is freed", func() bool { _, congested := sessions[2].Options.Congested(); return !congested })
+	if ended := n.Metric("fanlight_connections_closed_total", "slow"); ended != 1 {
+		t.Errorf("%v connections were ended", ended)
+	}
+}
+
+func TestWhatTheRestOfTheNodeHoldsLeavesLessForOutput(t *testing.T) {
+	t.Parallel()
+	var account memory.Node
+	account.SetLimit(memory.Limit{Bytes: 512 << 20})
+	n := gt.Start(t, withLimits(gateway.Limits{Stall: untimed, NodeBacklogBytes: 128 << 20}), func(c *gateway.Config) { c.Memory = &account })
+	_, session := signIn(t, n, gt.Token(t, "ann"))
+	if session.Send(gt.Prepend(1, strings.Repeat("x", 24<<20), 1)); isCongested(session) {
+		t.Error("a node with room is congested")
+	}
+	if account.Add(memory.Windows, 0, 500<<20); !isCongested(session) {
+		t.Error("a full node is not congested")
 	}
 }
 

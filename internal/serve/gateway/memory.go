@@ -57,17 +57,19 @@ func (c *connection) payAs(user string) {
 
 // Budget is one use of the node's memory by many accounts. Each may have free bytes that do not count.
 type Budget struct {
-	node        *memory.Node
-	use         memory.Use
-	bound, free int
-	byVisitors  atomic.Int64
+	node          *memory.Node
+	use           memory.Use
+	ceiling, free int
+	byVisitors    atomic.Int64
+	large         largeHolders
 }
 
-// NewBudget also sets the use's bound.
-func NewBudget(node *memory.Node, use memory.Use, bound, free int) *Budget {
-	node.SetBound(use, int64(max(bound, 1)))
-	return &Budget{node: node, use: use, bound: bound, free: free}
+// NewBudget makes one that has what the rest of the node leaves, up to a ceiling.
+func NewBudget(node *memory.Node, use memory.Use, ceiling, free int) *Budget {
+	return &Budget{node: node, use: use, ceiling: ceiling, free: free}
 }
+
+func (b *Budget) bound() int { return b.node.Bound(b.ceiling, b.use) }
 
 func (b *Budget) used() int { return int(b.node.Used(b.use)) }
 
@@ -88,14 +90,16 @@ func (b *Budget) spare(payer Payer, work Work) int {
 		leave += (int(b.byVisitors.Load()) - held) / othersHeldPerFree
 	}
 	if work == LiveWork {
-		leave /= liveFavour
+		return b.node.LastBound(b.ceiling, b.use) - b.used() - leave/liveFavour
 	}
-	return b.bound - b.used() - leave
+	return b.bound() - b.used() - leave
 }
 
 // Account is one holder's part of a budget. It must end at zero.
 type Account struct {
 	budget *Budget
+	// giveWay, if set, frees all that it holds.
+	giveWay func()
 
 	mu    sync.Mutex
 	payer Payer
@@ -148,6 +152,9 @@ func (a *Account) moveTo(payer Payer) {
 // set needs mu.
 func (a *Account) set(bytes int) (growth int) {
 	growth = max(bytes-a.budget.free, 0) - max(a.held-a.budget.free, 0)
+	if a.giveWay != nil && a.payer.visitor && max(a.held, bytes) > smallBacklogBytes {
+		a.budget.large.note(a, bytes)
+	}
 	a.held = bytes
 	a.budget.add(a.payer, growth)
 	return growth

@@ -94,7 +94,7 @@ func (c *connection) signIn(ctx context.Context) error {
 	c.mu.Lock()
 	c.acceptTokens(1)
 	c.mu.Unlock()
-	options := delivery.Options{Merge: hello.Merge, Congested: c.congested}
+	options := delivery.Options{Merge: hello.Merge, Congested: c.congested, MakeRoom: c.socket.memory.makeRoom}
 	if hello.History != 0 {
 		if options.Resume, err = c.readResume(&hello); err != nil {
 			return err

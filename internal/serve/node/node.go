@@ -128,6 +128,7 @@ func Run(ctx context.Context, config Config) error {
 	close(n.started)
 
 	go n.recorder.Run(running)
+	go n.memory.FollowHeap(running)
 	group.Go(n.member.Wait)
 	group.Go(func() error {
 		defer leave()
