@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { differs } from "../src/differs.js";
+import { Conversions, differs } from "../src/differs.js";
 import type { Maker } from "../src/drizzle.js";
 
 function makerOf(make: () => unknown): Maker {
@@ -39,4 +39,13 @@ test("a value that cannot be gone through counts as different", () => {
   const deep = () => JSON.parse("[".repeat(20_000) + "]".repeat(20_000));
   assert.ok(changes(lazy, lazy));
   assert.ok(changes(deep, deep));
+});
+
+test("known bug known-66: a loop of renders that take 5 ms each is not ended", (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const opaque = () => makerOf(() => () => {});
+  const conversions = new Conversions(opaque());
+  for (; now < 5000; now += 5) conversions.consider([[]], opaque());
+  assert.doesNotThrow(() => conversions.maker!.shaper([]), "it no longer shows: take it out of the known issues");
 });

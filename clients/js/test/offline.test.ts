@@ -371,6 +371,20 @@ test("rows that were saved with no era are erased", async (t) => {
   assert.deepEqual([shown((await launch()).list), has("boiler")], ["loading", false]);
 });
 
+test("rows are not shown once a later save has begun, though that was cut short", async (t) => {
+  const { launch, connect, pass, tab } = await device(t);
+  const store = tab();
+  const { client } = await launch(ann, {
+    ...store,
+    setItem: (key, value) => key.includes("/rows/") || store.setItem(key, value),
+  });
+  const node = await connect();
+  node.step(reset(node.ids[0]!));
+  client.close();
+  await pass(10);
+  assert.equal(shown((await launch()).list), "loading");
+});
+
 test("closed queries give way to open ones that meet a limit", async (t) => {
   const { launch, connect, pass } = await device(t);
   const { client } = await launch();

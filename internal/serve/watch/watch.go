@@ -5,13 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fanlight/fanlight/client"
 )
 
 const (
-	// connectLimit is how long to keep trying when no node has ever answered. The URLs are probably wrong.
+	// connectLimit is how long to keep trying when every node has failed, and none has ever answered. The URLs are probably wrong.
 	connectLimit = 5 * time.Second
 
 	codeCannotConnect = "08001"
@@ -62,6 +63,8 @@ type watcher struct {
 	view    View
 	started time.Time
 	stop    context.CancelCauseFunc
+	// hopeful are the URLs at which no attempt has failed.
+	hopeful []string
 
 	answered    bool // some node has said something
 	stale       bool // the client says so
@@ -77,7 +80,7 @@ type watcher struct {
 func Run(ctx context.Context, config client.Config, query client.Query, view View) error {
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	w := &watcher{view: view, started: time.Now(), stop: stop}
+	w := &watcher{view: view, started: time.Now(), stop: stop, hopeful: slices.Clone(config.URLs)}
 	config.OnEvent = w.handle
 	if _, ok := view.(RemoteView); ok {
 		w.remote, config.OnFresh = &remote{}, w.renew
@@ -118,7 +121,8 @@ func (w *watcher) handle(e *client.Event) {
 			w.mark(e.Position, w.stale)
 		}
 	case client.EventDisconnected:
-		if !w.answered && time.Since(w.started) > connectLimit {
+		w.hopeful = slices.DeleteFunc(w.hopeful, func(url string) bool { return url == e.URL })
+		if !w.answered && len(w.hopeful) == 0 && time.Since(w.started) > connectLimit {
 			w.fail(&client.Error{Code: codeCannotConnect, Message: fmt.Sprintf("cannot connect to %s: %v", e.URL, e.Err)})
 		}
 	case client.EventFailed:

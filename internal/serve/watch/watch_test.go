@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"io"
 	"net"
 	"strings"
 	"testing"
@@ -79,25 +80,38 @@ func TestJSONLines(t *testing.T) {
 func TestErrorsBeforeAnyResult(t *testing.T) {
 	t.Parallel()
 	n := gt.Start(t)
-	hangsUp, err := net.Listen("tcp", "127.0.0.1:0")
-	gt.Check(t, err)
-	t.Cleanup(func() { hangsUp.Close() })
-	go func() {
-		for conn, err := hangsUp.Accept(); err == nil; conn, err = hangsUp.Accept() {
-			conn.Close()
-		}
-	}()
 	for name, test := range map[string]struct{ url, token, code string }{
 		"bad token":   {n.URL, "x", "28000"},
 		"empty token": {n.URL, "", "28000"},
 		"bad URL":     {"http://" + n.Address, "x", "08001"},
-		"no node":     {"ws://" + hangsUp.Addr().String(), "x", "08001"},
+		"no node":     {serve(t, func(net.Conn) {}), "x", "08001"},
 	} {
 		out, done := start(t.Context(), test.url, test.token)
 		if line := gt.Receive(t, out); !strings.HasPrefix(line, `{"event":"error","code":"`+test.code) || gt.Receive(t, done) == nil {
 			t.Errorf("%s: got %s", name, line)
 		}
 	}
+}
+
+// serve gives the URL of a server that hangs up once handle returns.
+func serve(t *testing.T, handle func(net.Conn)) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	gt.Check(t, err)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go func() { handle(conn); conn.Close() }()
+		}
+	}()
+	return "ws://" + listener.Addr().String()
+}
+
+func TestASlowNodeIsAwaitedBesideADeadOne(t *testing.T) {
+	t.Parallel()
+	urls := []string{serve(t, func(net.Conn) {}), serve(t, func(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) })}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*connectLimit)
+	defer cancel()
+	gt.Check(t, Run(ctx, client.Config{URLs: urls, Token: "x"}, client.Query{SQL: "q"}, NewJSON(io.Discard)))
 }
 
 func TestInterruptIsNoError(t *testing.T) {

@@ -47,10 +47,24 @@ function withCopy<T>(key: string, act: (copies: Storage) => T): T | undefined {
   }
 }
 
+/** Chromium fetches a value of over 64 KiB from the page after the commit, when the page may be gone. */
+const partLength = 30_000;
+
+/** A value starts at its key, and goes on at that key with a space and an offset. */
+const partsOf = (key: string) => IDBKeyRange.bound(key, `${key}!`, false, true);
+
+function putParts(table: IDBObjectStore, key: string, value: string): IDBRequest {
+  table.delete(partsOf(key));
+  for (let at = partLength; at < value.length; at += partLength) {
+    table.put(value.slice(at, at + partLength), `${key} ${String(at).padStart(10, "0")}`);
+  }
+  return table.put(value.slice(0, partLength), key);
+}
+
 export const indexedDBStore: Store = {
   peek: (key) => withCopy(key, (copies) => copies.getItem(key)),
   async getItem(key) {
-    const value = await transact<string | undefined>("readonly", (table) => table.get(key));
+    const value = (await transact<string[]>("readonly", (table) => table.getAll(partsOf(key)))).join("");
     // A copy that differs may be the newer of the two, so it goes and is not replaced.
     withCopy(key, (copies) =>
       value && (copies.getItem(key) ?? value) === value ? copies.setItem(key, value) : copies.removeItem(key),
@@ -59,7 +73,7 @@ export const indexedDBStore: Store = {
   },
   setItem(key, value) {
     withCopy(key, (copies) => copies.removeItem(key));
-    return transact("readwrite", (table) => table.put(value, key));
+    return transact("readwrite", (table) => putParts(table, key, value));
   },
   setIfMissing: (key, value) =>
     transact("readwrite", (table) => {
@@ -67,6 +81,7 @@ export const indexedDBStore: Store = {
       request.onsuccess = () => request.result ?? table.put(value, key);
       return request;
     }),
-  removeItem: (key) => transact("readwrite", (table) => table.delete(key)),
-  getAllKeys: () => transact("readonly", (table) => table.getAllKeys()),
+  removeItem: (key) => transact("readwrite", (table) => table.delete(partsOf(key))),
+  getAllKeys: async () =>
+    (await transact<string[]>("readonly", (table) => table.getAllKeys())).map((key) => key.split(" ")[0]!),
 };

@@ -46,6 +46,9 @@ const parsePlace = ([history, position, commitMicros]: [string, string, number])
   commitMicros,
 });
 
+const isAsLate = (claims: Claims, place: Place, other: Place) =>
+  mayShow({ ...place, claims }, claims, { ...other, claims });
+
 /**
  * One client's way to a store, which has three kinds of entry:
  *
@@ -94,9 +97,11 @@ export class Shelf {
       if (saved.format !== format || saved.era !== this.#era) return undefined;
       this.#checksum = Number.parseInt(entry, 10);
       this.#used.add(owner);
+      const place = parsePlace(later?.checksum === this.#checksum ? later.place : saved.place);
+      if (later && !isAsLate(claims, place, parsePlace(later.place))) return undefined; // A later save was cut short.
       return {
         claims,
-        place: parsePlace(later?.checksum === this.#checksum ? later.place : saved.place),
+        place,
         results: saved.results.map((result: SavedResult) => ({ ...result, cursor: Uint8Array.from(result.cursor) })),
       };
     });
@@ -118,8 +123,8 @@ export class Shelf {
       const text = `{"era":${JSON.stringify(this.#era)},${fields}}`;
       this.#checksum = checksum(text);
       await Promise.all([
-        this.store.setItem(`${this.#prefix}rows/${owner}`, `${this.#checksum} ${text}`),
         this.#setPlace(claims, place),
+        this.store.setItem(`${this.#prefix}rows/${owner}`, `${this.#checksum} ${text}`),
       ]);
     };
     const atOnce = news && this.#era && this.store.peek?.(`${this.#prefix}era`) === this.#era ? put() : undefined;
@@ -169,7 +174,7 @@ export class Shelf {
   async #isOvertaken(claims: Claims, place: Place): Promise<boolean> {
     const saved = await this.#getPlace(ownerOf(claims));
     if (saved?.checksum === this.#checksum) return false;
-    return !saved || !mayShow({ ...place, claims }, claims, { ...parsePlace(saved.place), claims });
+    return !saved || !isAsLate(claims, place, parsePlace(saved.place));
   }
 
   #inTurn<T>(work: () => Promise<T>): Promise<T> {

@@ -1,0 +1,15 @@
+# A large last save before a reload was lost
+
+**Found by** a tester (a model) of the clients.
+
+**How it showed.** With 118 kB of rows, a revoked row came back after four of eight reloads in Chromium.
+
+**Cause.** It began with values of over 64 KiB, which Chromium is thought to fetch from the page after the commit.
+
+**Fix.** IndexedDB gets a value in smaller parts, in one transaction. In any store the small entry for the position is written first, and rows from before it are not loaded.
+
+**Cost.** After a save that is cut short, nothing opens offline.
+
+**Wrong turns.** Keys that are arrays would have made an earlier client's sign-out throw. It takes these parts for other users' rows, and erases them.
+
+**Test.** "rows are not shown once a later save has begun…" in `clients/js/test/offline.test.ts`. `TestAnAppOpensOfflineAndCatchesUpPastTheHistory` reads parts in a browser. The race itself was tried only by the tester's script.
