@@ -515,15 +515,20 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [clients-late-token-resets-worker](bug-clients-late-token-resets-worker.md): A late token made a worker miss transactions
 - [clients-mapwith-keeps-old-values](bug-clients-mapwith-keeps-old-values.md): An inline `mapWith` that read a store kept its old values
 - [clients-migration-forgets-closed-queries](bug-clients-migration-forgets-closed-queries.md): A migration took closed queries out of the store for good
+- [clients-old-preload-hides-later-rows](bug-clients-old-preload-hides-later-rows.md): A hook without an answer kept an old preload on show for the others
 - [clients-old-tab-restores-revoked-row](bug-clients-old-tab-restores-revoked-row.md): A disconnected tab that closed a query brought a revoked row back
 - [clients-orm-parameter-differs-from-pg](bug-clients-orm-parameter-differs-from-pg.md): Some parameters found other rows than under `pg`
 - [clients-own-limit-erases-offline-screens](bug-clients-own-limit-erases-offline-screens.md): A recursion that went too deep erased all closed queries
 - [clients-patch-hits-other-query](bug-clients-patch-hits-other-query.md): A patch reached a select that it did not name
 - [clients-plain-refresh-drops-patches](bug-clients-plain-refresh-drops-patches.md): A plain refresh dropped all patches
+- [clients-released-clients-rows-outlast-giving-up](bug-clients-released-clients-rows-outlast-giving-up.md): An earlier client's rows outlasted a refused token
+- [clients-reload-loses-large-save](bug-clients-reload-loses-large-save.md): A large last save before a reload was lost
 - [clients-respaced-named-query-resets](bug-clients-respaced-named-query-resets.md): A new line break in a named query made a worker miss transactions
 - [clients-scrolled-list-does-not-open-offline](bug-clients-scrolled-list-does-not-open-offline.md): A list that was scrolled far did not open offline
+- [clients-tenant-round-trip-erases-screens](bug-clients-tenant-round-trip-erases-screens.md): A visit to another tenant erased the first one's closed queries
 - [clients-typed-json-parameter-finds-other-rows](bug-clients-typed-json-parameter-finds-other-rows.md): A generated function took an array for JSON, and found other rows
 - [clients-withdrawn-key-locks-clients-out](bug-clients-withdrawn-key-locks-clients-out.md): After a key was withdrawn, its users never asked for new tokens
+- [clients-write-reported-lost-too-soon](bug-clients-write-reported-lost-too-soon.md): A write to a new primary could be reported as lost
 - [design-function-column-shows-in-error](bug-design-function-column-shows-in-error.md): An error revealed what a definer's result masks
 - [design-generated-column-shows-in-error](bug-design-generated-column-shows-in-error.md): An error revealed the column behind a generated one
 - [disk-batched-load-passes-memory](bug-disk-batched-load-passes-memory.md): A load in small transactions ended the node
@@ -695,3 +700,4 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [suite-dropped-table](bug-suite-dropped-table.md): A test looked for four digits that can occur by chance
 - [suite-restore-hang](bug-suite-restore-hang.md): A test of restores hung once
 - [suite-snapshot-race](bug-suite-snapshot-race.md): The race detector caught connections that part writing to one snapshot
+- [watch-gives-up-beside-dead-node](bug-watch-gives-up-beside-dead-node.md): `watch` gave up on a slow node because another was dead

@@ -12,4 +12,4 @@
 
 **Wrong turns.** Keys that are arrays would have made an earlier client's sign-out throw. It takes these parts for other users' rows, and erases them.
 
-**Test.** "rows are not shown once a later save has begun…" in `clients/js/test/offline.test.ts`. `TestAnAppOpensOfflineAndCatchesUpPastTheHistory` reads parts in a browser. The race itself was tried only by the tester's script.
+**Test.** "rows are not shown once a later save has begun…" in `clients/js/test/offline.test.ts`. `TestAnAppOpensOfflineAndCatchesUpPastTheHistory` reads parts in a browser. The race itself was tried only by the tester's script. Two runs had no old row in eight reloads. A third timed out, as it would if a save were cut short and nothing opened.

@@ -28,9 +28,7 @@
 - One `VACUUM FULL` of a table, and one empty partition, each caused a copy under the recorder. About 150 tries did not repeat the first.
 - Error `53200` in PostgreSQL's sender, or dropping the empty second publication before PostgreSQL 18, may start a new history.
 - Damage to a node's log before its checkpoint may discard a usable copy. A clash of keys on disk retries a huge commit in memory.
-- In the TypeScript client: a `jsonb` parameter `[]` may go as `{}`, the `sql` tag may drop the backslash of `\d`, a worker that gets `53000` may start afresh, and a saved error failed a new subscription once.
-  Its `08007` lacks the Go client's check for a heartbeat of the new history.
-- `fanlight types` gave a multidimensional array a flat type. `watch` may give up before it tries a live URL.
+- In the TypeScript client, a worker that gets `53000` may start afresh, and a saved error failed a new subscription once.
 
 ## Work that is only in the history
 

@@ -258,9 +258,11 @@ export class Client {
   private settle(): void {
     if (this.waiters.size === 0) return;
     const { results } = this;
-    const { freshness, sawHistoryEnd } = results;
+    const { freshness, leftHistory } = results;
+    // The new history may be the one that took the write, so it takes a heartbeat of that.
+    const mayHaveLost = leftHistory && freshness.covers(leftHistory);
     for (const { position, called, settle } of this.waiters) {
-      if (sawHistoryEnd && position > results.place.position && freshness.covers(called)) settle(lostWriteError());
+      if (mayHaveLost && position > results.place.position && freshness.covers(called)) settle(lostWriteError());
     }
     const passed = [...this.waiters].filter(({ position }) => results.reached(position));
     const reached = passed.filter(({ called }) => freshness.covers(called));

@@ -10,8 +10,12 @@ import { compile, type Query, type RowOf } from "./query.js";
 import { type KeepOptions, useClient, useLiveQuery } from "./react.js";
 import type { Preloaded } from "./server.js";
 import type { Result } from "./subscription.js";
+import { clearTimer, setTimer } from "./time.js";
 
 export type { Preloaded };
+
+/** How long a hook that has live rows shows the preloaded ones, for the sake of the other hooks. */
+const waitForOthersMs = 2000;
 
 /** Takes the hooks of one preload to their live rows together, and for good. */
 class Handover {
@@ -23,13 +27,15 @@ class Handover {
 
   readonly watch = (changed: () => void) => this.#listeners.add(changed);
 
-  /** Returns a function that takes the hook out again. */
-  join(client: Client, answered: boolean): () => void {
+  /** A hook with an answer waits at most `waitMs` for the others. Returns a function that takes it out again. */
+  join(client: Client, answered: boolean, waitMs: number): () => void {
     const hook = { answered };
+    const limit = answered ? setTimer(this.#finish, waitMs) : undefined;
     this.client ??= client;
     this.#hooks.add(hook);
     this.#judge();
     return () => {
+      clearTimer(limit);
       this.#hooks.delete(hook);
       this.#judge();
     };
@@ -38,11 +44,14 @@ class Handover {
   /** It waits for the other effects of the render. */
   #judge(): void {
     void Promise.resolve().then(() => {
-      if (this.done || this.#hooks.size === 0 || [...this.#hooks].some(({ answered }) => !answered)) return;
-      this.done = true;
-      this.#listeners.emit();
+      if (this.#hooks.size > 0 && [...this.#hooks].every(({ answered }) => answered)) this.#finish();
     });
   }
+
+  readonly #finish = (): void => {
+    this.done = true;
+    this.#listeners.emit();
+  };
 }
 
 const handovers = new WeakMap<Preloaded, Handover>();
@@ -107,6 +116,7 @@ export function usePreloadedQuery<Q extends Query>(
   const key = over ? "" : compile(query, client.results.options, true).key;
   // biome-ignore lint/correctness/useExhaustiveDependencies: the key stands for the query
   const early = useMemo(() => (key ? preloadedResult(query, preloaded, client) : undefined), [key, preloaded, client]);
-  useEffect(() => handover.join(client, answered), [handover, client, answered]);
+  const waitMs = live.state === "stale" ? 0 : waitForOthersMs;
+  useEffect(() => handover.join(client, answered, waitMs), [handover, client, answered, waitMs]);
   return (early && live.state !== "error" ? early : live) as Result<RowOf<Q>>;
 }

@@ -11,6 +11,7 @@ import type { RowOptions } from "./query.js";
 import { type Item, nowhere, type Place, type Progress, type Step } from "./records.js";
 import * as requests from "./requests.js";
 import { type Change, type LiveQuery, loading, type Registry, type Result } from "./subscription.js";
+import { type Moment, now } from "./time.js";
 
 /** How long attempts may fail before loading results say why. A failover takes less, and should not show. */
 const explainAfterMs = 3000;
@@ -26,8 +27,8 @@ export class Results implements Registry {
   private owner: Claims = "";
   /** The last in which a node has served the client. That of restored rows may have ended long ago. */
   servedHistory = 0n;
-  /** Set once the client has gone from one history to another. */
-  sawHistoryEnd = false;
+  /** When the client last went from one history to another. */
+  leftHistory: Moment | undefined;
   readonly pacer = new Pacer((request) => this.send(request));
   pending: Result<never> = loading;
   readonly freshness = new Freshness(
@@ -94,7 +95,7 @@ export class Results implements Registry {
     this.byID.delete(subscription.id);
     subscription.id = ++this.lastID;
     this.byID.set(subscription.id, subscription);
-    const after = this.sawHistoryEnd ? 0n : subscription.after;
+    const after = this.leftHistory ? 0n : subscription.after;
     this.pacer.open(subscription.id, requests.subscribe(subscription.id, subscription.query, after));
   }
 
@@ -195,7 +196,7 @@ export class Results implements Registry {
 
   /** The new history may never reach an `after`. A subscribe holds every commit before it all the same. */
   private leaveHistory(): void {
-    this.sawHistoryEnd = true;
+    this.leftHistory = now();
     for (const subscription of this.all.filter(({ after }) => after > this.place.position)) {
       this.remove(subscription);
       subscription.restart();

@@ -56,7 +56,12 @@ export const end =
   (out) =>
     out.byte(3).uint(id).string(code).string(message).uint(retryAfterMs);
 
-const progress = (out: Writer) => out.byte(2).uint(0).int(0).uint(Math.ceil(performance.now()));
+const progress = (out: Writer, lagMs = 0) =>
+  out
+    .byte(2)
+    .uint(0)
+    .int(0)
+    .uint(Math.ceil(performance.now()) - lagMs);
 
 /** The node's end of one connection. Its clock is the test's monotonic one. */
 export class FakeSocket {
@@ -64,6 +69,8 @@ export class FakeSocket {
   onmessage = (_: { data: ArrayBuffer }) => {};
   onclose = () => {};
   closed = false;
+  /** How old the heartbeat is that a step's progress reports. */
+  lagMs = 0;
   readonly requests: string[] = [];
   /** The ids of the resumes and subscribes so far. */
   readonly ids: number[] = [];
@@ -130,7 +137,7 @@ export class FakeSocket {
       this.restored = false;
       out.byte(1).byte(0).uint(1).int(0);
       for (const item of items) item(out);
-      progress(out.byte(0));
+      progress(out.byte(0), this.lagMs);
     });
   }
 

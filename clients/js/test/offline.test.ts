@@ -385,6 +385,30 @@ test("rows are not shown once a later save has begun, though that was cut short"
   assert.equal(shown((await launch()).list), "loading");
 });
 
+test("a tenant's closed queries outlast a visit to another", async (t) => {
+  const { launch, connect, pass } = await device(t);
+  const { client } = await launch();
+  const node = await connect();
+  for (const token of [tokenOf("ann", { tenant: "globex" }), ann]) {
+    node.step();
+    client.setToken(token);
+    await pass(10);
+    node.acceptToken();
+    node.step(reset(node.ids[0]!));
+  }
+  node.step(reset(node.ids.at(-1)!, ["1", "fence"]));
+  assert.equal(shown(client.subscribe(notes)), "live fence");
+});
+
+test("a client that gives up erases rows whose user was not saved", async (t) => {
+  const { launch, connect, pass, disk, has } = await device(t);
+  for (const [key, value] of disk) disk.set(key, value.replace(/"user":"\w+",/, ""));
+  await launch(tokenOf("ann", { tenant: "globex" }));
+  (await connect()).refuse("28000");
+  await pass(10);
+  assert.ok(!has("boiler"));
+});
+
 test("closed queries give way to open ones that meet a limit", async (t) => {
   const { launch, connect, pass } = await device(t);
   const { client } = await launch();

@@ -84,6 +84,25 @@ test("a row that one edit takes and another brings stays the same object", async
   assert.deepEqual([list.result.rows[0]!.title, list.result.rows[1] === row], ["b", true]);
 });
 
+test("a write is not lost only because a new history has yet to catch up", async (t) => {
+  const world = fakeWorld(t);
+  const client = world.client();
+  let outcome = "waiting";
+  client.waitFor("0/3").then(
+    () => (outcome = "reached"),
+    (error) => (outcome = error.code),
+  );
+  const node = await world.connect();
+  node.step();
+  await world.pass(100);
+  node.restore();
+  node.lagMs = 50;
+  node.step();
+  node.step();
+  await world.pass(10);
+  assert.equal(outcome, "reached");
+});
+
 test("a new history ends the waits for a position that it lacks", async (t) => {
   const world = fakeWorld(t);
   const client = world.client();

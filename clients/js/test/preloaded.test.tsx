@@ -165,9 +165,10 @@ test("saved rows replace preloaded ones only if they are later", async (t) => {
     ["8", "0/1", "stale[open]"],
   ] as const) {
     const { page, render } = mount(t, world.client({ token, storage }));
-    render(<List status="open" from={await fetched(t, token, list("open"), { history, position })} />);
+    const from = await fetched(t, token, list("open"), { history, position });
+    render(["open", "never saved"].map((status) => <List key={status} status={status} from={from} />));
     await world.pass(100);
-    assert.equal(page.textContent, want);
+    assert.equal(page.textContent, `${want}loading[]`);
   }
 });
 

@@ -185,8 +185,8 @@ export class ResultKeeper implements Keeper {
   }
 
   restore(): void {
-    const { claims, place } = this.results;
-    if (!this.#started || !claims || place.history) return;
+    const { claims } = this.results;
+    if (!this.#started || !claims) return;
     this.#restored = new Promise((resolve) => {
       const limit = setTimer(resolve, restoreLimitMs);
       void this.shelf
@@ -203,7 +203,11 @@ export class ResultKeeper implements Keeper {
   #show(snapshot: Snapshot): void {
     const { results } = this;
     const own = mayShow({ ...snapshot.place, claims: snapshot.claims }, results.claims);
-    if (this.#stopped || !own || results.place.history || this.connection.session) return;
+    if (this.#stopped || !own) return;
+    if (results.place.history || this.connection.session) {
+      this.#askAgain(snapshot);
+      return;
+    }
     const waiting = results.all;
     results.restore(snapshot.place);
     this.#restoredCount = snapshot.results.length;
@@ -216,6 +220,18 @@ export class ResultKeeper implements Keeper {
     for (const subscription of waiting) this.adopt(subscription);
     results.freshness.judge();
     results.notifyAll();
+  }
+
+  /** It is too late for a snapshot's rows, but the next save must not lose its queries. */
+  #askAgain(snapshot: Snapshot): void {
+    const asked = new Set(this.results.all.map(statementKey));
+    const missing = snapshot.results
+      .map((saved) => new KeptQuery(this.results, saved))
+      .filter((kept) => !asked.has(statementKey(kept)));
+    for (const kept of missing.slice(Math.max(missing.length - this.maxKept, 0))) {
+      this.results.request(kept);
+      this.#kept.set(statementKey(kept), kept);
+    }
   }
 
   /** Moves an id and its rows to another subscription. The node notices nothing. */

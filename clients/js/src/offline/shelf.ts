@@ -154,8 +154,8 @@ export class Shelf {
     const [own, user] = [ownerOf(present), userOf(present)];
     return this.#inTurn(async () => {
       for (const owner of await this.#owners()) {
-        const goes =
-          owner === own ? !sparePresent : this.#used.has(owner) || (await this.#getPlace(owner))?.user === user;
+        const its = (await this.#getPlace(owner))?.user ?? user; // Rows whose user is not known may be this one's.
+        const goes = owner === own ? !sparePresent : this.#used.has(owner) || its === user;
         if (goes) await this.#erase(owner);
       }
     });
