@@ -160,6 +160,7 @@ export class Results implements Registry {
     const items = record.kind === "step" ? record.items : [];
     this.check(record, items);
     this.place = { history: record.history, position: record.position, commitMicros: record.commitMicros };
+    const replaces = items.some(({ kind, id }) => kind === "reset" && this.byID.get(id)?.history);
     const changes = items.flatMap((item) => this.byID.get(item.id)?.apply(item, before.position) ?? []);
     this.servedHistory = record.history;
     if (before.history && record.history !== before.history) this.leaveHistory();
@@ -170,7 +171,7 @@ export class Results implements Registry {
     this.keeper?.advanced(record);
     // Under other claims a patch stays only while no result is replaced. Nobody may have looked at it in between.
     const patchCount = this.patches.length;
-    if (patchCount > 0 && items.some(({ kind }) => kind === "reset")) {
+    if (patchCount > 0 && replaces) {
       this.patches = this.patches.filter(({ write }) => mayShow(write.origin, this.accepted));
     }
     if (record.history !== before.history) this.onOutdated?.();

@@ -84,7 +84,7 @@ export class LiveQuery implements Subscription<unknown> {
   /** Set while the rows stand still, because a stale item has named them. */
   private frozenAt: bigint | undefined;
   /** That of the last result. A refusal keeps it. */
-  private history: bigint | undefined;
+  history: bigint | undefined;
   /** Set from when rows were dropped as another token's until the next ones come. */
   private disowned = false;
   private cached: Result<unknown> | undefined;

@@ -231,6 +231,8 @@ test("a write amid a refresh shows at once, and until the node replaces the rows
   addOne();
   assert.deepEqual(seen, ["II"]);
   node.acceptToken();
+  client.subscribe(list("unrelated"));
+  node.step(reset(node.ids[1]!));
   node.step(move(node.ids[0]!, 0, 0, "X"));
   node.step(reset(node.ids[0]!, ["1", "other"]));
   assert.deepEqual(seen, ["II", "other"]);

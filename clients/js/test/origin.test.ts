@@ -97,8 +97,7 @@ test("a write is not lost only because a new history has yet to catch up", async
   await world.pass(100);
   node.restore();
   node.lagMs = 50;
-  node.step();
-  node.step();
+  while (client.position !== "0/3") node.step();
   await world.pass(10);
   assert.equal(outcome, "reached");
 });
