@@ -8,6 +8,6 @@
 
 **Cost.** 24 KiB. A commit that was itself stuck for all of a pause has a time inside it, so a client that expires at just that one gets `history` too.
 
-**What stays.** The pauses are not on disk. A node that restarts past the restore's place in its log, or joins later, still says `expired`.
+At first the engine kept the pauses in memory, so a node that restarted or joined later still said `expired`. They are now in the checkpoint's record, which peers take too. A clock that is set back erases those that it will pass again.
 
-**Test.** `TestALostCommitIsAnnouncedAfterTheLogHasForgottenItsPosition`.
+**Test.** `TestALostCommitIsAnnouncedAfterTheLogHasForgottenItsPosition`, `TestALostCommitIsAnnouncedByANodeThatHasRestarted`, `TestAnImageKeepsThePauses`.

@@ -28,6 +28,8 @@ import (
 type DB struct {
 	// Store has every commit so far, and stays readable at all of them.
 	Store *store.Store
+	// Ahead is added to the time of each commit.
+	Ahead time.Duration
 
 	// cold is nil until GoCold.
 	cold    *coldCopy
@@ -69,6 +71,8 @@ func (db *DB) Exec(statements ...string) (commits []entry.Commit) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	for _, e := range db.entries {
+		e = new(*e)
+		e.CommitMicros += db.Ahead.Microseconds()
 		commit, err := db.Store.Apply(e)
 		if err == nil && db.cold != nil {
 			commit, err = db.cold.tables.Apply(e)

@@ -111,7 +111,6 @@ func (e *Engine) Advance(commits []entry.Commit) {
 	if ep := e.current.Load(); ep != nil && len(commits) > 0 {
 		ep.noteArrival()
 		ep.settleForecast(commits)
-		ep.pauses.note(commits)
 		oldest := ep.log.Append(commits)
 		ep.routeSoon(commits)
 		ep.pin.Advance(oldest)

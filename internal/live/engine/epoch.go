@@ -38,7 +38,6 @@ type epoch struct {
 	migrations migrations
 	summaries  *summary.Registry
 	proofs     proofWatch
-	pauses     pauses
 
 	// hadClient is set once any scope has had a request.
 	hadClient atomic.Bool
@@ -59,7 +58,6 @@ func newEpoch(e *Engine, history lsn.History, tables *store.Store, shards int) *
 	ep.proofs.moved = make(chan struct{}, 1)
 	start := ep.pin.Snapshot()
 	ep.log = match.NewLog(match.Mark{Position: start.Position(), NowMicros: tables.NowMicros(), Catalog: start.Catalog()}, e.config.Retain)
-	ep.pauses.head, ep.pauses.headMicros = start.Position(), tables.NowMicros()
 	e.plans.startLog(ep.log.Head())
 	ep.log.Slabs, ep.log.Wanted = tables.Slab, ep.wanted
 	ep.log.SpareBytes = max(e.config.Limits.NodeBytes/spareShare, leastSpareBytes)

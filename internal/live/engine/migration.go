@@ -52,7 +52,7 @@ func (all migrations) at(c *entry.Commit, mark match.Mark) *migration {
 				parts[t.Name] = append(parts[t.Name], catalog.Part{Schema: t.Schema})
 			}
 		}
-		reshaped := catalog.DoubtOfParts(parts).Join(&catalog.Doubt{Everyone: setsBack(c, mark)})
+		reshaped := catalog.DoubtOfParts(parts).Join(&catalog.Doubt{Everyone: setsBack(c, mark) || ofEarlierRelease(before) != ofEarlierRelease(c.Catalog)})
 		m.touches = catalog.QueryDifferences(before, c.Catalog).Join(reshaped).Join(before.Doubt).Join(c.Catalog.Doubt).Toucher()
 	})
 	return m

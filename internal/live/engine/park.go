@@ -39,6 +39,9 @@ func whyCopying(cat *catalog.Catalog, tables []catalog.TableID) error {
 		return nil
 	}
 	for _, t := range copying {
+		if t.CopyFailure == string(objectInUse) {
+			return sqlerr.New(objectNotReady, "table %s cannot be copied: it keeps being rewritten or locked before its copy is whole", t.Name)
+		}
 		if t.CopyFailure != "" {
 			return sqlerr.New(objectNotReady, "table %s cannot be copied: the database answers with SQLSTATE %s, and the reader's log has its message", t.Name, t.CopyFailure)
 		}

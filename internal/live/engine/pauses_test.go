@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 )
 
@@ -13,9 +12,9 @@ import (
 func awayAcrossARestore(t *testing.T) (late, undone *client, notes uint32) {
 	h, now := newNotes(t, 0), time.Now()
 	commitAfter := func(quiet time.Duration, from, rows int) {
-		now = now.Add(quiet)
+		h.db.Ahead += quiet
 		commits := h.db.Exec(fmt.Sprintf(`INSERT INTO numbers SELECT generate_series(%d, %d)`, from, from+rows-1))
-		commits[0].CommitMicros, commits[0].NowMicros = now.UnixMicro(), now.UnixMicro()
+		now = time.UnixMicro(commits[0].CommitMicros)
 		h.engine.Advance(commits)
 	}
 	late, undone = h.connect(user(1)), h.connect(user(1))
@@ -46,9 +45,7 @@ func TestALostCommitIsAnnouncedByANodeThatHasRestarted(t *testing.T) {
 	_, undone, _ := awayAcrossARestore(t)
 	h := undone.h
 	h.engine.Install(undone.history, h.db.Store)
-	var wrong error
 	if !h.engine.current.Load().lost(&delivery.Resume{Position: undone.position, CommitMicros: undone.commitMicros}) {
-		wrong = fmt.Errorf("a lost commit at %s is taken for an expired one", undone.position)
+		t.Errorf("a lost commit at %s is taken for an expired one", undone.position)
 	}
-	testkit.KnownBug(t, "operator-whole-restore-not-announced", wrong)
 }

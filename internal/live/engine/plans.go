@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"runtime/debug"
@@ -14,6 +15,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 const (
@@ -130,9 +132,19 @@ func (k planKey) plan(faults map[catalog.TableID]access.Fault) *planned {
 	p.bytes = planBytes(k.sql, p.query)
 	if doubt := k.catalog.Doubt; doubt.Touches(reads) {
 		p.err = doubted(doubt.ReasonFor(reads))
+	} else if mayLackFacts(k.catalog, p.err) {
+		p.err = doubted(catalog.ReasonSchema)
 	}
 	return p
 }
+
+// mayLackFacts reports whether a refusal may be only for what an earlier release's reader leaves out of its catalog.
+func mayLackFacts(cat *catalog.Catalog, err error) bool {
+	refusal, refused := errors.AsType[*sqlerr.Error](err)
+	return refused && refusal.Code == sqlerr.FeatureNotSupported && ofEarlierRelease(cat)
+}
+
+func ofEarlierRelease(cat *catalog.Catalog) bool { return cat.OnPostgreSQL() && cat.Stamp.Edition == 0 }
 
 func (k planKey) planUnder(p *planned, view *catalog.Catalog, faults map[catalog.TableID]access.Fault) (err error) {
 	defer catchPanic(&err)

@@ -101,7 +101,7 @@ func (r *runner) waitForLog(ctx context.Context, position lsn.Position) bool {
 func (ep *epoch) lost(from *delivery.Resume) bool {
 	mark, ok := ep.log.At(from.Position)
 	if !ok {
-		return ep.pauses.exclude(from.Position, from.CommitMicros)
+		return ep.tables.Excludes(from.Position, from.CommitMicros)
 	}
 	return mark.CommitMicros != from.CommitMicros && mark.CommitMicros != 0 && from.CommitMicros != 0
 }

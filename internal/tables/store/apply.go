@@ -65,6 +65,7 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 	}
 	s.publish(e.Position)
 	commit.Changes = slices.Clip(commit.Changes)
+	s.pauses.note(pauseRecord{s.Head(), s.NowMicros(), commit.NowMicros})
 	s.nowMicros.Store(commit.NowMicros)
 	s.head.Store(uint64(e.Position))
 	s.vacuum(e, max(tx.ops, (tx.supersededBytes+int(tx.arrivedBytes))/opBytes))
@@ -316,6 +317,10 @@ func (tx *transaction) setCatalog(c *catalog.Catalog) error {
 		if old != nil && old.definition == definition {
 			views[definition.ID] = old
 			continue
+		}
+		if old != nil && definition.Copying != 0 && len(definition.Columns) < len(old.missing) { // A failover has lost a column.
+			d := tx.draft(definition.ID)
+			old, d.ops, d.bytes, d.pending = nil, nil, 0, pendingOps{}
 		}
 		v, err := newView(definition, old)
 		if err == nil && old != nil && v.table != old.table {

@@ -70,3 +70,38 @@ func TestABacklogIsReplayedHoweverItsCommitsAreGrouped(t *testing.T) {
 		})
 	}
 }
+
+// A failover can lose an ADD COLUMN that a catalog had.
+func TestAMarkedTableMayHaveFewerColumnsThanItHad(t *testing.T) {
+	const table = catalog.TableID(20000)
+	integer := value.Type{Base: value.BaseInt8}
+	id := &catalog.Column{Name: "id", Type: integer}
+	shape := func(mark int64, columns ...*catalog.Column) entry.Op {
+		cat := &catalog.Catalog{Version: catalog.Version, Tables: []*catalog.Table{{ID: table, Key: []int{0}, Copying: mark, Columns: columns}}}
+		cat.FitBacklog()
+		return entry.Op{Kind: entry.SetCatalog, Catalog: cat}
+	}
+	insert := func(fields ...value.Value) entry.Op {
+		return entry.Op{Kind: entry.Insert, Table: table, New: value.NewRow(fields...)}
+	}
+	s := store.New(store.Options{})
+	apply := func(ops ...entry.Op) error {
+		_, err := s.Apply(&entry.Entry{Position: s.Head() + 1, Ops: ops})
+		return err
+	}
+	testkit.Check(t, apply(shape(0, id, &catalog.Column{Name: "lost", Type: integer, Missing: new("7")}), insert(value.Int(1), value.Int(7))))
+	testkit.Check(t, apply(insert(value.Int(2), value.Int(7)), shape(1, id)))
+	testkit.Check(t, apply(insert(value.Int(1)), shape(0, id)))
+	testkit.Check(t, apply(shape(0, id, &catalog.Column{Name: "next", Type: integer, Missing: new("8")})))
+	pin := s.PinHead()
+	defer pin.Release()
+	var rows []value.Row
+	request := &access.Request{Table: table, Ranges: []access.Range{{}}, Order: []value.Order{{Column: 0}}}
+	testkit.Check(t, pin.Snapshot().Read(request, func(row value.Row) bool { rows = append(rows, row); return true }))
+	if !slices.Equal(rows, []value.Row{value.NewRow(value.Int(1), value.Int(8))}) {
+		t.Errorf("got %v", rows)
+	}
+	if apply(shape(0, id)) == nil {
+		t.Error("a table that is not marked has lost a column")
+	}
+}

@@ -31,7 +31,7 @@ func Load(from image.Image, options Options, progress func(bytes int) error) (*S
 		return nil, err
 	}
 	l := NewLoader(c, record.Position, options)
-	l.nowMicros = record.NowMicros
+	l.nowMicros, l.pauses = record.NowMicros, record.Pauses
 	if l.err != nil {
 		return nil, damaged(l.err)
 	}

@@ -24,6 +24,7 @@ const minPassRows, indexPasses = 2 << 20, 8
 type Loader struct {
 	schema             *schema
 	nowMicros          int64
+	pauses             []pauseRecord
 	options            Options
 	passRows, runBytes int // fields so that tests can have many passes and runs
 
@@ -123,6 +124,7 @@ func (l *Loader) Finish() (*Store, error) {
 		rows += v.rows.Load()
 	}
 	s := newStore(l.schema, l.nowMicros, l.options)
+	s.pauses.all = l.pauses
 	if err := l.finishSpilled(s); err != nil {
 		return nil, err
 	}

@@ -42,6 +42,7 @@ func (n tableNumber) span() image.Span {
 type Record struct {
 	Position  lsn.Position
 	NowMicros int64
+	Pauses    []pauseRecord `json:",omitempty"`
 	// Catalog is the catalog's document.
 	Catalog []byte
 	// Note is what the caller of Save gave.

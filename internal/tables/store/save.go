@@ -72,7 +72,7 @@ func (s Snapshot) Save(to image.Image, note json.RawMessage, progress func(bytes
 		return errors.New("the image is not of these tables, or is ahead of them")
 	}
 	record := Record{
-		Position: s.position, NowMicros: s.store.nowAt(s.position), Note: note,
+		Position: s.position, NowMicros: s.store.nowAt(s.position), Pauses: s.store.pauses.before(s.position), Note: note,
 		Tables: map[catalog.TableID]tableRecord{}, LastNumber: before.LastNumber,
 	}
 	if record.Catalog, err = s.Catalog().Encode(); err != nil {

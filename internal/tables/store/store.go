@@ -41,6 +41,7 @@ type Options struct {
 type Store struct {
 	head      atomic.Uint64
 	nowMicros atomic.Int64
+	pauses    pauses
 	// These are for LastRemoval and Retained.
 	removal, retained atomic.Uint64
 	schema            atomic.Pointer[schema] // the newest
