@@ -9,6 +9,7 @@ The reader's open session there answers for it, or a replaced password would sto
 
 **Cost.** A standby with a wrong `pg_hba.conf` takes one `fanlight follow`.
 
-**What remains.** A drill during a clean stop is a switchover to anyone who cannot reach the primary. It ends [when that is back](bug-known-22.md).
+**The drill** is closed as no bug. A standby that is promoted during a clean stop is then the only primary, and is followed. That ends [when the old one is back](bug-known-22.md).
+`TestADrillDuringACleanStopIsStaleOnceThePrimaryIsBack` holds both for a client.
 
 **Tests.** `TestAHostThatRefusesTheLoginMayBeThePrimary`, and three rows of `TestChoose`.

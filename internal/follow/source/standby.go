@@ -34,7 +34,4 @@ func (s *Source) StandBy(ctx context.Context) {
 }
 
 // StandDown closes the node's connection, so that another node can have its place.
-func (s *Source) StandDown() {
-	s.conns.Lookout.Close()
-	s.pool.Reset()
-}
+func (s *Source) StandDown() { s.conns.StandDown() }

@@ -156,6 +156,12 @@ func (c *Connections) listHosts(plain *pgconn.Config) *hosts.List {
 	return hosts.New(hosts.Config{Login: login, Passwords: c.passwords.inOrder, Fenced: c.config.Fenced, Stored: c.config.Timeline, Withdrawn: c.leavePinned})
 }
 
+// StandDown closes the ordinary connections. Others can be opened afterwards.
+func (c *Connections) StandDown() {
+	c.Lookout.Close()
+	c.Pool.Reset()
+}
+
 // Close ends all but the replication connections.
 func (c *Connections) Close() {
 	c.Lookout.Close()

@@ -104,6 +104,9 @@ func unblocked(dial pgconn.DialFunc) pgconn.DialFunc {
 // Socket gives what was dialled for a connection, under TLS and the meter.
 func Socket(conn net.Conn) net.Conn { return meteredOf(conn).Conn }
 
+// Waits reports whether a connection is being read or written just now.
+func Waits(conn net.Conn) bool { return meteredOf(conn).Waits() }
+
 // Hijack takes a connection from the driver. The caller must bound its silence from then on.
 func Hijack(conn *pgconn.PgConn) (*pgconn.HijackedConn, error) {
 	meteredOf(conn.Conn()).Release()

@@ -39,13 +39,19 @@ const (
 			AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE usename = session_user AND datname = current_database() AND application_name ~ '^fanlight node \w+ log')`
 )
 
+const stateCannotConnectNow = "57P03"
+
 // ErrNoSeat refuses a replication connection.
 var ErrNoSeat = errors.New("two other nodes have a replication connection")
 
 // Replicate opens a replication connection. The stand-in's own limit covers those.
 func (c *Connections) Replicate(ctx context.Context) (*pgconn.PgConn, error) {
 	c.pin.Store(nil)
-	return WithEitherPassword(c, func() (*pgconn.PgConn, error) { return c.logInToReplicate(ctx) })
+	conn, err := WithEitherPassword(c, func() (*pgconn.PgConn, error) { return c.logInToReplicate(ctx) })
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == stateCannotConnectNow {
+		c.StandDown() // A smart shutdown waits for all sessions to end.
+	}
+	return conn, err
 }
 
 func (c *Connections) logInToReplicate(ctx context.Context) (*pgconn.PgConn, error) {

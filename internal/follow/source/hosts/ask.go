@@ -6,8 +6,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -33,10 +35,11 @@ const identityKey = "identity"
 
 // The SQLSTATEs that this package tells apart.
 const (
-	stateUnsupported      = "0A000"
-	stateBadPassword      = "28P01"
-	stateNoPrivilege      = "42501"
-	stateCannotConnectNow = "57P03"
+	stateUnsupported        = "0A000"
+	stateBadPassword        = "28P01"
+	stateNoPrivilege        = "42501"
+	stateTooManyConnections = "53300"
+	stateCannotConnectNow   = "57P03"
 	// These classes have a start, a shutdown and a standby's conflict with its recovery.
 	classIntervention, classRollback = "57", "40"
 )
@@ -100,8 +103,26 @@ func (l *List) ask(ctx context.Context, host string, known lsn.Timeline) (choice
 }
 
 // visit gives what a host is, and a session there unless it fails. The caller closes that.
+// It takes many round trips, and so ends only after longWait without a byte.
 func (l *List) visit(ctx context.Context, host string) (*pgconn.PgConn, choice.Server, error) {
 	config := l.logins[host].Copy()
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	silence, dial := time.AfterFunc(longWait, giveUp), config.DialFunc
+	config.DialFunc = func(dialling context.Context, network, address string) (net.Conn, error) {
+		socket, err := dial(dialling, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return heardConn{socket, func() {
+			if ctx.Err() == nil {
+				silence.Reset(longWait)
+			}
+		}}, nil
+	}
+	if config.ConnectTimeout > longWait {
+		config.ConnectTimeout = max(config.ConnectTimeout, slowestVisit)
+	}
 	found := choice.Server{Host: host}
 	addresses := 1
 	config.LookupFunc = func(ctx context.Context, name string) ([]string, error) {
@@ -121,8 +142,22 @@ func (l *List) visit(ctx context.Context, host string) (*pgconn.PgConn, choice.S
 		return nil
 	}
 	conn, err := l.logIn(ctx, config)
+	if !silence.Stop() && err != nil {
+		err = errNoAnswer
+	}
 	found.Refuses = found.State == choice.Unreachable && refuses(err)
 	return conn, found, err
+}
+
+// heardConn calls heard after each read.
+type heardConn struct {
+	net.Conn
+	heard func()
+}
+
+func (c heardConn) Read(p []byte) (int, error) {
+	defer c.heard()
+	return c.Conn.Read(p)
 }
 
 func describe(ctx context.Context, conn *pgconn.PgConn) (choice.Server, error) {

@@ -167,7 +167,7 @@ func (l *List) Aim(ctx context.Context, login *pgconn.Config) error {
 			return nil
 		}
 		known := l.Record()
-		found, err := l.survey(ctx, known, nil, func(seen []choice.Server) bool {
+		found, err := l.survey(ctx, longWait, known, nil, func(seen []choice.Server) bool {
 			_, _, err := l.rule.Choose(known, seen)
 			return err == nil
 		})
@@ -253,9 +253,11 @@ func (l *List) Check(ctx context.Context, streamed choice.Server, at net.Addr) (
 			alias := streamed
 			alias.Host = host
 			given = append(given, alias)
+		} else if watched, ok := l.watched.Load(host); ok && watched.(choice.Server).State == choice.Writable {
+			given = append(given, watched.(choice.Server)) // A new login may take longer than the survey.
 		}
 	}
-	found, err := l.survey(ctx, known, given, func(seen []choice.Server) bool {
+	found, err := l.survey(ctx, longWait, known, given, func(seen []choice.Server) bool {
 		_, _, err := l.rule.Choose(known, seen)
 		return err != nil
 	})
@@ -322,7 +324,7 @@ func (l *List) Name(ctx context.Context, name string) (lsn.Timeline, error) {
 	writes := func(seen []choice.Server) bool { return seen[i].State == choice.Writable }
 	for began := time.Now(); ; {
 		known := l.Record()
-		found, err := l.survey(ctx, known, nil, func(seen []choice.Server) bool {
+		found, err := l.survey(ctx, promotionWait, known, nil, func(seen []choice.Server) bool {
 			// Only a rival that answers can be ruled out. Check waits for a slow one, and would find it again.
 			awaited := func(s choice.Server) bool {
 				return s.State == choice.Unreachable && slices.Contains(known.Rivals, s.Host)

@@ -14,8 +14,10 @@ import (
 const (
 	// shortWait is how long a survey waits for all hosts, if those that have answered are enough.
 	shortWait = 2 * time.Second
-	// longWait ends it in any case. It is less than a node gives a call, so that the call can tell why it failed.
+	// longWait ends it, unless the operator has asked. It is less than a node gives a call, so that the call can tell why it failed.
 	longWait = 4 * time.Second
+	// slowestVisit bounds the visit to a host that keeps answering.
+	slowestVisit = time.Minute
 	// lookEvery is how often a survey looks whether it is over.
 	lookEvery = 50 * time.Millisecond
 )
@@ -34,8 +36,8 @@ type answers struct {
 // survey asks all hosts at once, but for those whose answers are given. After shortWait it stops as soon as it has enough.
 // If the primary's answer is given, it stops as soon as that, since results are live meanwhile. No other server can then be its successor.
 // It fails if the record changes meanwhile, because the answers may then be older than the record.
-func (l *List) survey(ctx context.Context, known lsn.Timeline, given []choice.Server, enough func([]choice.Server) bool) (answers, error) {
-	limited, cancel := context.WithTimeout(ctx, longWait)
+func (l *List) survey(ctx context.Context, limit time.Duration, known lsn.Timeline, given []choice.Server, enough func([]choice.Server) bool) (answers, error) {
+	limited, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	hosts, leastWait, left := l.rule.Hosts, shortWait, known
 	if len(given) > 0 {

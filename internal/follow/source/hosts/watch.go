@@ -18,8 +18,8 @@ const (
 	watchEvery = 100 * time.Millisecond
 	// A host that is down is tried once in returnEvery. One that refuses logs each try, and gets one in refusedEvery.
 	returnEvery, refusedEvery = 250 * time.Millisecond, time.Second
-	// stoppingEvery is how long that session can keep its server from a smart shutdown.
-	stoppingEvery = 2 * time.Second
+	// RevisitEvery is how long an open session can hide that its host has come to lead to another server, or hold up a smart shutdown.
+	RevisitEvery = 2 * time.Second
 )
 
 // Watch is for the reader, as Check is. It keeps a session at each other host until ctx ends, and calls changed, from
@@ -27,31 +27,37 @@ const (
 func (l *List) Watch(ctx context.Context, streamed choice.Server, at net.Addr, changed func()) {
 	var watching sync.WaitGroup
 	for _, host := range l.rule.Hosts {
-		if host != streamed.Host && !listensAt(ctx, l.logins[host], at) {
-			watching.Go(func() { l.watchHost(ctx, host, streamed, func() { watching.Go(changed) }) })
+		if host != streamed.Host {
+			watching.Go(func() { l.watchHost(ctx, host, streamed, at, func() { watching.Go(changed) }) })
 		}
 	}
 	watching.Wait()
 }
 
-func (l *List) watchHost(ctx context.Context, host string, streamed choice.Server, changed func()) {
+func (l *List) watchHost(ctx context.Context, host string, streamed choice.Server, at net.Addr, changed func()) {
 	var last choice.Server
 	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil && ctx.Err() == nil; {
-		limited, cancel := context.WithTimeout(ctx, longWait)
-		conn, found, _ := l.visit(limited, host) // A Check reports the failure.
-		cancel()
+		if listensAt(ctx, l.logins[host], at) {
+			pause = RevisitEvery
+			continue
+		}
+		conn, found, _ := l.visit(ctx, host) // A Check reports the failure.
 		isAlias := found.Run == streamed.Run
+		if conn != nil && !isAlias {
+			l.watched.Store(host, found)
+		}
 		if found.Refuses && !last.Refuses || found.State == choice.Writable && !isAlias && (last.State != choice.Writable || last.Run != found.Run) {
 			changed()
 		}
 		last, pause = found, returnEvery
 		switch {
 		case isAlias: // The primary has no connection to spare.
-			pause = CheckEvery
+			pause = RevisitEvery
 		case found.Refuses, conn == nil && found.State == choice.Standby:
 			pause = refusedEvery
 		case conn != nil:
-			l.stay(ctx, conn, found)
+			l.stay(ctx, conn, found, changed)
+			l.watched.Delete(host)
 			pause = 0
 		}
 		if conn != nil {
@@ -60,32 +66,59 @@ func (l *List) watchHost(ctx context.Context, host string, streamed choice.Serve
 	}
 }
 
-// stay returns when a session has ended, or its server has been promoted. Until then it answers for a host that refuses new logins.
-func (l *List) stay(ctx context.Context, conn *pgconn.PgConn, found choice.Server) {
-	l.watched.Store(found.Host, found)
-	defer l.watched.Delete(found.Host)
+// stay returns when a session has ended, or its host may lead elsewhere. Until then it answers for a host that refuses new
+// logins, or is slow to give them.
+func (l *List) stay(ctx context.Context, conn *pgconn.PgConn, found choice.Server, changed func()) {
+	var turn sync.Mutex
+	session := func(use func(*pgconn.PgConn) error) error {
+		turn.Lock()
+		defer turn.Unlock()
+		return use(conn)
+	}
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, leave := context.WithCancel(ctx)
 	defer leave()
-	asking.Go(func() { l.awaitStopping(ctx, found.Host); leave() })
-	for wait.Sleep(ctx, watchEvery) == nil {
-		limited, cancel := context.WithTimeout(ctx, shortWait)
-		err := conn.Exec(limited, "SELECT 1").Close() // The server reports a promotion with its answer.
-		if cancel(); err != nil || dburl.IsStandby(conn) != (found.State == choice.Standby) {
-			return
+	asking.Go(func() {
+		defer leave()
+		for same := true; same && wait.Sleep(ctx, RevisitEvery) == nil; {
+			same = l.stillLeadsTo(ctx, found, session)
 		}
+	})
+	standby := found.State == choice.Standby
+	ask := func(conn *pgconn.PgConn) error {
+		limited, cancel := context.WithTimeout(ctx, shortWait)
+		defer cancel()
+		err := conn.Exec(limited, "SELECT 1").Close() // The server reports a promotion with its answer.
+		if err != nil || dburl.IsStandby(conn) == standby {
+			return err
+		}
+		limited, cancel = context.WithTimeout(ctx, 2*longWait)
+		defer cancel()
+		promoted, err := describe(limited, conn)
+		if promoted.Host, standby = found.Host, false; err == nil {
+			l.watched.Store(found.Host, promoted)
+			changed()
+		}
+		return err
+	}
+	for open := true; open && wait.Sleep(ctx, watchEvery) == nil; {
+		open = session(ask) == nil
 	}
 }
 
-// awaitStopping returns when a host waits for its sessions to end, which it tells only to a new login.
-func (l *List) awaitStopping(ctx context.Context, host string) {
-	for wait.Sleep(ctx, stoppingEvery) == nil {
-		conn, err := l.LogIn(ctx, host)
-		if err == nil {
-			conn.Close(ctx)
-		} else if sqlState(err) == stateCannotConnectNow {
-			return
-		}
+// stillLeadsTo logs in anew. Only that shows that a name has moved, or that a server waits for its sessions to end.
+// A host that does not answer leads to no other server.
+func (l *List) stillLeadsTo(ctx context.Context, known choice.Server, session Session) bool {
+	conn, found, err := l.visit(ctx, known.Host)
+	if conn != nil {
+		conn.Close(ctx)
 	}
+	switch {
+	case found.Refuses:
+		return l.Owns(ctx, session, known.Host, err)
+	case found.State == choice.Unreachable:
+		return sqlState(err) != stateCannotConnectNow
+	}
+	return found.Run == known.Run
 }

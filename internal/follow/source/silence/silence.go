@@ -96,6 +96,9 @@ func (s *Socket) end(n int, err error) (int, error) {
 	return n, err
 }
 
+// Waits reports whether a read or a write is under way.
+func (s *Socket) Waits() bool { return s.begun.Load() > s.ended.Load() }
+
 // Release ends the watch, as for a stream that has its own.
 func (s *Socket) Release() { s.released.Store(true) }
 

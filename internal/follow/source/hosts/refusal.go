@@ -1,0 +1,124 @@
+package hosts
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
+)
+
+// A server that refuses a login does not say which it is. It may be the one that a session is on, as after a change
+// of the password, or another that the host's name has moved to. Only that session's server can tell.
+
+// holdLogin is longer than another client takes to give its password.
+const holdLogin = 500 * time.Millisecond
+
+const (
+	// A process has a transaction while it waits for a password, and neither a role nor a database.
+	askLoggingIn = `SET search_path = pg_catalog;
+		SELECT pid FROM pg_locks WHERE locktype = 'virtualxid'
+		EXCEPT SELECT pid FROM pg_stat_activity WHERE usesysid IS NOT NULL OR datid IS NOT NULL`
+	// The application's sessions come and go, so a server counts as full when it is near a limit on those.
+	askFull = `SET search_path = pg_catalog;
+		SELECT 'full' FROM pg_stat_activity WHERE usesysid IS NOT NULL AND datid IS NOT NULL
+		HAVING count(*) * 4 / 3 >= (SELECT sum(setting::int * CASE name WHEN 'max_connections' THEN 1 ELSE -1 END) FROM pg_settings
+				WHERE name IN ('max_connections', 'superuser_reserved_connections', 'reserved_connections'))
+			OR count(*) FILTER (WHERE datname = current_database()) * 4 / 3 >= (SELECT nullif(datconnlimit, -1) FROM pg_database WHERE datname = current_database())
+			OR count(*) FILTER (WHERE usename = session_user AND pid NOT IN (SELECT pid FROM pg_stat_replication))
+				>= (SELECT nullif(rolconnlimit, -1) FROM pg_roles WHERE rolname = session_user)`
+)
+
+var errNoPasswordAsked = errors.New("the server asks for no password")
+
+// Session runs something short on a session that is open.
+type Session func(use func(*pgconn.PgConn) error) error
+
+// Owns reports whether the refusal of a login at a host has come from a session's own server. With one host, its name may be empty.
+func (l *List) Owns(ctx context.Context, session Session, host string, refusal error) bool {
+	if !l.Several() {
+		host = l.rule.Hosts[0]
+	}
+	login := l.logins[host]
+	if asked, seen := seesLogin(ctx, session, login.Copy()); asked {
+		return seen
+	}
+	return sqlState(refusal) == stateTooManyConnections && isFull(ctx, session, login)
+}
+
+func isFull(ctx context.Context, session Session, login *pgconn.Config) bool {
+	var at net.Addr
+	var full []string
+	err := session(func(conn *pgconn.PgConn) (err error) {
+		at = conn.Conn().RemoteAddr()
+		full, err = askColumn(ctx, conn, askFull)
+		return err
+	})
+	return err == nil && len(full) > 0 && listensAt(ctx, login, at)
+}
+
+// seesLogin begins a login and withholds the password. It reports whether one was asked for, and whether the session's
+// server had a new process that waited for one meanwhile.
+func seesLogin(ctx context.Context, session Session, login *pgconn.Config) (asked, seen bool) {
+	loggingIn := func() (pids []string, err error) {
+		err = session(func(conn *pgconn.PgConn) error {
+			pids, err = askColumn(ctx, conn, askLoggingIn)
+			return err
+		})
+		return pids, err
+	}
+	before, err := loggingIn()
+	if err != nil {
+		return false, false
+	}
+	dialling, stop := context.WithCancel(ctx)
+	defer stop()
+	login.AfterNetConnect = func(attempt context.Context, _ *pgconn.Config, socket net.Conn) (net.Conn, error) {
+		if err := awaitPasswordRequest(attempt, socket, login); err != nil {
+			return socket, err
+		}
+		asked = true
+		first, _ := loggingIn() // A failure shows no process.
+		_ = wait.Sleep(ctx, holdLogin)
+		last, _ := loggingIn()
+		seen = slices.ContainsFunc(first, func(pid string) bool { return slices.Contains(last, pid) && !slices.Contains(before, pid) })
+		stop()
+		return socket, context.Canceled
+	}
+	_, _ = pgconn.ConnectConfig(dialling, login) // It always fails.
+	return asked, seen
+}
+
+func awaitPasswordRequest(ctx context.Context, socket net.Conn, login *pgconn.Config) error {
+	defer context.AfterFunc(ctx, func() { socket.Close() })()
+	frontend := pgproto3.NewFrontend(socket, socket)
+	frontend.Send(&pgproto3.StartupMessage{
+		ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: map[string]string{"user": login.User, "database": login.Database},
+	})
+	if err := frontend.Flush(); err != nil {
+		return err
+	}
+	switch answer, err := frontend.Receive(); answer.(type) {
+	case *pgproto3.AuthenticationSASL, *pgproto3.AuthenticationMD5Password, *pgproto3.AuthenticationCleartextPassword:
+		return nil
+	default:
+		return errors.Join(errNoPasswordAsked, err)
+	}
+}
+
+// askColumn gives the first column of the last statement's rows.
+func askColumn(ctx context.Context, conn *pgconn.PgConn, sql string) (values []string, err error) {
+	results, err := conn.Exec(ctx, sql).ReadAll()
+	if err != nil {
+		return nil, err
+	}
+	for _, row := range results[len(results)-1].Rows {
+		values = append(values, string(row[0]))
+	}
+	return values, nil
+}
