@@ -22,6 +22,7 @@ That needs the simulation's `checkConfirm` to accept half of the roster. With it
 
 With two nodes, saving about 4 s of log turns a short pause and one loss into an outage and a copy, so that was not kept. With four or more, two disks still hold each confirmed commit, and the rule looks
 sound. It weakens a check of the simulation, so it needs a second reviewer, and it does nothing for the loss of more than half.
+It was weighed again for 0.3.0 and left out: it saves 4 s of log in one case, and would let a split into halves and then the reader's loss start a new history.
 
 **Test.** `TestTheSlotKeepsMovingWhenHalfOfTheNodesAreLost` in the simulation is expected to fail. `TestTheSlotWaitsForNoSilentHalf` bounds the wait,
 and `TestAReaderThatIsCutOffLeavesTheLogToALateMajority` shows what it protects.

@@ -8,6 +8,7 @@
 
 **Cost.** The read starts again, and [the third in a row lets the build wait](bug-refix-concurrent-index-starves-copy.md).
 
-**What remains.** Over a Unix socket, a node that is paused while it is sent a large part of the catalogs still keeps its snapshot.
+**What remains.** That third build waits, as `TestAThirdIndexInARowDoesNotWaitForACopy` shows. Sparing both it and the table's readers takes a copy that can go on at a new snapshot, which was not built.
+Over a Unix socket, a node that is paused while it is sent a large part of the catalogs still keeps its snapshot.
 
 **Test.** `TestACopyGivesWayToAnIndexThatIsBuiltConcurrently`. It replaces the expected failure in `TestALongFirstCopyKeepsItsSnapshot`, which held a snapshot without any copy.

@@ -6,6 +6,8 @@
 
 **Fix.** After 5 s below 2 MiB/s, a fetch leaves its peer if another is untried or was twice as fast. Each is left at most once, so where all are slow it settles on the best.
 
-**Cost.** There, 5 s for each peer. A slow upstream during a large batch of the log is still kept.
+A node that lags amid a large batch of the log leaves its upstream by the same rule. The rate counts from when it last kept up, and not from the batch's start, since heartbeats arrive between a transaction's parts.
 
-**Test.** `TestAFetchSettlesOnAPeerThatIsNotMuchSlowerThanAnother`.
+**Cost.** Where all are slow, 5 s for each peer.
+
+**Test.** `TestAFetchSettlesOnAPeerThatIsNotMuchSlowerThanAnother`, `TestANodeLeavesAnUpstreamThatSendsALargeBatchSlowly`.

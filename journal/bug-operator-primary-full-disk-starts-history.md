@@ -9,3 +9,4 @@
 **Cost.** If the room never comes, results stay stale until it does or the slot passes its cap.
 
 **Test.** `TestASenderThatLacksDiskOrMemoryStartsNoHistory`.
+It has `53200` too.

@@ -14,4 +14,6 @@ With [failover slots](failover-slots.md) the stream keeps its slot's name across
 
 **Why the rest stays.** Behind one name that moves, nodes have no address for the former primary. `pg_stat_replication` hides it from their login, has no port, and would have them send their password to a host that nobody listed. They cannot drop the slot beforehand, since a shutdown for a switchover looks like one for a restart. A temporary slot would make each takeover a new copy. `max_slot_wal_keep_size` ends the slot in time, and `docs/guide/postgres.md` has the statement that drops it.
 
+Remembering the address that a name had was weighed too, and not built. That address may have passed to a stranger, who would get the nodes' logins, and it does nothing where the address itself moves.
+
 **Test.** `TestASlotIsNotLeftOnAFormerPrimary`, which also shows the open part.

@@ -12,7 +12,11 @@ In the tester's two cases the healthy nodes were ready again within 8 s, with no
 
 **Cost.** Up to 12 queries a second while a stream slips. If every link is too slow, nodes hand over in vain, each after twice as long as before, up to 32 s.
 
-**Open.** The stand-in shows no waits of its sender, so a slow link from it cannot be told from a slow stand-in, and only the link to peers is judged. That part of the first
-test below is expected to fail. No link is judged during a first copy or a transaction of 64 MiB, since a takeover would start that work again.
+**The rest (known-3)** was fixed later.
+
+- The stand-in shows no waits of its sender. It now stamps each commit with the time of its sending, and its sender counts as waiting while commits take 250 ms longer to arrive than they can.
+- In a first copy or a transaction of 64 MiB, the reader hands over if both ends wait and the link brings under 1 MiB/s, for 10 s and for half of that work's time. Each node does so once until the cluster has caught up.
+  Without the floor, any bulk load that fills a good link would be handed round. Without the once, work on links that are all slow would never end.
 
 **Test.** `TestAStreamKnowsThatItsLinkIsTooSlow`, `TestBusyCoresAreNoSlowLink`, `TestAReaderWithASlowLinkHandsOver` and `TestReadersGrowPatientIfEveryLinkIsSlow`.
+For long work, `TestAFirstCopyKnowsThatItsLinkCrawls` and `TestEachReaderLeavesALargeTransactionOnceIfItsLinkCrawls`.

@@ -64,6 +64,12 @@ func TestEachOfFourNodesFailsInTurn(t *testing.T) {
 			r.start(node)
 		},
 		"paused": func(r *rig, _ *checker.Run, node *local.Node) { r.pause(&node.Process, pauseLength) },
+		"starved": func(r *rig, _ *checker.Run, node *local.Node) { // It gets a tenth of the time, in turns as long as a takeover.
+			for range 10 {
+				r.pause(&node.Process, 270*time.Millisecond)
+				time.Sleep(30 * time.Millisecond)
+			}
+		},
 		"emptied": func(r *rig, _ *checker.Run, node *local.Node) {
 			node.Kill()
 			check(r.t, os.RemoveAll(node.Dir))

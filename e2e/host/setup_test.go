@@ -62,7 +62,7 @@ func TestUndoLeavesWhatTheApplicationHad(t *testing.T) {
 	s := newSite(t, "CREATE TABLE audit (line text); ALTER TABLE audit REPLICA IDENTITY FULL; ALTER TABLE notes REPLICA IDENTITY FULL; GRANT SELECT ON audit TO authenticated")
 	before := s.sql(additions)
 	s.start(1).view("SELECT * FROM audit")
-	if triggers := s.sql("SELECT (SELECT count(*) FROM pg_event_trigger) + count(*) FROM pg_trigger WHERE NOT tgisinternal AND tgrelid <> 'fanlight.control'::regclass"); triggers != "0" {
+	if triggers := s.sql("SELECT (SELECT count(*) FROM pg_event_trigger) + count(*) FROM pg_trigger WHERE NOT tgisinternal AND (tgrelid <> 'fanlight.control'::regclass OR tgname <> 'guard')"); triggers != "0" {
 		t.Errorf("the database has %s triggers", triggers)
 	}
 	s.stopNodes()

@@ -90,9 +90,8 @@ func (c *Cluster) open(ctx context.Context, f *feed, kind peer.Kind, meter *mete
 func (c *Cluster) receiving(f *feed, meter *meter, bytes int) {
 	meter.add(bytes)
 	c.tell(func(m *member.Member, _ time.Duration) {
-		if m.Receiving(f.ID); f.Kind == member.Fetch {
-			m.Fetched(f.ID, bytes)
-		}
+		m.Receiving(f.ID)
+		m.Fetched(f.ID, bytes)
 	})
 }
 

@@ -53,6 +53,8 @@ func (h host) Disk() (disk member.Disk) {
 	disk.Call = h.dir.Oldest()
 	if stream := h.feed.stream; stream != nil {
 		disk.Costly, disk.Choked = stream.Costly(), stream.Choked()
+	} else if h.feed.Kind == member.Copy {
+		disk.Choked = h.database.Choked()
 	}
 	return disk
 }
@@ -126,6 +128,8 @@ func classify(err error) error {
 		return classified{err, member.ErrHistory}
 	case errors.Is(err, source.ErrReopen):
 		return classified{err, member.ErrReopen}
+	case errors.Is(err, source.ErrStalled):
+		return classified{err, member.ErrStalled}
 	case errors.Is(err, source.ErrUnprepared):
 		return classified{err, member.ErrRefused}
 	case absent(err):

@@ -3,7 +3,6 @@ package source
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"io"
 	"net"
 	"strings"
@@ -15,7 +14,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/primary/primarytest"
-	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/tables/store"
 )
 
 // throttled carries about 400 kB a second while slow is set.
@@ -34,13 +33,17 @@ func (c throttled) Read(p []byte) (int, error) {
 }
 
 func slowLink(t *testing.T, host string, slow *atomic.Bool) string {
+	return linkThrough(t, host, func(server net.Conn) net.Conn { return throttled{server, slow} })
+}
+
+func linkThrough(t *testing.T, host string, wrap func(server net.Conn) net.Conn) string {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
 	t.Cleanup(func() { listener.Close() })
 	go func() {
 		for node, err := listener.Accept(); err == nil; node, err = listener.Accept() {
 			if server, err := net.Dial("tcp", host); err == nil {
-				go func() { _, _ = io.Copy(node, struct{ io.Reader }{throttled{server, slow}}); node.Close() }()
-				go func() { _, _ = io.Copy(server, node); server.Close() }()
+				go func() { _, _ = io.Copy(node, wrap(server)); node.Close() }()
+				go func() { _, _ = io.Copy(wrap(server), node); server.Close() }()
 			}
 		}
 	}()
@@ -62,23 +65,19 @@ func TestAStreamKnowsThatItsLinkIsTooSlow(t *testing.T) {
 		})
 	})
 	t.Run("on the stand-in", func(t *testing.T) {
-		stream := overload(t, primarytest.Start(t).URL(), 3000, 20*time.Millisecond)
-		var wrong error
-		if time.Sleep(3 * chokeLag); !stream.Choked() {
-			wrong = errors.New("the stream falls behind unnoticed")
-		}
-		testkit.KnownBug(t, "slow-reader", wrong)
+		eventually(t, "the stream to be choked", overload(t, primarytest.Start(t).URL(), 3000, 20*time.Millisecond).Choked)
 	})
 }
 
-// With no database to ask, the sender counts as waiting. So only the node's own waits tell the cases apart.
+// With no database to ask, the sender counts as waiting while commits queue on the way.
 func TestBusyCoresAreNoSlowLink(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		waits, works time.Duration
-		choked       bool
+		waits, works       time.Duration
+		choked, slowSender bool
 	}{
 		"a node that only waits":              {waits: 75 * time.Millisecond, choked: true},
+		"one whose commits are sent late":     {waits: 75 * time.Millisecond, slowSender: true},
 		"one that works a third of each turn": {waits: 50 * time.Millisecond, works: 25 * time.Millisecond},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -92,10 +91,35 @@ func TestBusyCoresAreNoSlowLink(t *testing.T) {
 				stream.socket.waitsSince.Store(0)
 				stream.socket.waited.Add(int64(c.waits))
 				stream.committedAt.Store(age() / 2)
+				if stream.transit.Store(1); !c.slowSender {
+					stream.transit.Store(age() / 2)
+				}
 				time.Sleep(c.works)
 				choked = choked || stream.Choked()
 			}
 			wantEqual(t, "whether it blames its link, as "+name, choked, c.choked)
+		})
+	}
+}
+
+func TestAFirstCopyKnowsThatItsLinkCrawls(t *testing.T) {
+	t.Parallel()
+	for name, url := range map[string]string{"PostgreSQL": pgtest.Start(t).URL(), "the stand-in": primarytest.Start(t).URL()} {
+		t.Run(name, func(t *testing.T) {
+			m := prepare(t, url, "CREATE TABLE wide (id int PRIMARY KEY, body text); INSERT INTO wide SELECT n, repeat('x', 100000) FROM generate_series(1, 400) n")
+			var slow atomic.Bool
+			slow.Store(true)
+			m.source.Close()
+			s := open(t, Config{URL: withHosts(t, m.engineURL, slowLink(t, hostOf(t, m.engineURL), &slow)), Roles: []string{"postgres"}})
+			ctx, stop := context.WithCancel(t.Context())
+			var copying sync.WaitGroup
+			defer copying.Wait()
+			defer stop()
+			copying.Go(func() { _, _ = s.Copy(ctx, 1, store.Options{}) }) // It is cancelled.
+			eventually(t, "the copy to be choked", s.Choked)
+			slow.Store(false)
+			stop()
+			eventually(t, "that to end with the copy", func() bool { return !s.Choked() })
 		})
 	}
 }

@@ -18,6 +18,8 @@ type confirmGuard struct {
 	// safe may be confirmed to the primary, and passed says that it has moved.
 	safe   atomic.Uint64
 	passed chan struct{}
+	// asking is set while a position waits for the database's answer, and answered by each answer.
+	asking, answered atomic.Bool
 }
 
 // askStandbys gives a new transaction ID if the setting may match a node, and the oldest ID that is running.
@@ -40,12 +42,15 @@ func (g *confirmGuard) run(ctx context.Context, db querier, confirmed *atomic.Ui
 			workedAt = time.Now()
 			continue
 		}
+		g.asking.Store(true)
 		if err := db.QueryRow(ctx, askStandbys).Scan(&next, &oldest); err != nil {
 			if statementFailed(err) && time.Since(workedAt) >= explainAfter { // Heartbeats report a database that does not answer.
 				problems.post(topic, "The slot stands still and keeps log, since a statement of the reader's fails: "+err.Error())
 			}
 			continue
 		}
+		g.asking.Store(false)
+		g.answered.Store(true)
 		workedAt = time.Now()
 		problems.post(topic)
 		switch {

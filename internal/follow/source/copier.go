@@ -39,10 +39,10 @@ type copier struct {
 	// for the writers that were open then. It is nil on the stand-in.
 	published map[catalog.TableID]string
 	// exporter is the connection that has the snapshot on PostgreSQL, and release, if set, makes it let go.
-	exporter uint32
-	release  func() error
-	loader   *store.Loader
-	rows     atomic.Int64
+	exporter    uint32
+	release     func() error
+	loader      *store.Loader
+	rows, bytes atomic.Int64
 
 	mu      sync.Mutex
 	missed  []catalog.TableID
@@ -154,13 +154,23 @@ func (c *copier) atSnapshot(ctx context.Context, read func(*pgx.Conn) error) err
 }
 
 func (c *copier) copyTable(ctx context.Context, table *catalog.Table) error {
-	read := tableRead{table: table, exported: c.snapshot, chunking: chunking{copyChunkBytes, runtime.GOMAXPROCS(0)}, take: func(rows []value.Row) {
+	read := tableRead{table: table, exported: c.snapshot, beside: c.watchLink, chunking: chunking{copyChunkBytes, runtime.GOMAXPROCS(0)}, take: func(rows []value.Row) {
 		c.loader.Add(table.ID, rows...)
+		size := 0
+		for _, row := range rows {
+			size += len(row)
+		}
 		c.rows.Add(int64(len(rows)))
+		c.bytes.Add(int64(size))
 	}}
 	if c.published == nil { // The stand-in keeps names and rows by position, and has no locks.
 		rows := newDecoding(table, read.chunking, read.take)
-		return rows.finish(c.atSnapshot(ctx, func(conn *pgx.Conn) error { return rows.read(ctx, conn.PgConn(), nil) }))
+		return rows.finish(c.atSnapshot(ctx, func(conn *pgx.Conn) error {
+			reading, stop := context.WithCancel(ctx)
+			defer stop()
+			go c.watchLink(reading, conn.PgConn())
+			return rows.read(ctx, conn.PgConn(), nil)
+		}))
 	}
 	found, err := findings{}, errRaced
 	if c.snapshot != "" && c.published[table.ID] == table.Publication {

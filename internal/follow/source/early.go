@@ -88,8 +88,8 @@ func (st *Stream) checkArriving(decoder *decode.Decoder) error {
 // transaction's first block, so a time that cannot be the primary's may be an origin's.
 func (st *Stream) checkClock(c *decode.Commit, at time.Duration) error {
 	switch {
-	case c.Replicated || st.fence == nil:
-	case c.SentFrom != 0 && (at > st.holdback.sentAt || at < time.Duration(st.committedAt.Load())-maxDisorder):
+	case c.Replicated:
+	case st.fence != nil && c.SentFrom != 0 && (at > st.holdback.sentAt || at < time.Duration(st.committedAt.Load())-maxDisorder):
 		return st.source.turnLate(errors.New("a large transaction's time is not the database's"))
 	default:
 		st.committedAt.Store(int64(at))

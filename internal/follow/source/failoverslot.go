@@ -25,6 +25,16 @@ import (
 // The mark changes once standbyLooks in a row, one in standbyLookEvery, have called for that.
 const standbyLookEvery, standbyLooks = time.Second, 3
 
+// A standby tries again only every 5 s, so after a restart of the primary it has returnLooks to come back.
+const returnLooks = 12
+
+// askRestarted tests whether a slot has the mark, while some standbys have not connected since the server started. A promoted
+// server's former primary will not be back so soon.
+const askRestarted = `SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND failover
+			AND (NOT synced OR now() < pg_postmaster_start_time() + interval '1 min'))
+		AND cardinality($2::text[]) = (SELECT count(*) FROM pg_replication_slots WHERE slot_name::text = ANY ($2::text[]) AND slot_type = 'physical'
+			AND restart_lsn IS NOT NULL AND inactive_since < pg_postmaster_start_time() + interval '1 min')`
+
 // askAwaited gives the slots in synchronized_standby_slots, whether each is in use and has all that the nodes' slot has
 // confirmed, how far it has got, and how far the log has.
 const askAwaited = `SELECT name,
@@ -84,6 +94,14 @@ func (s *Source) markForFailover(ctx context.Context, replication *pgconn.PgConn
 		return err
 	}
 	marked := err == nil && len(away) == 0 && !s.standbyStalled.Load()
+	returning := false
+	if err == nil && len(away) > 0 && !s.standbyStalled.Load() {
+		if err := s.pool.QueryRow(ctx, askRestarted, slot, away).Scan(&returning); err != nil && !statementFailed(err) {
+			return err
+		}
+	}
+	marked = marked || returning
+	s.standbyReturning.Store(returning)
 	s.markedForFailover.Store(marked)
 	err = replication.Exec(ctx, fmt.Sprintf("ALTER_REPLICATION_SLOT %s (FAILOVER %t)", slot, marked)).Close()
 	if statementFailed(err) && sqlState(err) != stateInUse {
@@ -99,6 +117,10 @@ func (st *Stream) watchStandbys(ctx context.Context) {
 	defer s.notes.post(topic)
 	defer s.waits.post(topic)
 	var awaited awaitedStandbys
+	needed := standbyLooks
+	if s.standbyReturning.Load() {
+		needed = returnLooks
+	}
 	for contrary := 0; wait.Sleep(ctx, standbyLookEvery) == nil; {
 		away, lagging, err := awaited.look(ctx, s, s.slotName(st.generation))
 		marked := s.markedForFailover.Load()
@@ -111,12 +133,12 @@ func (st *Stream) watchStandbys(ctx context.Context) {
 		switch {
 		case err != nil: // Heartbeats report a database that does not answer.
 		case marked && len(away) == 0:
-			contrary = 0
+			contrary, needed = 0, standbyLooks
 		case !marked && len(away) > 0:
 			contrary = 0
 			s.notes.post(topic, "A failover would copy all tables: no standby takes the log through "+strings.Join(away, " or ")+
 				", or it has yet to catch up. Start it, or take it out of synchronized_standby_slots.")
-		case contrary+1 < standbyLooks:
+		case contrary+1 < needed:
 			contrary++
 		case marked || !st.Costly():
 			s.standbyStalled.Store(marked)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
@@ -58,15 +59,27 @@ func lasting(err error) bool {
 	})
 }
 
+// failureOf gives why a table's queries should wait no longer, if they should not.
+func (r *recopier) failureOf(j *job) (state string, cause error) {
+	if j.refusals >= reportAfter {
+		return sqlState(j.refusal), j.refusal
+	}
+	if count, span := r.source.setbacks.of(j.table.ID); count >= starvedAfter && span >= r.source.starvedFor {
+		return stateInUse, fmt.Errorf("its copy has had to start again %d times in %v", count, span.Round(time.Second))
+	}
+	return "", nil
+}
+
 // reportFailures tells all nodes of each copy that keeps failing. Its attempts go on. Only the SQLSTATE
 // is passed on, since the database's message may quote a row.
 func (r *recopier) reportFailures(ctx context.Context) {
 	for id, j := range r.jobs {
-		if j.refusals < reportAfter || j.table.CopyFailure != "" {
+		state, cause := r.failureOf(j)
+		if cause == nil || j.table.CopyFailure != "" {
 			continue
 		}
-		if _, err := r.fence.Send(ctx, fence.Step{Table: id, Mark: j.table.Copying, Failure: sqlState(j.refusal)}); err == nil {
-			slog.Error("queries on a table fail until it can be copied", "table", tableName(j.table), "error", j.refusal)
+		if _, err := r.fence.Send(ctx, fence.Step{Table: id, Mark: j.table.Copying, Failure: state}); err == nil {
+			slog.Error("queries on a table fail until it can be copied", "table", tableName(j.table), "error", cause)
 		}
 	}
 }

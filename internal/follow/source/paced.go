@@ -43,6 +43,8 @@ type pacedConn struct {
 	waitsSince atomic.Int64
 	// waited is the time that earlier reads have waited.
 	waited atomic.Int64
+	// bytes counts what they have brought.
+	bytes atomic.Int64
 	// usedUp, once set, is called whenever all that was read from the socket has been used.
 	usedUp atomic.Pointer[func()]
 }
@@ -120,6 +122,7 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 	readAt := time.Since(c.born)
 	c.waited.Add(int64(readAt) - c.waitsSince.Swap(0))
 	c.last, c.readAt = n+c.buffer.Buffered(), readAt
+	c.bytes.Add(int64(c.last))
 	if h != nil {
 		h.readAt = readAt
 	}

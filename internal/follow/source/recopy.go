@@ -134,6 +134,7 @@ func (r *recopier) run(ctx context.Context) {
 
 // plan keeps a job for each mark on a published table.
 func (r *recopier) plan(cat *catalog.Catalog) {
+	r.source.setbacks.keepMarked(cat)
 	jobs := map[catalog.TableID]*job{}
 	for _, table := range cat.Tables {
 		if table.Copying == 0 || table.Publication == "" {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fanlight/fanlight/internal/base/spool"
@@ -65,7 +66,7 @@ func (r *recopier) readSmall(ctx context.Context, table *catalog.Table) (fence.S
 }
 
 // copyLarge sends rows while it reads. The read does not wait for that, so those that are ahead wait on disk.
-func (r *recopier) copyLarge(ctx context.Context, table *catalog.Table) error {
+func (r *recopier) copyLarge(ctx context.Context, table *catalog.Table) (err error) {
 	started, parts := time.Now(), queue.New[*entry.Part]()
 	shelf := partShelf{room: r.source.maxHeldBytes}
 	if dir := r.source.config.Dir; dir != nil {
@@ -75,11 +76,18 @@ func (r *recopier) copyLarge(ctx context.Context, table *catalog.Table) error {
 	defer fail(nil)
 	var found findings
 	var count atomic.Int64
+	var begun bool
+	defer func() {
+		if begun && err != nil && !lasting(err) {
+			r.source.setbacks.note(table.ID)
+		}
+	}()
+	begins := func(context.Context, *pgconn.PgConn) { begun = true }
 	both, copying := errgroup.WithContext(ctx)
 	both.Go(func() (err error) {
 		// The node is serving, so most of its cores are left alone.
 		decoders := (runtime.GOMAXPROCS(0) + 3) / 4
-		found, err = r.source.read(copying, tableRead{table: table, chunking: chunking{stepTextBytes, decoders}, take: func(rows []value.Row) {
+		found, err = r.source.read(copying, tableRead{table: table, beside: begins, chunking: chunking{stepTextBytes, decoders}, take: func(rows []value.Row) {
 			count.Add(int64(len(rows)))
 			for steps := (len(rows) + stepRows - 1) / stepRows; steps > 0; steps-- {
 				run := rows[:len(rows)/steps]

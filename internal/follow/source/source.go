@@ -83,11 +83,15 @@ type Source struct {
 	restorers restoreLatch
 	// racedReads has a tableRead's raced for each catalog.TableID.
 	racedReads sync.Map
+	setbacks   setbacks
+	starvedFor time.Duration
 	// readTurns is set if each read of a table needs a watchdog.
 	readTurns *semaphore.Weighted
 	clearing  rate.Sometimes
 	// window is for the next replication connection. See holdback.
 	window atomic.Int64
+	// chokedReads counts the first copy's reads whose link crawls.
+	chokedReads atomic.Int32
 	// uncapped is what checkCap last found.
 	uncapped atomic.Bool
 	// waits has what holds up results, and notes what does not yet.
@@ -95,6 +99,8 @@ type Source struct {
 	refusal      atomic.Pointer[refusal]
 	// markedForFailover is what the last stream asked of its slot. standbyStalled has the next one go without that mark.
 	markedForFailover, standbyStalled atomic.Bool
+	// standbyReturning is set if it kept the mark for a standby that has yet to connect after a restart.
+	standbyReturning atomic.Bool
 
 	// late is set while PostgreSQL is asked for whole commits.
 	late          atomic.Bool
@@ -104,6 +110,8 @@ type Source struct {
 	// senderLimit is the first for a sender that seems busy, and sends nothing.
 	senderLimit    time.Duration
 	senderPatience silence.Patience
+	stallLimit     time.Duration
+	stallPatience  silence.Patience
 
 	mu sync.Mutex
 	// slotHolder is the connection that a temporary slot lives in, between Copy and Stream.
@@ -119,7 +127,7 @@ type querier interface {
 // Open checks the URL. It does not connect.
 func Open(config Config) (*Source, error) {
 	id := strings.ToLower(rand.Text()[:8])
-	s := &Source{config: config, senderLimit: 2 * silence.WorkLimit}
+	s := &Source{config: config, senderLimit: 2 * silence.WorkLimit, stallLimit: stallLimit, starvedFor: starvedFor}
 	s.seals = decode.NewClusterSeals(config.Secret, config.AlternateSecret)
 	s.maxEarlyBytes, s.maxHeldBytes, s.costlyBytes = maxEarlyBytes, maxHeldBytes, costlyBytes
 	conns, err := connect.Open(connect.Config{

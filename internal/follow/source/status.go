@@ -91,7 +91,7 @@ func (st *Stream) keepTables(ctx context.Context) {
 	if !s.config.Private {
 		changes := func() <-chan struct{} { _, changed := st.fence.Catalog(); return changed }
 		st.running.Go(func() { (&publisher{Source: s}).run(ctx, changes) })
-		st.running.Go(func() { st.watchLink(ctx) })
+		st.running.Go(func() { st.stop(st.watchProgress(ctx)) })
 		st.running.Go(func() { st.explainWaits(ctx) })
 		st.repeat(ctx, "move the slot's restart point", markEvery, s.markRestartPoint)
 		st.repeat(ctx, "read the slot's cap", sweepEvery, s.checkCap)

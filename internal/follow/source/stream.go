@@ -67,7 +67,10 @@ type Stream struct {
 	committedAt atomic.Int64
 	choked      atomic.Bool
 	growth      growth
-	delays      atomic.Pointer[stages.Delays]
+	passage     passage
+	// transit is the last commit's time from the sender to here, plus the difference between their clocks.
+	transit atomic.Int64
+	delays  atomic.Pointer[stages.Delays]
 
 	confirmed atomic.Uint64
 	// sent is the primary's position in its last keepalive, and pinged says that it wants a reply.
@@ -148,6 +151,9 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 	})
 	st.running.Go(func() { stop(st.report(connected)) })
 	st.running.Go(func() { stop(st.watch(ctx)) })
+	if !s.config.Private {
+		st.running.Go(func() { st.watchLink(ctx) })
+	}
 	st.repeat(ctx, "drop the slots of other generations", sweepEvery, s.dropStrays)
 	context.AfterFunc(ctx, func() { st.running.Wait(); unpin() })
 	return st, nil
@@ -227,7 +233,11 @@ func (st *Stream) Start() lsn.Position { return st.start }
 // Next waits for entries, and returns all that are ready. Only one goroutine may call it. After an
 // error that is not ctx's own, the stream must be closed.
 func (st *Stream) Next(ctx context.Context) ([]*entry.Entry, error) {
+	st.passage.awaited.Store(true)
 	entries, err := st.entries.Take(ctx)
+	if st.passage.awaited.Store(false); len(entries) > 0 {
+		st.passage.taken.Store(uint64(entries[len(entries)-1].Position))
+	}
 	st.delays.Load().NoteEntries(stages.Fenced, time.Now(), entries...)
 	if st.recopier != nil && err == nil {
 		err = st.recopier.observe(entries)
@@ -276,6 +286,8 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder, reached 
 			st.growth.noteCommit(decoder.OpenBytes(), now)
 			st.noteDelays(c, now)
 			reached = max(reached, c.Position)
+			st.passage.arrived.Store(uint64(c.Position))
+			st.transit.Store(int64(st.socket.readAt - st.holdback.sentAt))
 			committedAt := time.Duration(c.CommitMicros-value.EpochSeconds*value.Second) * time.Microsecond
 			st.holdback.noteCommit(committedAt)
 			if err = st.checkClock(c, committedAt); err == nil {

@@ -45,6 +45,8 @@ type tableRead struct {
 	raced int
 	chunking
 	take func([]value.Row)
+	// beside, if set, runs from when the rows are asked for, until ctx ends with the read. It must send nothing on conn.
+	beside func(ctx context.Context, conn *pgconn.PgConn)
 }
 
 // findings is what a read finds besides the rows.
@@ -83,7 +85,11 @@ func (s *Source) readText(ctx context.Context, t tableRead, rows *decoding, watc
 	err = s.pool.AcquireFunc(reading, func(conn *pgxpool.Conn) error {
 		pid := conn.Conn().PgConn().PID()
 		watcher.Go(func() { stop(s.awaitRival(ctx, reading, pid, t.raced < patientReads)) })
-		found, err = t.run(reading, conn.Conn(), rows, watch)
+		found, err = t.run(reading, conn.Conn(), rows, func(conn *pgconn.PgConn) {
+			if watch(conn); t.beside != nil {
+				watcher.Go(func() { t.beside(reading, conn) })
+			}
+		})
 		if err != nil && conn.Conn().IsClosed() { // The server may have ended a read that stalled.
 			err = errors.Join(errCut, err)
 		}

@@ -29,6 +29,8 @@ type waitingTable struct {
 	since time.Time
 	// keyless is set if it needs REPLICA IDENTITY FULL.
 	keyless bool
+	// setbacks counts how often its copy has had to start again.
+	setbacks int
 	// name is quoted for SQL.
 	name string
 }
@@ -70,7 +72,11 @@ func stillWaiting(before map[uint32]*waitingTable, cat *catalog.Catalog) map[uin
 func (s *Source) explainTables(ctx context.Context, waiting map[uint32]*waitingTable, seen *holders) (sentences []string, err error) {
 	ids := slices.Sorted(maps.Keys(waiting))
 	locks, err := seen.look(ctx, s, ids)
-	ids = slices.DeleteFunc(ids, func(id uint32) bool { return time.Since(waiting[id].since) < explainAfter })
+	ids = slices.DeleteFunc(ids, func(id uint32) bool {
+		w := waiting[id]
+		w.setbacks, _ = s.setbacks.of(w.ID)
+		return time.Since(w.since) < explainAfter && w.setbacks < namedAfter
+	})
 	if err != nil || len(ids) == 0 {
 		return nil, err
 	}
@@ -99,8 +105,10 @@ func (w *waitingTable) cause(locks []tableLock, restoring bool) string {
 	switch {
 	case at >= 0:
 		return locks[at].blame()
-	case w.CopyFailure != "":
+	case w.CopyFailure != "" && w.CopyFailure != stateInUse:
 		return "a copy that the database keeps refusing, with " + w.CopyFailure + ". See the reader's log."
+	case w.setbacks >= namedAfter:
+		return "a copy that has to start again each time that the table is rewritten or locked exclusively. Leave it alone until it is copied."
 	case w.Publication != "":
 		return ""
 	case restoring:

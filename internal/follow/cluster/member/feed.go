@@ -20,7 +20,7 @@ type feed struct {
 	linked bool
 	// partial is set while a large batch is arriving.
 	partial bool
-	// fetched counts a checkpoint's bytes, of which the first came at fetchedFrom.
+	// fetched counts the bytes of a checkpoint, or of large batches since levelAt. The first came at fetchedFrom.
 	fetched     int64
 	fetchedFrom time.Duration
 

@@ -43,7 +43,8 @@ type Disk struct {
 	Backlogged bool
 	// Costly is set on a reader whose successor would have to read a large transaction again.
 	Costly bool
-	// Choked is set on a reader that falls behind because its link from the primary is too slow.
+	// Choked is set on a reader that falls behind because its link from the primary is too slow. During a Copy or
+	// while it is Costly, that takes a link so slow that starting again on another would pay.
 	Choked bool
 	// Call numbers the oldest call to the disk that has yet to return, if any. The Member sets Stalled
 	// when that has been the same for seconds.
@@ -128,6 +129,8 @@ var (
 	ErrHistory = errors.New("the history cannot be continued")
 	// ErrReopen says that a Stream brought log, and that this node's next one will get further than another's.
 	ErrReopen = errors.New("the stream must be opened again")
+	// ErrStalled says that a Stream made too little progress, and that another node's may make more.
+	ErrStalled = errors.New("the reader makes no progress")
 	// ErrAbsent says that nothing is at the database's address.
 	ErrAbsent = errors.New("there is no database at that address")
 	// ErrRefused says that the database will go on refusing until an operator acts.

@@ -77,6 +77,7 @@ func (m *Member) prove(proof chain.Proof) {
 	m.candidacy.noteProof(m.awake, proof.At-m.provedAt)
 	if leader := m.leader(); leader != nil && !leader.Disk.Costly && m.now-proof.At < silentAfter {
 		m.candidacy.decodedFor = min(m.candidacy.decodedFor, applyingFor) // The log has caught up, so a takeover would throw nothing away.
+		m.candidacy.leftLongWork = false
 	}
 	m.provedAt = proof.At
 	m.host.Prove(proof)

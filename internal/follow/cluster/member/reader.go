@@ -40,9 +40,11 @@ type reader struct {
 	copyAt time.Duration
 	// readAt is when the slot last gave a commit, or a reason to be opened again.
 	readAt time.Duration
+	// inheritUntil is how long it may take log from its peers, before it reads the slot.
+	inheritUntil time.Duration
 
-	// slowFor is how long a link has been too slow lately.
-	slowFor time.Duration
+	// slowFor is how long a link has been too slow lately, and freeAt when there was last no long work.
+	slowFor, freeAt time.Duration
 
 	quorum  quorum
 	parents map[string]string
@@ -62,7 +64,7 @@ func (m *Member) takeOffice(row Row, l lease) {
 	m.reader = &reader{
 		term: row.Beat.Term, row: row, lease: l, mayEvict: true,
 		beatAt: longAgo, begunAt: longAgo, renewedAt: m.awake, workingAt: m.awake, hopefulAt: m.awake, readAt: m.awake, backedAt: m.awake,
-		quorum: quorum{metAt: m.awake},
+		quorum: quorum{metAt: m.awake}, freeAt: m.awake, inheritUntil: m.awake + inheritFor,
 	}
 	m.relay.retryAt = m.awake
 	m.announceSoon()
@@ -155,7 +157,9 @@ func (m *Member) streamEnded(err error) {
 	if r.mayEvict = false; errors.Is(err, ErrReopen) {
 		r.readAt = m.awake
 	}
-	if m.feed.opened && m.head.Position == m.feed.After && r.standby != "" && m.awake-r.readAt > s.patience.stretch(giveWayAfter) {
+	if errors.Is(err, ErrStalled) && r.standby != "" {
+		m.giveWay("it makes no progress")
+	} else if m.feed.opened && m.head.Position == m.feed.After && r.standby != "" && m.awake-r.readAt > s.patience.stretch(giveWayAfter) {
 		s.patience.grow()
 		m.giveWay("it gets no log from the database")
 	}
@@ -173,6 +177,9 @@ func (m *Member) leadFeed() {
 		m.useSlot(Copy)
 	case history == m.history && m.reaches(r.confirmed):
 		r.hopefulAt = m.awake
+		if m.inherits() {
+			break
+		}
 		m.useSlot(Stream)
 		m.watchSelf()
 		return

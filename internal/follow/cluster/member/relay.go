@@ -20,7 +20,7 @@ type relay struct {
 	behindAt time.Duration
 	// suppliedAt is when this node last had no need of a checkpoint.
 	suppliedAt time.Duration
-	// rates has the bytes a second of each peer that was left for sending a checkpoint slowly.
+	// rates has the bytes a second of each peer that was left for sending a checkpoint or a large batch slowly.
 	rates map[string]float64
 }
 
@@ -54,7 +54,9 @@ func (m *Member) watchLag() {
 	}
 	level := m.relay.best.at(m.awake-lagFor) <= m.head.Position
 	if m.disk.Backlogged || level {
-		m.feed.levelAt = m.awake
+		if m.feed.levelAt = m.awake; m.feed.Kind == Follow {
+			m.feed.fetched, m.relay.rates = 0, nil
+		}
 	}
 	if !level {
 		m.relay.behindAt = m.awake
@@ -101,8 +103,8 @@ func (m *Member) follow() {
 			m.relay.patience.grow()
 			m.shun(m.feed.Peer, transferFor+shunFor)
 			m.start(Feed{})
-		} else {
-			m.leaveSlowSource()
+		} else if m.leavesSlowSource(m.sources()) {
+			m.start(Feed{})
 		}
 	case m.forked != 0 && m.forked == m.wantedHistory():
 		if m.feed.Kind != NoFeed {
@@ -140,7 +142,12 @@ func (m *Member) steer(upstreams []*peer) {
 		m.shun(f.Peer, shunFor)
 		restart = true
 	case f.partial && quiet < silentAfter:
-		return // Starting a large batch again would be slower than any upstream.
+		// Starting a large batch again is slower than all but a very slow upstream.
+		ahead := slices.DeleteFunc(upstreams, func(p *peer) bool { return p.Head <= m.head.Position })
+		if lagging >= transferFor && m.leavesSlowSource(ahead) {
+			m.start(Feed{Kind: Follow, History: m.history, Peer: m.choose(m.fastest(ahead)).address})
+		}
+		return
 	case lagging > m.relay.hops.stretch(slowFor) && f.linked && timeout == lagFor:
 		m.relay.hops.grow()
 		m.shun(f.Peer, shunFor)

@@ -68,3 +68,36 @@ func TestAFetchSettlesOnAPeerThatIsNotMuchSlowerThanAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeLeavesAnUpstreamThatSendsALargeBatchSlowly(t *testing.T) {
+	for _, c := range []struct {
+		rates map[string]int
+		want  string
+		feeds int
+	}{
+		{map[string]int{"reader": 50 << 20, "b": 100 << 10, "c": 200 << 10}, "reader", 2},
+		{map[string]int{"reader": 10 << 10, "b": 100 << 10, "c": 20 << 10}, "b", 4},
+		{map[string]int{"reader": 50 << 20, "b": 5 << 20, "c": 50 << 20}, "b", 1},
+	} {
+		host := &feedCounter{}
+		m := New(Config{Address: "late", History: 1, Head: chain.Mark{Position: 1}, Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}, host)
+		m.database, m.current = 1, 1
+		for now := TickEvery; now < 2*time.Minute; now += TickEvery {
+			for _, address := range []string{"b", "c", "reader"} {
+				status := Status{From: address, Incarnation: 1, Stamp: now, Database: 1, History: 1, Head: lsn.Position(now), For: m.incarnation, Echo: now}
+				if address == "reader" {
+					status.Term, status.Leading, status.Parent = 1, true, "b"
+				}
+				m.Receive(now, status)
+			}
+			if m.feed.Kind == Follow {
+				m.Receiving(m.feed.ID)
+				m.Fetched(m.feed.ID, c.rates[m.feed.Peer]/int(time.Second/TickEvery))
+			}
+			m.Tick(now)
+		}
+		if m.feed.Peer != c.want || host.feeds != c.feeds {
+			t.Errorf("its upstream number %d is %s, want number %d to be %s", host.feeds, m.feed.Peer, c.feeds, c.want)
+		}
+	}
+}

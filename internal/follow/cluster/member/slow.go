@@ -26,8 +26,15 @@ type slip struct {
 func (m *Member) watchLinks() {
 	r, s := m.reader, &m.candidacy
 	var reason string
+	limit, longWork := s.linkPatience.stretch(slowLinkFor), m.disk.Costly || m.feed.Kind == Copy
+	if !longWork {
+		r.freeAt = m.awake
+	}
 	switch outrun := m.outrunsMajority(); {
-	case m.disk.Costly:
+	case longWork && m.disk.Choked && !s.leftLongWork && m.hasSuccessor():
+		// By then the slow link has taken as long as all that would be lost.
+		reason, limit = "its link from the database crawls", max(longWorkFor, (m.awake-r.freeAt)/2)
+	case longWork:
 	case m.disk.Choked && r.standby != "":
 		reason = "its link from the database is too slow for the log"
 	case outrun:
@@ -38,8 +45,8 @@ func (m *Member) watchLinks() {
 	}
 	if reason == "" {
 		r.slowFor = max(0, r.slowFor-TickEvery)
-	} else if r.slowFor += TickEvery; r.slowFor > s.linkPatience.stretch(slowLinkFor) {
-		s.slowLinkAt = m.awake
+	} else if r.slowFor += TickEvery; r.slowFor > limit {
+		s.slowLinkAt, s.leftLongWork = m.awake, s.leftLongWork || longWork
 		s.linkPatience.grow()
 		m.giveWay(reason)
 	}

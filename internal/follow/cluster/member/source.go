@@ -7,14 +7,14 @@ import (
 )
 
 const (
-	// slowFetch, in bytes a second since its start, is the rate below which another peer is tried for a checkpoint.
+	// slowFetch, in bytes a second since its start, is the rate below which another peer is tried for a checkpoint or a large batch.
 	// So little has then arrived that starting again costs little.
 	slowFetch = 2 << 20
 	// muchFaster is how many times faster a peer must have been for a fetch to go back to it.
 	muchFaster = 2
 )
 
-// Fetched reports that a Fetch has got more bytes.
+// Fetched reports how many bytes a Receiving was for.
 func (m *Member) Fetched(id uint64, bytes int) {
 	if f := &m.feed; id == f.ID {
 		if f.fetched == 0 {
@@ -47,22 +47,23 @@ func (m *Member) fastest(peers []*peer) []*peer {
 	return slices.DeleteFunc(peers, func(p *peer) bool { return m.rateOf(p) < best })
 }
 
-// leaveSlowSource leaves each peer at most once. So where all links are slow, the fetch settles on the best.
-func (m *Member) leaveSlowSource() {
+// leavesSlowSource reports whether to try another of some peers, and notes this one's rate if so. It leaves each at most once.
+// So where all links are slow, the node settles on the best.
+func (m *Member) leavesSlowSource(sources []*peer) bool {
 	f, r := &m.feed, &m.relay
 	lasted := f.activeAt - f.fetchedFrom
 	if _, left := r.rates[f.Peer]; left || f.fetched == 0 || lasted < transferFor {
-		return
+		return false
 	}
 	rate := float64(f.fetched) / lasted.Seconds()
 	better := func(p *peer) bool { return p.address != f.Peer && m.rateOf(p) > muchFaster*rate }
-	if rate >= slowFetch || !slices.ContainsFunc(m.sources(), better) {
-		return
+	if rate >= slowFetch || !slices.ContainsFunc(sources, better) {
+		return false
 	}
-	m.logger.Info("a peer sends its checkpoint slowly, so another is tried", "peer", f.Peer, "bytes_per_s", int64(rate))
+	m.logger.Info("a peer sends slowly, so another is tried", "peer", f.Peer, "bytes_per_s", int64(rate))
 	if r.rates == nil {
 		r.rates = map[string]float64{}
 	}
 	r.rates[f.Peer] = rate
-	m.start(Feed{})
+	return true
 }

@@ -54,6 +54,8 @@ type candidacy struct {
 	absentSince time.Duration
 	seen        Row
 	seenAt      time.Duration
+	// leftLongWork is set once the node has handed on long work for a slow link, until the cluster has caught up. Every link may be as slow.
+	leftLongWork bool
 	// slowLinkAt is when the node last gave way for a slow link.
 	slowLinkAt   time.Duration
 	linkPatience patience

@@ -41,6 +41,8 @@ const (
 	unfitFor     = 3 * time.Second
 	giveWayAfter = 3 * time.Second
 	firstContact = 3 * time.Second
+	// inheritFor bounds a new reader's wait for the log that its peers have.
+	inheritFor = 700 * time.Millisecond
 	// keepFor is how long a node keeps its connection after a call.
 	keepFor = 500 * time.Millisecond
 

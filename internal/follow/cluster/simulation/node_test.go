@@ -33,6 +33,8 @@ type machine struct {
 	stalled, starved bool
 	// slowRelay makes what the node relays slower than the log grows, slowIntake what peers relay to it, and slowStream what the primary sends it.
 	slowRelay, slowIntake, slowStream bool
+	// costly has the node's stream be amid a large transaction.
+	costly bool
 	// excused is set once a peer may have had reason not to wait for the node: its port was closed, it could take no log, or it left the lease alone.
 	excused bool
 }
@@ -268,6 +270,7 @@ func (n *node) Disk() (disk member.Disk) {
 		disk.Call = 1
 	}
 	disk.Choked = n.machine.slowStream && n.feed.Kind == member.Stream
+	disk.Costly = n.machine.costly && n.feed.Kind == member.Stream
 	n.machine.excused = n.machine.excused || disk.Backlogged || n.machine.stalled
 	return disk
 }

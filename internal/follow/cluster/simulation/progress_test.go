@@ -286,3 +286,17 @@ func TestTheHistoryOutlastsOneDiskWhileTheOthersFetch(t *testing.T) {
 	}
 	testkit.KnownBug(t, "all-fetch", lose(0))
 }
+
+func TestTheHistoryOutlastsAReaderThatWentOnAlone(t *testing.T) {
+	w := running(t, 1, 2)
+	reader := w.reader()
+	restart := powerCut.begin(w, w.machines[1-reader.place])
+	w.run(10 * second)
+	powerCut.begin(w, reader)
+	restart()
+	var copied error
+	if w.run(40 * second); w.primary.copies != 1 {
+		copied = fmt.Errorf("the tables were copied %d times", w.primary.copies)
+	}
+	testkit.KnownBug(t, "known-59", copied)
+}

@@ -1,8 +1,11 @@
 package simulation
 
 import (
+	"math"
 	"testing"
 	"time"
+
+	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 )
 
 func TestAReaderWithASlowLinkHandsOver(t *testing.T) {
@@ -82,6 +85,39 @@ func TestNodesThatAreFarBehindLeaveTheLeaseToOthers(t *testing.T) {
 			if !m.node.fresh() || w.slotAge() > second || w.primary.copies != 1 {
 				t.Errorf("seed %d: %s is stale, or the slot is %v behind, after %d copies", seed, m.address, w.slotAge(), w.primary.copies)
 			}
+		}
+	}
+}
+
+func TestEachReaderLeavesALargeTransactionOnceIfItsLinkCrawls(t *testing.T) {
+	for _, all := range []bool{false, true} {
+		w := running(t, 1, 3)
+		slow := w.reader()
+		for _, m := range w.machines {
+			m.costly, m.slowStream = true, all || m == slow
+		}
+		w.primary.decodingUntil = math.MaxInt64
+		if w.run(9 * second); w.reader() != slow {
+			t.Error("the reader left its work early")
+		}
+		if w.run(3 * second); w.reader() == slow {
+			t.Error("the reader keeps its lease")
+		}
+		w.run(60 * second)
+		term := w.primary.row.Beat.Term
+		if w.run(120 * second); w.primary.row.Beat.Term != term {
+			t.Error("the transaction is still being handed round")
+		}
+	}
+}
+
+func TestAReaderWhoseStreamStallsHandsOver(t *testing.T) {
+	for _, nodes := range []int{1, 3} {
+		w := running(t, 1, nodes)
+		stalled := w.reader()
+		stalled.node.member.Ended(stalled.node.feed.ID, member.ErrStalled)
+		if w.run(2 * second); (w.reader() == stalled) != (nodes == 1) || !stalled.node.fresh() || w.primary.copies != 1 {
+			t.Errorf("of %d nodes the wrong one reads, or one is stale, after %d copies", nodes, w.primary.copies)
 		}
 	}
 }

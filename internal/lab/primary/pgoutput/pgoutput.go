@@ -106,7 +106,10 @@ func (e *Encoder) StreamAbort(xid uint32) {
 	e.close(start)
 }
 
+// endCommit gives the message the time of its sending, by which a reader tells a slow link from a slow sender.
 func (e *Encoder) endCommit(start int) {
+	const clockAt = 22
+	binary.BigEndian.PutUint64(e.Bytes[start+clockAt:], uint64(time.Now().UnixMicro()-postgresEpochMicros))
 	e.Bytes = append(e.Bytes, 0)
 	e.uint64(uint64(e.position - 1))
 	e.uint64(uint64(e.position))
