@@ -1,0 +1,30 @@
+package e2e
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"sync/atomic"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+)
+
+func TestHAProxyUsesAllNodesWhenNoneIsReady(t *testing.T) {
+	var checks [3]atomic.Int32
+	var nodes []*local.Node
+	for i := range checks {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/readyz" {
+				checks[i].Add(1)
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		}))
+		t.Cleanup(server.Close)
+		nodes = append(nodes, &local.Node{URL: "ws://" + server.Listener.Addr().String()})
+	}
+	address := startBalancer(t, "haproxy", nodes)
+	testkit.Eventually(t, "all nodes are marked down", func() bool { return min(checks[0].Load(), checks[1].Load(), checks[2].Load()) > 2 })
+	check(t, exec.CommandContext(t.Context(), testkit.Need(t, "curl"), "-sf", "--noproxy", "*", "http://"+address).Run())
+}
