@@ -80,7 +80,7 @@ func (s *Source) waitBehindAutovacuum(ctx context.Context, table uint32) (yielde
 	err = s.pool.AcquireFunc(ctx, func(waiter *pgxpool.Conn) error {
 		pid, result := waiter.Conn().PgConn().PID(), make(chan error, 1)
 		go func() {
-			_, err := waiter.Exec(ctx, "SELECT fanlight.interrupt_autovacuum($1)", table)
+			_, err := waiter.Exec(ctx, "SELECT fanlight.interrupt_autovacuum($1::oid)", table)
 			result <- err
 		}()
 		for !yielded {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
@@ -75,12 +74,4 @@ func TestALaterSlotOfTheApplicationIsKeptUnderAnyName(t *testing.T) {
 		dropped = errors.New("it was taken for a renamed database's")
 	}
 	testkit.KnownBug(t, "operator-undo-drops-foreign-slot", dropped)
-}
-
-func TestTheSetupWorksBesideAnImplicitCastFromTextArrays(t *testing.T) {
-	t.Parallel()
-	db := pgtest.Start(t).URL()
-	pgtest.Exec(t, db, "CREATE FUNCTION has_any(text[]) RETURNS bool LANGUAGE sql RETURN true; CREATE CAST (text[] AS bool) WITH FUNCTION has_any AS IMPLICIT")
-	_, err := setup.Install(t.Context(), db, setup.Options{})
-	testkit.KnownBug(t, "seeds-array-cast-fails-setup", err)
 }

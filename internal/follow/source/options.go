@@ -49,7 +49,7 @@ func (s *Source) recallOptions(ctx context.Context, restoring bool) error {
 		remembered = &known.Record
 	}
 	var lost bool
-	err := s.pool.QueryRow(ctx, "SELECT fanlight.recall_options($1, $2) IS TRUE FROM fanlight.check_release()", remembered, restoring).Scan(&lost)
+	err := s.pool.QueryRow(ctx, "SELECT fanlight.recall_options($1::jsonb, $2::boolean) IS TRUE FROM fanlight.check_release()", remembered, restoring).Scan(&lost)
 	switch {
 	case err != nil:
 		return fmt.Errorf("%w: %w", errOptionsLost, err)

@@ -138,7 +138,7 @@ func (p *publisher) pass(ctx context.Context) (done bool, err error) {
 		return false, err
 	}
 	if p.config.Roles != nil {
-		_, err = p.pool.Exec(ctx, "SELECT fanlight.serve_roles($1)", p.config.Roles)
+		_, err = p.pool.Exec(ctx, "SELECT fanlight.serve_roles($1::text[])", p.config.Roles)
 	}
 	// A restore also gives tables their keys last. Without the options, the chores may have tables that are left out.
 	recallErr := p.recallOptions(ctx, restoring)
@@ -214,7 +214,7 @@ func (p *publisher) settled(ctx context.Context, tables []uint32) (settled []uin
 // it queues briefly, since a busy table may never be free.
 func (p *publisher) each(ctx context.Context, function string, tables []uint32, batch int) (err error) {
 	call := func(tables []uint32, patient bool) {
-		_, callErr := p.pool.Exec(ctx, "SELECT fanlight."+function+"($1, $2)", tables, patient)
+		_, callErr := p.pool.Exec(ctx, "SELECT fanlight."+function+"($1::oid[], $2::boolean)", tables, patient)
 		err = errors.Join(err, callErr)
 	}
 	rand.Shuffle(len(tables), func(i, j int) { tables[i], tables[j] = tables[j], tables[i] })
@@ -237,8 +237,8 @@ func (p *publisher) each(ctx context.Context, function string, tables []uint32, 
 // schemaIsOpen tests for what a restore has given to the holders of default privileges.
 const schemaIsOpen = `SELECT EXISTS (SELECT FROM fanlight.planters()) OR EXISTS (
 	SELECT FROM (SELECT relacl FROM pg_class WHERE oid IN ('fanlight.control'::regclass, 'fanlight.lease'::regclass)
-		UNION ALL SELECT proacl FROM pg_proc WHERE oid = 'fanlight.repair'::regproc) objects, aclexplode(relacl)
-	WHERE privilege_type <> 'SELECT' AND grantee <> fanlight.publisher() AND pg_get_userbyid(grantee) <> ALL (fanlight.option('engine'))
+		UNION ALL SELECT proacl FROM pg_proc WHERE oid = 'fanlight.repair(boolean)'::regprocedure) objects, aclexplode(relacl)
+	WHERE privilege_type <> 'SELECT' AND grantee <> fanlight.publisher() AND pg_get_userbyid(grantee) <> ALL (fanlight.option('engine'::text))
 		AND grantee IN (SELECT grantee FROM pg_default_acl, aclexplode(defaclacl)))`
 
 // closeSchema takes that back once the restore is over.
@@ -256,7 +256,7 @@ func (p *publisher) closeSchema(ctx context.Context) {
 func (p *publisher) repair(ctx context.Context, restoring bool) error {
 	p.closeSchema(ctx)
 	mayCreate := !restoring && !p.missingSince.IsZero() && time.Since(p.missingSince) >= restoreGrace
-	rows, _ := p.pool.Query(ctx, "SELECT fanlight.repair($1)", mayCreate)
+	rows, _ := p.pool.Query(ctx, "SELECT fanlight.repair($1::boolean)", mayCreate)
 	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
 		return err

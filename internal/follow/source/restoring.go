@@ -21,7 +21,7 @@ const restoreUnderWay = `EXISTS (
 	SELECT FROM pg_stat_activity, fanlight.needs_repair(only_creating => true) missing
 	WHERE datname = current_database() AND (application_name = 'pg_restore' OR application_name = 'psql'
 		AND coalesce(state <> 'idle' OR state_change > now() - interval '5 s', missing)
-		AND (SELECT proacl IS NULL OR missing AND query ~ '^(DROP (?!PUBLICATION)|ALTER TABLE (IF EXISTS )?ONLY )' FROM pg_proc WHERE oid = 'fanlight.repair'::regproc)))`
+		AND (SELECT proacl IS NULL OR missing AND query ~ '^(DROP (?!PUBLICATION)|ALTER TABLE (IF EXISTS )?ONLY )' FROM pg_proc WHERE oid = 'fanlight.repair(boolean)'::regprocedure)))`
 
 // listRestorers gives the sessions that could drop the publications, and whether each is doing what a restore does. Any role can see that much.
 const listRestorers = `SELECT pid, application_name = 'psql' AND backend_xmin IS NOT NULL OR pid IN (SELECT pid FROM pg_stat_progress_copy)

@@ -94,7 +94,7 @@ func (slot Slot) continues(head lsn.Position) error {
 
 // markRestartPoint lets PostgreSQL release confirmed log sooner, which also shortens a takeover.
 func (s *Source) markRestartPoint(ctx context.Context, generation uint64) error {
-	_, err := s.pool.Exec(ctx, "SELECT fanlight.mark_restart_point($1)", s.slotName(generation))
+	_, err := s.pool.Exec(ctx, "SELECT fanlight.mark_restart_point($1::name)", s.slotName(generation))
 	return err
 }
 
@@ -104,7 +104,7 @@ func (s *Source) Uncapped() bool { return s.uncapped.Load() }
 
 func (s *Source) checkCap(ctx context.Context, _ uint64) error {
 	var uncapped bool
-	err := s.pool.QueryRow(ctx, "SELECT current_setting('max_slot_wal_keep_size') = '-1' AND fanlight.option('uncapped') = '{}'").Scan(&uncapped)
+	err := s.pool.QueryRow(ctx, "SELECT current_setting('max_slot_wal_keep_size') = '-1' AND cardinality(fanlight.option('uncapped'::text)) = 0").Scan(&uncapped)
 	if err == nil {
 		s.uncapped.Store(uncapped)
 	}

@@ -150,7 +150,7 @@ func (t *tableRead) run(ctx context.Context, conn *pgx.Conn, rows *decoding, wat
 	}
 	if selects(t.table, generated) {
 		// An index may have been made since the table was described.
-		if err := conn.QueryRow(ctx, "SELECT fanlight.logs_generated($1)", uint32(t.table.ID)).Scan(&same); err != nil || !same {
+		if err := conn.QueryRow(ctx, "SELECT fanlight.logs_generated($1::oid)", uint32(t.table.ID)).Scan(&same); err != nil || !same {
 			return findings{}, cmp.Or(err, errRaced)
 		}
 	}

@@ -112,7 +112,7 @@ type scope struct {
 func (s scope) has(place catalog.Place) bool { return s.bare[place.Name] || s.places[place] }
 
 // relationsByIDSQL is fanlight.described_relations for some OIDs.
-const relationsByIDSQL = `SELECT fanlight.described_relations('{}') || jsonb_build_object(
+const relationsByIDSQL = `SELECT fanlight.described_relations('{}'::text[]) || jsonb_build_object(
 	'tables', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_tables WHERE oid IN (SELECT unnest($1::oid[]))),
 	'views', (SELECT jsonb_agg(description ORDER BY oid) FROM fanlight.described_views WHERE oid IN (SELECT unnest($1::oid[]))))`
 
@@ -158,7 +158,7 @@ func readDescription(ctx context.Context, session toldSession, s scope) (d *desc
 	conn := session.conn
 	d = &description{scope: s}
 	if s.all {
-		d.fields, err = readFields(ctx, conn, "SELECT fanlight.described_relations(NULL)")
+		d.fields, err = readFields(ctx, conn, "SELECT fanlight.described_relations(NULL::text[])")
 	} else {
 		d.fields, err = readFields(ctx, conn, relationsByIDSQL, s.ids)
 	}

@@ -14,7 +14,7 @@ import (
 const readDocument = "SELECT document FROM fanlight.catalog WHERE id = 1"
 
 // isNodesLogin tests whether nodes log in as this session did, so that what its own settings hide is hidden from them too.
-const isNodesLogin = "coalesce((fanlight.option('engine'))[1]::name, pg_get_userbyid(fanlight.publisher())) = current_user"
+const isNodesLogin = "coalesce((fanlight.option('engine'::text))[1]::name, pg_get_userbyid(fanlight.publisher())) = current_user"
 
 // Describe gives the catalog that nodes would have for a database, prepared or not. Any login will
 // do. It leaves nothing behind, since it works in a transaction that is never committed.
@@ -46,7 +46,7 @@ func DescribeInstalled(ctx context.Context, ownerURL string) (*catalog.Catalog, 
 
 // readCatalog runs a script whose last result is the catalog document, and perhaps isNodesLogin.
 func readCatalog(ctx context.Context, conn *pgx.Conn, script string) (*catalog.Catalog, error) {
-	results, err := conn.PgConn().Exec(ctx, script).ReadAll()
+	results, err := execute(ctx, conn, script)
 	if err != nil {
 		return nil, fmt.Errorf("reading the database's schema: %w", err)
 	}

@@ -23,12 +23,12 @@ func leaveOutPatterns(given []string) ([]string, error) {
 // reportLeftOut says what each stored pattern leaves out, without descendants. One that matches nothing stays, since its table may come later.
 func reportLeftOut(ctx context.Context, conn *pgx.Conn) error {
 	var patterns []string
-	if err := conn.QueryRow(ctx, "SELECT fanlight.option('left_out')").Scan(&patterns); err != nil {
+	if err := conn.QueryRow(ctx, "SELECT fanlight.option('left_out'::text)").Scan(&patterns); err != nil {
 		return err
 	}
 	for _, pattern := range patterns {
 		var tables *string
-		err := conn.QueryRow(ctx, `WITH held AS (SELECT id FROM fanlight.left_out_by($1))
+		err := conn.QueryRow(ctx, `WITH held AS (SELECT id FROM fanlight.left_out_by($1::text[]))
 			SELECT string_agg(DISTINCT format('%s', id::regclass), ', ') FROM held
 			WHERE id NOT IN (SELECT inhrelid FROM pg_inherits JOIN held ON inhparent = id)`, []string{pattern}).Scan(&tables)
 		switch {

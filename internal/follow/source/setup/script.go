@@ -43,7 +43,7 @@ func UncappedScript(accepted bool) string {
 	if accepted {
 		list = `["accepted"]`
 	}
-	return begin() + `SELECT FROM fanlight.choose('{"uncapped": ` + list + "}');\nCOMMIT;\n"
+	return begin() + `SELECT FROM fanlight.choose('{"uncapped": ` + list + "}'::jsonb);\nCOMMIT;\n"
 }
 
 // LoginCheck is the SQL that fails a node's session if the schema could have it run another role's code.
@@ -68,7 +68,7 @@ SET LOCAL standard_conforming_strings = on;
 SET LOCAL lock_timeout = '250ms';
 
 DO $$
-` + concatenate("spare-triggers") + "$$;\n\n"
+` + concatenate("spare-triggers") + "$$;\n\n" + concatenate("trusted-path")
 }
 
 // concatenate joins files, and replaces each line "-- include NAME" with that file, and EDITION with its value.

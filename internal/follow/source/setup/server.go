@@ -18,6 +18,9 @@ const connectTimeout = 10 * time.Second
 
 const (
 	stateNoPrivilege = "42501"
+	stateNoObject    = "42704"
+	stateNoFunction  = "42883"
+	stateNoTable     = "42P01"
 	stateLockTimeout = "55P03"
 )
 
@@ -63,7 +66,11 @@ func connect(ctx context.Context, ownerURL string) (*pgx.Conn, dburl.Address, er
 }
 
 // The SQL of this package and of the reader converts text by input functions, as in int4in(textout(x)).
-// A cast from text would be the application's own, if it has one.
+// A cast from text would be the application's own, if it has one. It compares and joins arrays by functions,
+// since an implicit cast from an array makes their operators ambiguous.
+//
+// Each call of a function in the schema gives exactly its types. After a restore another role may be able to create
+// there, and its overload, or its domain of that name, would win any other call.
 
 // requirement is a SQL condition on the server, with what to do if it is false.
 type requirement struct{ condition, remedy string }

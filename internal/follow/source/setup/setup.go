@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -77,7 +78,7 @@ func Install(ctx context.Context, ownerURL string, options Options) (engineURL s
 	}
 	var role *string
 	var old bool
-	if err := conn.QueryRow(ctx, "SELECT e[1], e[:1] && $1 FROM fanlight.option('engine') e", earlierRoles).Scan(&role, &old); err != nil {
+	if err := conn.QueryRow(ctx, "SELECT e[1], (e[1] = ANY ($1)) IS TRUE FROM fanlight.option('engine'::text) e", earlierRoles).Scan(&role, &old); err != nil {
 		return "", err
 	}
 	var login *url.Userinfo
@@ -115,7 +116,7 @@ func Undo(ctx context.Context, ownerURL string) error {
 // run repeats a script while it meets locks, such as pg_dump's.
 func run(ctx context.Context, conn *pgx.Conn, script string) error {
 	for deadline := time.Now().Add(lockPatience); ; {
-		if _, err := conn.Exec(ctx, script); sqlState(err) != stateLockTimeout || time.Now().After(deadline) {
+		if _, err := execute(ctx, conn, script); sqlState(err) != stateLockTimeout || time.Now().After(deadline) {
 			return err
 		}
 		if _, err := conn.Exec(ctx, "ROLLBACK"); err != nil {
@@ -125,6 +126,16 @@ func run(ctx context.Context, conn *pgx.Conn, script string) error {
 			return err
 		}
 	}
+}
+
+// execute runs a script. An event trigger of the application's may miss a name in a schema that other roles can write,
+// and only then does that schema stay on the search path.
+func execute(ctx context.Context, conn *pgx.Conn, script string) ([]*pgconn.Result, error) {
+	results, err := conn.PgConn().Exec(ctx, script).ReadAll()
+	if slices.Contains([]string{stateNoTable, stateNoFunction, stateNoObject}, sqlState(err)) {
+		return conn.PgConn().Exec(ctx, "ROLLBACK; SET fanlight.shared_path = on;"+script).ReadAll()
+	}
+	return results, err
 }
 
 // Installed reports whether the database is prepared, as the stand-in always is.

@@ -6,7 +6,7 @@ DECLARE
 BEGIN
   SELECT rolname, rolsuper, rolcanlogin AND (rolreplication OR rolsuper) AS able, n.oid AS schema INTO maker FROM pg_namespace n JOIN pg_roles r ON r.oid = nspowner WHERE nspname = 'fanlight';
   IF NOT FOUND THEN
-    IF ARRAY(SELECT pubname FROM pg_publication WHERE pubname IN ('fanlight', 'fanlight_by_index')) = '{fanlight}' THEN
+    IF (SELECT every(pubname = 'fanlight') FROM pg_publication WHERE pubname IN ('fanlight', 'fanlight_by_index')) THEN
       RAISE duplicate_object USING MESSAGE = 'the publication fanlight was not made by fanlight setup: rename it or drop it';
     END IF;
   ELSIF NOT EXISTS (SELECT FROM pg_proc WHERE pronamespace = maker.schema AND proname = 'mark_restart_point') THEN

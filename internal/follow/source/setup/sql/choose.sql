@@ -2,7 +2,7 @@
 
 CREATE OR REPLACE FUNCTION fanlight.set_option(option_name text, list text[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  IF fanlight.kept(option_name) <> list OR to_regproc(format('fanlight.%I', 'option_' || option_name)) IS NULL THEN
+  IF NOT array_eq(fanlight.kept(option_name), list) OR to_regprocedure(format('fanlight.%I()', 'option_' || option_name)) IS NULL THEN
     PERFORM fanlight.run(format('CREATE OR REPLACE FUNCTION fanlight.%I() RETURNS pg_catalog.jsonb LANGUAGE sql AS %L', 'option_' || option_name,
       'SELECT $list$' || replace(concat(to_jsonb(list)), '$', '\u0024') || '$list$::pg_catalog.jsonb'));
   END IF;
@@ -65,7 +65,7 @@ END $$;
 
 -- What the schema keeps beside a record: the tables that are left out, and which others were there.
 CREATE OR REPLACE FUNCTION fanlight.noted_tables(chosen jsonb) RETURNS text[] LANGUAGE sql STABLE
-  RETURN ARRAY[concat(chosen -> 'tables')] || ARRAY(SELECT concat(fanlight.census()) WHERE chosen -> 'lists' ? 'left_out');
+  RETURN array_prepend(concat(chosen -> 'tables'), ARRAY(SELECT concat(fanlight.census()) WHERE chosen -> 'lists' ? 'left_out'));
 
 -- Stores the record that follows one. The copy has its tables apart, since they may be thousands.
 CREATE OR REPLACE FUNCTION fanlight.store_record(present jsonb, changes jsonb) RETURNS void LANGUAGE plpgsql AS $$
@@ -111,9 +111,9 @@ END $$;
 CREATE OR REPLACE FUNCTION fanlight.keep_options() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET jit = off AS $$
 DECLARE
-  due jsonb := fanlight.next_record(fanlight.present_record(), '{}');
+  due jsonb := fanlight.next_record(fanlight.present_record(), '{}'::jsonb);
 BEGIN
-  IF fanlight.kept('record') || fanlight.kept('tables') <> concat(due - 'tables') || fanlight.noted_tables(due) THEN
-    PERFORM fanlight.choose('{}');
+  IF NOT (array_eq(fanlight.kept('record'::text), ARRAY[concat(due - 'tables')]) AND array_eq(fanlight.kept('tables'::text), fanlight.noted_tables(due))) THEN
+    PERFORM fanlight.choose('{}'::jsonb);
   END IF;
 END $$;

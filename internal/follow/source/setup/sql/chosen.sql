@@ -6,13 +6,13 @@ DECLARE
   ignored text;
 BEGIN
   SELECT min(setting) INTO ignored FROM fanlight.commented_claims
-  WHERE NOT is_copy AND setting IS NOT NULL AND concat(setting, '=', claim) <> ALL (fanlight.option('settings'));
-  IF ignored IS NOT NULL AND fanlight.kept('record') <> '{}' AND NOT changes ? 'settings' THEN
+  WHERE NOT is_copy AND setting IS NOT NULL AND concat(setting, '=', claim) <> ALL (fanlight.option('settings'::text));
+  IF ignored IS NOT NULL AND cardinality(fanlight.kept('record'::text)) > 0 AND NOT changes ? 'settings' THEN
     RAISE invalid_parameter_value USING MESSAGE = format(
       'the comment on the schema fanlight maps %s, which only --setting can: give that flag for each setting', ignored);
   END IF;
-  SELECT min(pattern) INTO ignored FROM unnest(fanlight.kept('left_out')) pattern WHERE pattern <> ALL (fanlight.option('left_out'));
-  IF ignored IS NOT NULL AND fanlight.kept('record') <> '{}' AND NOT changes ? 'left_out' THEN
+  SELECT min(pattern) INTO ignored FROM unnest(fanlight.kept('left_out'::text)) pattern WHERE pattern <> ALL (fanlight.option('left_out'::text));
+  IF ignored IS NOT NULL AND cardinality(fanlight.kept('record'::text)) > 0 AND NOT changes ? 'left_out' THEN
     RAISE invalid_parameter_value USING MESSAGE = format(
       'a dump or a setup of an earlier release leaves out %s, and the last setup of this one does not: give --leave-out again', ignored);
   END IF;
@@ -20,5 +20,5 @@ BEGIN
   IF EXISTS (SELECT FROM fanlight.commented_claims WHERE NOT is_copy AND setting IS NOT NULL) THEN
     PERFORM fanlight.run(format('COMMENT ON SCHEMA fanlight IS %L', note));
   END IF;
-  PERFORM fanlight.run('DROP FUNCTION IF EXISTS fanlight.option_left_out, fanlight.option_settings, fanlight.option_uncapped');
+  PERFORM fanlight.run('DROP FUNCTION IF EXISTS fanlight.option_left_out, fanlight.option_settings, fanlight.option_uncapped'::text);
 END $$;

@@ -60,8 +60,8 @@ BEGIN
   END LOOP;
   IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass('fanlight.control') AND tgname = 'guard') THEN
     PERFORM fanlight.run($guard$CREATE TRIGGER guard BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON fanlight.control
-      WHEN (NOT (pg_has_role('pg_read_all_data', 'USAGE') OR pg_has_role('pg_write_all_data', 'USAGE')))
-      EXECUTE FUNCTION fanlight.guard_control()$guard$);
+      WHEN (NOT (pg_catalog.pg_has_role('pg_read_all_data', 'USAGE') OR pg_catalog.pg_has_role('pg_write_all_data', 'USAGE')))
+      EXECUTE FUNCTION fanlight.guard_control()$guard$::text);
   END IF;
 END $$;
 

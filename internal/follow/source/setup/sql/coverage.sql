@@ -48,7 +48,7 @@ SELECT c.oid AS id, c.relkind AS kind, nspname AS schema, relname AS name, u.ide
     WHEN relkind = 'm' THEN 'it is a materialized view, whose changes are not in the log'
     WHEN relkind = 'f' THEN 'it is a foreign table, whose changes are not in the log'
     WHEN relkind = 'r' AND relpersistence <> 'p' THEN 'it is unlogged, so its changes are not in the log'
-    WHEN fanlight.in_extension('pg_class', c.oid) THEN 'it belongs to an extension'
+    WHEN fanlight.in_extension('pg_class'::regclass, c.oid) THEN 'it belongs to an extension'
     WHEN relkind = 'p' THEN NULL
     WHEN relam NOT IN (SELECT oid FROM pg_am WHERE amhandler = 'heap_tableam_handler'::regproc)
       THEN 'its access method is not heap, so its changes may not be in the log'
@@ -66,7 +66,7 @@ LEFT JOIN (
 LEFT JOIN pg_index i ON indrelid = c.oid AND indisvalid AND indimmediate
   AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END,
 LATERAL (SELECT relreplident = 'f' OR indexrelid IS NOT NULL
-  AND CASE WHEN (indkey::int2[])[:indnkeyatts - 1] && g.numbers THEN fanlight.logs_generated(c.oid) ELSE true END AS identified) u
+  AND CASE WHEN arrayoverlap((indkey::int2[])[:indnkeyatts - 1], g.numbers) THEN fanlight.logs_generated(c.oid) ELSE true END AS identified) u
 WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'm', 'f') AND relpersistence <> 't';
 
 -- The patterns for LIKE: letter for letter, without the spaces around each, or as SQL reads a name.
@@ -96,8 +96,8 @@ LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN QUERY SELECT DISTINCT t.*
   FROM fanlight.present_record() present,
-    unnest(ARRAY[present -> 'tables', present -> 'aliases', fanlight.read_record((fanlight.kept('record'))[1]) -> 'aliases',
-      jsonb_in(textout((fanlight.kept('tables'))[1]))]) list,
+    unnest(ARRAY[present -> 'tables', present -> 'aliases', fanlight.read_record((fanlight.kept('record'::text))[1]) -> 'aliases',
+      jsonb_in(textout((fanlight.kept('tables'::text))[1]))]) list,
     jsonb_to_recordset(list) t (pattern text, schema name, name name, id int8, system text);
 END $$;
 
@@ -110,11 +110,11 @@ DECLARE
   census jsonb;
   watched text[]; -- The patterns that have held since the census.
 BEGIN
-  IF patterns = '{}' THEN
+  IF cardinality(patterns) = 0 THEN
     RETURN;
   END IF;
   census := fanlight.last_census();
-  watched := ARRAY(SELECT unnest(patterns) INTERSECT SELECT unnest(fanlight.option('left_out')));
+  watched := ARRAY(SELECT unnest(patterns) INTERSECT SELECT unnest(fanlight.option('left_out'::text)));
   RETURN QUERY WITH RECURSIVE tables AS MATERIALIZED (
     SELECT c.oid, nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'f') AND relpersistence <> 't'
@@ -141,7 +141,7 @@ END $$;
 
 CREATE OR REPLACE FUNCTION fanlight.left_out() RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN QUERY SELECT DISTINCT id FROM fanlight.left_out_by(fanlight.option('left_out'));
+  RETURN QUERY SELECT DISTINCT id FROM fanlight.left_out_by(fanlight.option('left_out'::text));
 END $$;
 
 -- `refusal` says why a table is not followed. `publication` is NULL unless the log has all of the
@@ -168,7 +168,7 @@ BEGIN
   LEFT JOIN fanlight.members m ON m.id = f.id AND m.publication = f.home AND m.whole AND NOT m.filtered AND f.identified
   LEFT JOIN (
     SELECT oid AS reader, rolname AS name, rolsuper OR rolbypassrls AS bypasses FROM pg_roles
-    WHERE (rolname = (fanlight.option('engine'))[1] OR oid = fanlight.publisher()) IS TRUE ORDER BY oid = fanlight.publisher() LIMIT 1) e ON true
+    WHERE (rolname = (fanlight.option('engine'::text))[1] OR oid = fanlight.publisher()) IS TRUE ORDER BY oid = fanlight.publisher() LIMIT 1) e ON true
   WHERE fanlight.is_user_schema(f.schema);
 END $$;
 

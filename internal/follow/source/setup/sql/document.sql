@@ -20,12 +20,12 @@ BEGIN
           WHERE c.oid = attcollation AND c.collprovider <> 'd'),
         'generated', (SELECT fanlight.printed('expression', adrelid, adbin) FROM pg_attrdef
           WHERE computed AND adrelid = relation AND adnum = attnum),
-        'bindings', (SELECT fanlight.bindings('pg_attrdef', oid, adbin) FROM pg_attrdef
+        'bindings', (SELECT fanlight.bindings('pg_attrdef'::regclass, oid, adbin::text) FROM pg_attrdef
           WHERE computed AND adrelid = relation AND adnum = attnum),
         'unsupported', (SELECT 'it is stored, and a function that it calls may have been replaced since' FROM pg_attrdef d
           WHERE computed AND attgenerated = 's' AND adrelid = relation AND adnum = attnum AND EXISTS (SELECT FROM pg_depend
             WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
-              AND NOT fanlight.in_extension(refclassid, refobjid))),
+              AND NOT fanlight.in_extension(refclassid::regclass, refobjid))),
         'missing', CASE WHEN atthasmissing THEN array_to_string(attmissingval, '') END,
         'grants', CASE WHEN attacl IS NOT NULL THEN fanlight.grants(attacl, NULL) END)
       END ORDER BY attnum)
@@ -73,15 +73,15 @@ SELECT c.oid, c.relname AS name, fanlight.describe_relation(c) || jsonb_build_ob
       'command', CASE polcmd WHEN 'r' THEN 'SELECT' ELSE 'ALL' END,
       'restrictive', NOT polpermissive,
       'roles', ARRAY(SELECT CASE role WHEN 0 THEN 'public' ELSE pg_get_userbyid(role) END FROM unnest(polroles) role),
-      'bindings', fanlight.bindings('pg_policy', oid, polqual),
+      'bindings', fanlight.bindings('pg_policy'::regclass, oid, polqual::text),
       'using', CASE WHEN polqual IS NOT NULL THEN fanlight.printed('expression', polrelid, polqual) END) ORDER BY polname)
     FROM pg_policy WHERE polrelid = c.oid AND polcmd IN ('r', '*'))) AS description
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE c.oid >= 16384 AND c.relkind IN ('r', 'p', 'm', 'f') AND fanlight.is_user_schema(n.nspname);
 
 CREATE OR REPLACE VIEW fanlight.described_views AS
-SELECT c.oid, c.relname AS name, fanlight.describe_relation(c) || jsonb_build_object('query', rtrim(fanlight.printed('view', c.oid, NULL), ';'),
-    'bindings', (SELECT fanlight.bindings('pg_rewrite', oid, ev_action) FROM pg_rewrite WHERE ev_class = c.oid AND ev_type = '1'))
+SELECT c.oid, c.relname AS name, fanlight.describe_relation(c) || jsonb_build_object('query', rtrim(fanlight.printed('view', c.oid, NULL::pg_node_tree), ';'),
+    'bindings', (SELECT fanlight.bindings('pg_rewrite'::regclass, oid, ev_action::text) FROM pg_rewrite WHERE ev_class = c.oid AND ev_type = '1'))
   || coalesce((SELECT jsonb_object_agg(option_name, boolin(textout(option_value))) FROM pg_options_to_table(c.reloptions)
                WHERE option_name IN ('security_invoker', 'security_barrier')), '{}') AS description
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
@@ -102,7 +102,7 @@ END $$;
 -- The whole document, for those who do not follow the database.
 CREATE OR REPLACE FUNCTION fanlight.document() RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  document jsonb := fanlight.described_relations(NULL) || fanlight.described_names() || fanlight.described_settings();
+  document jsonb := fanlight.described_relations(NULL::text[]) || fanlight.described_names() || fanlight.described_settings();
 BEGIN
   IF strpos(concat(document), fanlight.unprinted()) > 0 THEN
     RAISE lock_not_available USING MESSAGE = 'a migration has locked a table: try again when it has ended';

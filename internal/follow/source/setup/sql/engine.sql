@@ -3,17 +3,17 @@
 -- that would fail a GRANT of the application's that came at the same moment.
 DO $$
 DECLARE
-  engine name := coalesce((fanlight.option('engine'))[1], nullif(current_setting('fanlight.engine', true), ''));
+  engine name := coalesce((fanlight.option('engine'::text))[1], nullif(current_setting('fanlight.engine', true), ''));
   here oid := (SELECT oid FROM pg_database WHERE datname = current_database());
   -- The roles that the setup gave this very database, for undoing it.
-  former text[] := CASE WHEN (fanlight.option('home'))[1] = concat(here) THEN fanlight.option('engine') END;
+  former text[] := CASE WHEN (fanlight.option('home'::text))[1] = concat(here) THEN fanlight.option('engine'::text) END;
 BEGIN
   -- A database has the role of its name if there is one. Otherwise a renamed one keeps its role, and a copy gets its own if
   -- the role is another database's by its name or by its privileges. That role keeps its grants here, since the copy may
   -- take the original's place.
   IF engine IS NULL OR engine IN (SELECT ('fanlight_' || datname)::name FROM pg_database) OR engine NOT IN (SELECT rolname FROM pg_roles)
     OR ('fanlight_' || current_database())::name IN (SELECT rolname FROM pg_roles WHERE rolreplication AND rolbypassrls)
-    OR (fanlight.option('home'))[1] <> concat(here) AND EXISTS (
+    OR (fanlight.option('home'::text))[1] <> concat(here) AND EXISTS (
       SELECT FROM pg_shdepend JOIN pg_roles r ON r.oid = refobjid AND refclassid = 'pg_authid'::regclass WHERE rolname = engine AND dbid NOT IN (0, here)) THEN
     engine := 'fanlight_' || current_database();
   END IF;
@@ -31,9 +31,9 @@ BEGIN
   IF NOT has_database_privilege(engine, current_database(), 'CONNECT') THEN
     PERFORM fanlight.run(format('GRANT CONNECT ON DATABASE %I TO %I', current_database(), engine));
   END IF;
-  PERFORM fanlight.set_option('engine', concat(engine) || array_remove(former, concat(engine))), fanlight.set_option('home', ARRAY[concat(here)]);
+  PERFORM fanlight.set_option('engine', array_prepend(concat(engine), array_remove(former, concat(engine)))), fanlight.set_option('home', ARRAY[concat(here)]);
 EXCEPTION WHEN insufficient_privilege THEN
-  PERFORM fanlight.set_option('engine', '{}');
+  PERFORM fanlight.set_option('engine', '{}'::text[]);
 END $$;
 
 -- A dump drops only the functions that it has, and then the schema. So those of the options are there from the start.
@@ -42,7 +42,7 @@ SELECT FROM unnest('{roles,home,origin,others_slots}'::text[]) name, fanlight.se
 -- The other roles that may add a trigger to the control table, or an object to the schema.
 CREATE OR REPLACE FUNCTION fanlight.planters() RETURNS SETOF oid LANGUAGE sql STABLE
 BEGIN ATOMIC
-  SELECT grantee FROM pg_namespace n JOIN pg_class c ON relnamespace = n.oid AND relname = 'control', aclexplode(nspacl || relacl)
+  SELECT grantee FROM pg_namespace n JOIN pg_class c ON relnamespace = n.oid AND relname = 'control', aclexplode(array_cat(nspacl, relacl))
   WHERE nspname = 'fanlight' AND privilege_type IN ('CREATE', 'TRIGGER') AND grantee NOT IN (nspowner, relowner);
 END;
 
@@ -59,18 +59,18 @@ DECLARE
 BEGIN
 -- include check-owners
   PERFORM fanlight.mend_triggers();
-  engine := (fanlight.option('engine'))[1];
+  engine := (fanlight.option('engine'::text))[1];
   PERFORM fanlight.run(format('REVOKE ALL ON %s fanlight FROM %s CASCADE', objects, others))
   FROM unnest('{SCHEMA,ALL TABLES IN SCHEMA,ALL SEQUENCES IN SCHEMA,ALL FUNCTIONS IN SCHEMA}'::text[]) objects;
   PERFORM fanlight.run('GRANT USAGE ON SCHEMA fanlight TO pg_database_owner;
     GRANT SELECT ON ALL TABLES IN SCHEMA fanlight TO pg_database_owner;
-    GRANT SELECT ON ALL SEQUENCES IN SCHEMA fanlight TO pg_database_owner');
+    GRANT SELECT ON ALL SEQUENCES IN SCHEMA fanlight TO pg_database_owner'::text);
   IF engine IS NOT NULL THEN
     PERFORM fanlight.run(format('GRANT UPDATE ON fanlight.control TO %1$I; GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA fanlight TO %1$I', engine));
     -- Where that role is missing, pg_restore fails to close the functions to PUBLIC. This makes it fail to open the schema too.
     PERFORM fanlight.run(format('GRANT USAGE ON SCHEMA fanlight TO %I', engine));
   END IF;
-  PERFORM fanlight.run('GRANT USAGE ON SCHEMA fanlight TO PUBLIC; GRANT SELECT ON fanlight.control, fanlight.lease TO PUBLIC');
+  PERFORM fanlight.run('GRANT USAGE ON SCHEMA fanlight TO PUBLIC; GRANT SELECT ON fanlight.control, fanlight.lease TO PUBLIC'::text);
 END $$;
 
 SELECT FROM fanlight.grant_access();
@@ -86,7 +86,7 @@ END $$;
 -- Their role gets back those that everyone had at first, apart from the ones that write large objects.
 DO $$
 DECLARE
-  engine name := (fanlight.option('engine'))[1];
+  engine name := (fanlight.option('engine'::text))[1];
   nodes name := coalesce(engine, current_user);
   lacking record;
 BEGIN

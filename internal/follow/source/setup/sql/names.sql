@@ -5,7 +5,7 @@ BEGIN
   RETURN (
     SELECT jsonb_agg(jsonb_build_object('name', name, 'type', fanlight.type_of(type, -1),
       'domain', fanlight.domain_of(type), 'position', n,
-      'default', CASE WHEN p.pronargdefaults > 0 THEN nullif(fanlight.printed('default', p.oid, NULL, n::int), '') END) ORDER BY n)
+      'default', CASE WHEN p.pronargdefaults > 0 THEN nullif(fanlight.printed('default', p.oid, NULL::pg_node_tree, n::int), '') END) ORDER BY n)
     FROM unnest(coalesce(p.proallargtypes, p.proargtypes::oid[]), p.proargmodes, p.proargnames)
       WITH ORDINALITY a (type, mode, name, n)
     WHERE coalesce(mode, 'i') = ANY (modes));
@@ -59,7 +59,7 @@ BEGIN
           'target', (SELECT name FROM fanlight.type_names WHERE oid = prorettype), 'calls', fanlight.reference(p.oid))
         FROM pg_proc p WHERE p.oid = id::oid) ORDER BY id)
         FILTER (WHERE NOT is_operator AND tree ~ format(':funcid %s [^{]*:funcformat [12] ', id)
-          AND fanlight.extension_of('pg_proc', id::oid) IS DISTINCT FROM 'citext'),
+          AND fanlight.extension_of('pg_proc'::regclass, id::oid) IS DISTINCT FROM 'citext'),
       'rows', CASE WHEN strpos(tree, ':varattno 0 :vartype 2249 ') > 0
         OR strpos(tree, ':varattno 0 ') > 0 AND strpos(tree, '{RANGETBLFUNCTION ') > 0 THEN fanlight.row_names(tree) END,
       'coerced', CASE WHEN strpos(tree, ':coercionformat 2') > 0 THEN (
@@ -78,10 +78,10 @@ SELECT p.oid, jsonb_build_object(
   'name', p.proname,
   'id', p.oid::bigint,
   'bindings', CASE WHEN p.prosqlbody IS NOT NULL OR p.pronargdefaults > 0
-    THEN fanlight.bindings('pg_proc', p.oid, concat(p.prosqlbody, p.proargdefaults)) END,
+    THEN fanlight.bindings('pg_proc'::regclass, p.oid, concat(p.prosqlbody, p.proargdefaults)) END,
   'owner', pg_get_userbyid(p.proowner),
   'grants', fanlight.grants(coalesce(p.proacl, acldefault('f', p.proowner)), NULL),
-  'args', fanlight.describe_arguments(p, '{i,b,v}'),
+  'args', fanlight.describe_arguments(p, '{i,b,v}'::"char"[]),
   'result', fanlight.type_of(CASE t.typtype WHEN 'c' THEN 'record'::regtype ELSE t.oid END, -1),
   'result_domain', fanlight.domain_of(t.oid),
   'result_row', (SELECT nspname || '.' || t.typname FROM pg_namespace WHERE oid = t.typnamespace AND t.typtype = 'c'),
@@ -93,9 +93,9 @@ SELECT p.oid, jsonb_build_object(
                      'collation', (SELECT fanlight.describe_collation(to_jsonb(c)) FROM pg_collation c
                        WHERE c.oid = attcollation AND c.collprovider <> 'd')) ORDER BY attnum)
                    FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped)
-    ELSE fanlight.describe_arguments(p, '{o,b,t}') END,
+    ELSE fanlight.describe_arguments(p, '{o,b,t}'::"char"[]) END,
   'language', l.lanname,
-  'body', CASE WHEN p.prosqlbody IS NULL THEN p.prosrc ELSE fanlight.printed('function', p.oid, NULL) END,
+  'body', CASE WHEN p.prosqlbody IS NULL THEN p.prosrc ELSE fanlight.printed('function', p.oid, NULL::pg_node_tree) END,
   'volatility', CASE p.provolatile WHEN 'i' THEN 'immutable' WHEN 's' THEN 'stable' ELSE 'volatile' END,
   'strict', p.proisstrict,
   'variadic', p.provariadic <> 0,
@@ -106,7 +106,7 @@ JOIN pg_namespace n ON n.oid = p.pronamespace
 JOIN pg_language l ON l.oid = p.prolang
 JOIN pg_type t ON t.oid = p.prorettype
 WHERE p.oid >= 16384 AND p.prokind = 'f' AND t.oid NOT IN ('trigger'::regtype, 'event_trigger'::regtype)
-  AND fanlight.is_user_schema(n.nspname) AND NOT fanlight.in_extension('pg_proc', p.oid);
+  AND fanlight.is_user_schema(n.nspname) AND NOT fanlight.in_extension('pg_proc'::regclass, p.oid);
 
 -- Every other routine that can win a call, or whose privileges count. Extensions bring thousands, so this
 -- calls a function for few. A built-in function counts as replaced if its body is text, which only
@@ -132,8 +132,8 @@ SELECT p.oid, jsonb_build_object(
       regexp_replace(probin, '^.*/|-[0-9.]+$', '', 'g'), CASE WHEN prolang IN (12, 13) THEN prosrc END, pg_get_expr(proargdefaults, 0),
       -- A search path means nothing to a body that is no string, nor to one that it leaves only the function's own schema.
       (SELECT min(setting) FROM unnest(proconfig) setting WHERE NOT starts_with(setting, 'search_path=') OR prolang = 14 AND prosqlbody IS NULL
-        AND array_remove(array_remove(string_to_array(substr(setting, 13), ', '), 'pg_catalog'), 'pg_temp') <> ARRAY[quote_ident(nspname)])),
-    'body', CASE WHEN prosqlbody IS NOT NULL THEN fanlight.printed('function', p.oid, NULL) WHEN prolang = 14 THEN prosrc
+        AND array_ne(array_remove(array_remove(string_to_array(substr(setting, 13), ', '), 'pg_catalog'), 'pg_temp'), ARRAY[quote_ident(nspname)]))),
+    'body', CASE WHEN prosqlbody IS NOT NULL THEN fanlight.printed('function', p.oid, NULL::pg_node_tree) WHEN prolang = 14 THEN prosrc
       WHEN prokind = 'a' THEN (SELECT concat_ws(',', aggtransfn, aggfinalfn) FROM pg_aggregate WHERE aggfnoid = p.oid) END) END,
   'restricted', nullif(restricted, false),
   'grants', CASE WHEN restricted THEN fanlight.grants(proacl, NULL) END) AS description
@@ -143,7 +143,7 @@ LEFT JOIN pg_depend d ON classid = 'pg_proc'::regclass AND objid = p.oid AND dep
 LEFT JOIN pg_extension e ON e.oid = refobjid,
 LATERAL (SELECT
   proacl IS NOT NULL AND NOT EXISTS (SELECT FROM aclexplode(proacl) WHERE grantee = 0) AS restricted,
-  prolang NOT IN (12, 13) AND prosqlbody IS NULL AND NOT proargtypes::oid[] && '{anyelement,anynonarray,anyarray}'::regtype[]::oid[] AS replaced) f
+  prolang NOT IN (12, 13) AND prosqlbody IS NULL AND NOT arrayoverlap(proargtypes::oid[], '{anyelement,anynonarray,anyarray}'::regtype[]::oid[]) AS replaced) f
 WHERE CASE WHEN p.oid < 16384 THEN nspname = 'pg_catalog' AND (restricted OR replaced)
   WHEN fanlight.is_user_schema(nspname)
   THEN extname IS NOT NULL OR prokind <> 'f' OR prorettype IN ('trigger'::regtype, 'event_trigger'::regtype)
@@ -210,7 +210,7 @@ BEGIN
         'target', (SELECT name FROM fanlight.type_names WHERE oid = casttarget), 'context', castcontext, 'method', castmethod,
         'calls', fanlight.reference(castfunc)) ORDER BY oid)
       FROM pg_cast WHERE (oid >= 16384 OR xmin <> '1'::xid) AND NOT EXISTS (SELECT FROM pg_type WHERE oid IN (castsource, casttarget)
-        AND (typtype = 'd' OR typname = 'citext' AND fanlight.extension_of('pg_cast', pg_cast.oid) = 'citext'
+        AND (typtype = 'd' OR typname = 'citext' AND fanlight.extension_of('pg_cast'::regclass, pg_cast.oid) = 'citext'
           OR typnamespace NOT IN (SELECT oid FROM fanlight.named_schemas)))),
     'types', (
       SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', typname, 'kind', typtype, 'category', typcategory,
@@ -255,8 +255,8 @@ BEGIN
         'over', fanlight.domain_of(typbasetype), 'not_null', typnotnull,
         'collation', (SELECT fanlight.describe_collation(to_jsonb(c)) FROM pg_collation c
           WHERE c.oid = typcollation AND c.collprovider <> 'd'),
-        'checks', (SELECT jsonb_agg(jsonb_build_object('name', conname, 'expr', fanlight.printed('expression', 0, conbin),
-                     'bindings', fanlight.bindings('pg_constraint', oid, conbin)) ORDER BY conname)
+        'checks', (SELECT jsonb_agg(jsonb_build_object('name', conname, 'expr', fanlight.printed('expression', 0::oid, conbin),
+                     'bindings', fanlight.bindings('pg_constraint'::regclass, oid, conbin::text)) ORDER BY conname)
                    FROM pg_constraint WHERE contypid = t.oid AND contype = 'c')) ORDER BY t.oid)
       FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
       WHERE typtype = 'd' AND (fanlight.is_user_schema(nspname) OR nspname = 'information_schema'))

@@ -19,7 +19,7 @@ DROP VIEW IF EXISTS fanlight.described_settings, fanlight.setting_claims;
 DROP FUNCTION IF EXISTS fanlight.settings_stamp, fanlight.unseen_tables, fanlight.next_record(jsonb);
 DO $$
 BEGIN
-  IF ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = to_regclass('fanlight.settings') ORDER BY attnum) <> '{setdatabase,setrole,version,setconfig}' THEN
+  IF (SELECT string_agg(attname, ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = to_regclass('fanlight.settings')) <> 'setdatabase,setrole,version,setconfig' THEN
     DROP VIEW IF EXISTS fanlight.settings;
   END IF;
 END $$;

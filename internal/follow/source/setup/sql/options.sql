@@ -29,14 +29,14 @@ SELECT int8in(textout(substr(pubname, 18))) AS number, true AS lasting, d.descri
 FROM pg_publication p LEFT JOIN pg_description d ON (d.objoid, d.classoid) = (p.oid, p.tableoid)
 WHERE pubname ~ '^fanlight_options_[0-9]{1,18}$' AND (pg_has_role(pubowner, fanlight.publisher(), 'MEMBER')
   OR pg_has_role(pubowner, (SELECT datdba FROM pg_database WHERE datname = current_database()), 'MEMBER'))
-UNION ALL SELECT int8in(textout(fanlight.read_record(written) ->> 'number')), false, written FROM unnest(fanlight.kept('record')) written;
+UNION ALL SELECT int8in(textout(fanlight.read_record(written) ->> 'number')), false, written FROM unnest(fanlight.kept('record'::text)) written;
 
 -- The lines of the comment on the schema. Up to release 0.2.0 it held the mappings of settings to claims, and
 -- an option had a copy. A dump's line ends may have been changed.
 CREATE OR REPLACE VIEW fanlight.commented_claims AS
 SELECT is_copy, place, line, lower(pair[1]) AS setting, pair[2] AS claim
 FROM pg_namespace n LEFT JOIN pg_description d ON objoid = n.oid AND classoid = n.tableoid,
-  LATERAL (VALUES (false, description), (true, (fanlight.kept('settings'))[1])) kept (is_copy, list),
+  LATERAL (VALUES (false, description), (true, (fanlight.kept('settings'::text))[1])) kept (is_copy, list),
   regexp_split_to_table(list, '[\r\n]') WITH ORDINALITY l (line, place), regexp_match(line, '^\s*([^\s=/]+\.[^\s=/]+)=\s*(.*\S)') pair
 WHERE nspname = 'fanlight' AND line ~ '\S';
 
@@ -79,7 +79,7 @@ END $$;
 CREATE OR REPLACE FUNCTION fanlight.newest_record() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
   highest int8 := (SELECT max(number) FROM fanlight.records);
-  copied jsonb := fanlight.read_record((fanlight.kept('record'))[1]);
+  copied jsonb := fanlight.read_record((fanlight.kept('record'::text))[1]);
   newest jsonb;
   own jsonb;
 BEGIN
@@ -110,7 +110,7 @@ CREATE OR REPLACE FUNCTION fanlight.present_record() RETURNS jsonb LANGUAGE plpg
 BEGIN
   RETURN coalesce(fanlight.newest_record(),
     -- What an earlier release has left. The copy of its mappings counts unless the comment is a list and nothing else.
-    jsonb_build_object('number', 0, 'lists', jsonb_build_object('left_out', fanlight.kept('left_out'), 'uncapped', fanlight.kept('uncapped'),
+    jsonb_build_object('number', 0, 'lists', jsonb_build_object('left_out', fanlight.kept('left_out'::text), 'uncapped', fanlight.kept('uncapped'::text),
       'settings', ARRAY(SELECT DISTINCT ON (setting) concat(setting, '=', claim) FROM fanlight.commented_claims
         WHERE setting IS NOT NULL AND NOT (is_copy AND (SELECT coalesce(every(setting IS NOT NULL), false) FROM fanlight.commented_claims WHERE NOT is_copy))
         ORDER BY setting, is_copy, place DESC))));

@@ -93,7 +93,7 @@ JOIN pg_class c ON c.oid = m.id AND relreplident = 'f' AND pg_has_role(fanlight.
 JOIN pg_index ON indrelid = m.id AND indisprimary AND indisvalid AND indimmediate
 WHERE pubname NOT IN ('fanlight', 'fanlight_by_index') AND (pubupdate OR pubdelete) AND EXISTS (
   SELECT FROM pg_class t LEFT JOIN pg_publication_rel r ON prpubid = p.oid AND prrelid = t.oid
-  WHERE t.oid = ANY (c.oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(c.oid))) AND (prattrs IS NOT NULL
+  WHERE t.oid = ANY (array_prepend(c.oid, ARRAY(SELECT relid::oid FROM pg_partition_ancestors(c.oid)))) AND (prattrs IS NOT NULL
     OR (puballtables OR r.oid IS NOT NULL OR t.relnamespace IN (SELECT pnnspid FROM pg_publication_namespace WHERE pnpubid = p.oid))
       AND to_jsonb(p) ? 'pubgencols' AND EXISTS (SELECT FROM pg_attribute
         WHERE attrelid = c.oid AND NOT attisdropped AND attgenerated <> '' AND concat(attgenerated) <> to_jsonb(p) ->> 'pubgencols')));
@@ -181,7 +181,7 @@ CREATE OR REPLACE FUNCTION fanlight.free_trapped() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET enable_nestloop = off AS $$
 BEGIN
   IF EXISTS (SELECT FROM fanlight.trapped) THEN
-    PERFORM fanlight.run('DROP PUBLICATION fanlight');
+    PERFORM fanlight.run('DROP PUBLICATION fanlight'::text);
     PERFORM fanlight.repair(true);
   END IF;
 END $$;

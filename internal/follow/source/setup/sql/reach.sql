@@ -5,7 +5,7 @@
 CREATE OR REPLACE FUNCTION fanlight.reached() RETURNS SETOF oid LANGUAGE plpgsql STABLE
 SET jit = off SET enable_nestloop = on SET enable_seqscan = off AS $$
 DECLARE
-  roles text[] := coalesce(nullif(fanlight.option('roles'), '{}'), '{anon,authenticated}');
+  roles text[] := coalesce((SELECT array_agg(role) FROM unnest(fanlight.option('roles'::text)) role), '{anon,authenticated}');
   -- The fence takes a scan of the index on roles' names for a sign that they have changed.
   clients oid[] := ARRAY(SELECT oid FROM pg_roles WHERE (rolname = ANY (roles)) IS TRUE);
   -- These hold relations, functions and operators alike. If two share an OID, both count.
@@ -21,8 +21,8 @@ BEGIN
       AND EXISTS (SELECT FROM unnest(clients) client WHERE has_function_privilege(client, p.oid, 'EXECUTE'))
     UNION SELECT castfunc FROM pg_cast WHERE castfunc >= 16384
     UNION SELECT oprcode::oid FROM pg_operator WHERE oprcode::oid >= 16384);
-  WHILE latest <> '{}' LOOP
-    reached := reached || latest;
+  WHILE cardinality(latest) > 0 LOOP
+    reached := array_cat(reached, latest);
     latest := ARRAY(
       WITH found (id) AS (SELECT unnest(latest)),
       definitions (class, id) AS (

@@ -12,7 +12,7 @@ CREATE OR REPLACE FUNCTION fanlight.options_to_remember() RETURNS jsonb LANGUAGE
 BEGIN
   RETURN (
     SELECT present - 'tables' || jsonb_build_object('origin', origin, 'number', greatest((present -> 'number')::int8, int8in(textout(origin[2]))))
-    FROM fanlight.present_record() present, fanlight.kept('origin') origin WHERE fanlight.is_here(present ->> 'home'));
+    FROM fanlight.present_record() present, fanlight.kept('origin'::text) origin WHERE fanlight.is_here(present ->> 'home'));
 END $$;
 
 -- Brings back what the database has lost of that, and reports whether there was any. A table stays out unless a setup has
@@ -20,7 +20,7 @@ END $$;
 CREATE OR REPLACE FUNCTION fanlight.recall_options(remembered jsonb, only_look boolean) RETURNS boolean
 LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET jit = off AS $$
 DECLARE
-  origin text[] := fanlight.kept('origin');
+  origin text[] := fanlight.kept('origin'::text);
   from_here boolean := fanlight.is_here(remembered ->> 'home');
   present jsonb;
   due jsonb;
@@ -45,7 +45,7 @@ BEGIN
       || (remembered -> part) - '{left_out,uncapped}'::text[]) INTO due FROM unnest('{lists,changed}'::text[]) part;
   END IF;
   IF due <> present AND NOT only_look THEN
-    PERFORM fanlight.store_record(due, '{}');
+    PERFORM fanlight.store_record(due, '{}'::jsonb);
   END IF;
   RETURN due <> present;
 END $$;

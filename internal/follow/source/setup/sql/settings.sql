@@ -21,7 +21,7 @@ WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_da
 -- The claims that the operator has mapped settings to. Whoever writes another mapping into the schema's comment, as earlier
 -- releases allowed, gets a refusal, and not the answers of the old one.
 CREATE OR REPLACE VIEW fanlight.mapped_settings AS
-SELECT pair[1] AS setting, pair[2] AS claim FROM unnest(fanlight.option('settings')) mapping, regexp_match(mapping, '^([^=]+)=(.+)$') pair
+SELECT pair[1] AS setting, pair[2] AS claim FROM unnest(fanlight.option('settings'::text)) mapping, regexp_match(mapping, '^([^=]+)=(.+)$') pair
 WHERE NOT EXISTS (SELECT FROM fanlight.commented_claims WHERE NOT is_copy AND setting = pair[1] AND claim <> pair[2]);
 
 -- The values that this session started with, and where each came from. Only a reset shows that
@@ -118,7 +118,7 @@ DECLARE
   bearing text[] := fanlight.bearing_settings();
   named text[] := ARRAY(SELECT name FROM fanlight.named_settings);
   claimed text[] := ARRAY(SELECT name FROM fanlight.claimed_settings);
-  fixed text[] := fanlight.option('fixed_settings');
+  fixed text[] := fanlight.option('fixed_settings'::text);
   empty jsonb := '{"value": ""}';
   glibc text := coalesce((SELECT coalesce(pg_database_collation_actual_version(oid), 'none') FROM pg_database
       WHERE datname = current_database() AND datlocprovider = 'c' AND datcollate !~* '^(C|POSIX)(\.|$)'),
@@ -141,7 +141,7 @@ BEGIN
         source IN ('global', 'database') AS is_everyones
       FROM fanlight.login_settings(bearing)
     ), altered AS (
-      SELECT DISTINCT ON (setrole, name) setrole, name, CASE WHEN name = ANY (bearing || named) AND fanlight.is_utf8(option_value) OR option_value = ''
+      SELECT DISTINCT ON (setrole, name) setrole, name, CASE WHEN name = ANY (array_cat(bearing, named)) AND fanlight.is_utf8(option_value) OR option_value = ''
         THEN jsonb_build_object('value', option_value) ELSE '{"withheld": true}' END AS description
       FROM fanlight.settings, pg_options_to_table(setconfig), lower(CASE WHEN fanlight.is_utf8(option_name) THEN option_name END) name
       WHERE name = ANY (bearing) OR strpos(name, '.') > 0
@@ -160,7 +160,7 @@ BEGIN
     ), logins (name, description) AS (
       -- The application may log in as any role, and keeps that one's defaults after SET ROLE. So they count for everyone.
       SELECT DISTINCT name, '{"withheld": true}'::jsonb FROM altered JOIN pg_roles r ON r.oid = setrole, everyones
-      WHERE rolcanlogin AND description <> empty AND coalesce(settings -> name, empty) = empty AND name <> ALL (bearing || fixed)
+      WHERE rolcanlogin AND description <> empty AND coalesce(settings -> name, empty) = empty AND name <> ALL (array_cat(bearing, fixed))
     )
     SELECT jsonb_build_object(
       'settings', (TABLE everyones) || coalesce((SELECT jsonb_object_agg(name, description) FROM logins), '{}'),

@@ -15,17 +15,17 @@ BEGIN
   IF unrecorded THEN
     engines := ARRAY(SELECT rolname FROM pg_roles WHERE rolname = ('fanlight_' || current_database())::name AND rolname NOT IN (session_user, current_user)
       AND rolcanlogin AND rolreplication AND rolbypassrls AND NOT rolsuper AND (pg_has_role(oid, 'pg_read_all_data', 'USAGE') OR rolconnlimit = 6));
-    IF engines = '{}' AND records IS NULL AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = 'fanlight_by_index')
+    IF cardinality(engines) = 0 AND records IS NULL AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = 'fanlight_by_index')
       AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND slot_name ~ slot_form) THEN
       RETURN;
     END IF;
   END IF;
-  IF to_regproc('fanlight.option') IS NOT NULL THEN
-    engines := fanlight.option('engine');
-    others_slots := fanlight.option('others_slots');
-    copied := (fanlight.option('home'))[1] <> (SELECT concat(oid) FROM pg_database WHERE datname = current_database());
+  IF to_regprocedure('fanlight.option(text)') IS NOT NULL THEN
+    engines := fanlight.option('engine'::text);
+    others_slots := fanlight.option('others_slots'::text);
+    copied := (fanlight.option('home'::text))[1] <> (SELECT concat(oid) FROM pg_database WHERE datname = current_database());
   END IF;
-  engines := engines || current_setting('fanlight.engine', true);
+  engines := array_append(engines, current_setting('fanlight.engine', true));
   -- A role that the login sets by default has no right to its sessions or to slots.
   SET LOCAL ROLE NONE;
   PERFORM pg_terminate_backend(pid, 10000) FROM pg_stat_activity

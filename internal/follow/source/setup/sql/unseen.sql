@@ -13,7 +13,7 @@ CREATE OR REPLACE FUNCTION fanlight.census() RETURNS jsonb LANGUAGE sql STABLE
 -- The last census. A restore gives new OIDs, so after one it has the schemas and tables whose names it had.
 CREATE OR REPLACE FUNCTION fanlight.last_census() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  census jsonb := jsonb_in(textout((fanlight.kept('tables'))[2]));
+  census jsonb := jsonb_in(textout((fanlight.kept('tables'::text))[2]));
   schemas jsonb := census -> 'schemas';
 BEGIN
   IF census IS NULL OR EXISTS (SELECT FROM pg_control_system(), pg_namespace
@@ -28,11 +28,11 @@ BEGIN
 END $$;
 
 -- The command that wrote a catalog's row. A later one is greater.
-CREATE OR REPLACE FUNCTION fanlight.command(transaction xid, command cid) RETURNS int8[] LANGUAGE sql STABLE STRICT
-  RETURN ARRAY[-age(transaction)::int8, int8in(cidout(command))];
+CREATE OR REPLACE FUNCTION fanlight.command(transaction xid, command cid) RETURNS int8 LANGUAGE sql STABLE STRICT
+  RETURN int8in(cidout(command)) - (age(transaction)::int8 << 32);
 
 -- The tables that a census lacks. `birth` names the command that made one, since nothing writes a system column's row again.
-CREATE OR REPLACE FUNCTION fanlight.new_tables(census jsonb) RETURNS TABLE (id oid, birth int8[]) LANGUAGE plpgsql STABLE STRICT AS $$
+CREATE OR REPLACE FUNCTION fanlight.new_tables(census jsonb) RETURNS TABLE (id oid, birth int8) LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
   seen jsonb := coalesce(census -> 'tables', '{}');
 BEGIN
@@ -63,7 +63,7 @@ BEGIN
         WHERE conrelid = c.oid AND contype = 'p' AND octet_length(conname) < 60) AS first_name -- A longer one may have been cut.
     FROM fanlight.new_tables(census) u JOIN pg_class c ON c.oid = u.id
   ), schemas (number, name, written) AS (
-    SELECT concat(oid), concat(nspname) COLLATE "C", NULL::int8[] FROM pg_namespace UNION SELECT *, NULL FROM jsonb_each_text(census -> 'schemas')
+    SELECT concat(oid), concat(nspname) COLLATE "C", NULL::int8 FROM pg_namespace UNION SELECT *, NULL FROM jsonb_each_text(census -> 'schemas')
     UNION SELECT concat(oid), NULL, fanlight.command(xmin, cmin) FROM pg_namespace n
     WHERE nspname !~ '^pg_' AND NOT census -> 'schemas' ? concat(oid) AND nspacl IS NULL
       AND NOT EXISTS (SELECT FROM pg_shdepend d WHERE classid = n.tableoid AND objid = n.oid AND d.xmin = n.xmin AND d.cmin = n.cmin))
@@ -71,7 +71,7 @@ BEGIN
   JOIN schemas s ON (placed <> birth AND NOT replaces OR number = concat(relnamespace)) AND (written IS NULL OR written > birth), LATERAL (
     SELECT concat(relname) UNION SELECT first_name WHERE first_name IS NOT NULL AND (typed <> birth OR census ? 'restored')
     UNION SELECT NULL WHERE typed <> birth AND NOT replaces AND typed IS DISTINCT FROM owned
-      AND (typed = placed AND (typed = ARRAY[birth[1], birth[2] + 1] OR first_name = relname)) IS NOT TRUE) n (name);
+      AND (typed = placed AND (typed = birth + 1 OR first_name = relname)) IS NOT TRUE) n (name);
 END $$;
 
 -- The parents that such tables may have had. Leaving a parent writes the rows of all inherited columns again.
