@@ -63,15 +63,3 @@ func TestABusyTableWithoutAKeyIsPublished(t *testing.T) {
 	}
 	testkit.KnownBug(t, "known-48", waits)
 }
-
-func TestALaterSlotOfTheApplicationIsKeptUnderAnyName(t *testing.T) {
-	t.Parallel()
-	m := prepare(t, pgtest.Start(t).URL(), notes)
-	m.exec("SELECT pg_create_logical_replication_slot('fanlight_audit_1', 'pgoutput')")
-	m.copy()
-	var dropped error
-	if m.ask("SELECT count(*) FROM pg_replication_slots WHERE slot_name = 'fanlight_audit_1'") == "0" {
-		dropped = errors.New("it was taken for a renamed database's")
-	}
-	testkit.KnownBug(t, "operator-undo-drops-foreign-slot", dropped)
-}

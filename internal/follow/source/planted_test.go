@@ -70,9 +70,13 @@ func TestAnotherRolesObjectInTheSchemaIsRefusedByName(t *testing.T) {
 func TestTheApplicationsSlotsOutlastNodesAndAnUndo(t *testing.T) {
 	t.Parallel()
 	m := follow(t, pgtest.Start(t).URL(), "SELECT pg_create_logical_replication_slot('fanlight_audit_1', 'pgoutput')")
-	m.exec("SELECT pg_create_logical_replication_slot('fanlight_later', 'pgoutput')")
+	m.exec("SELECT pg_create_logical_replication_slot(unnest('{fanlight_later,fanlight_later_2}'::name[]), 'pgoutput')")
 	m.stream.Close()
+	must(setup.Install(t.Context(), m.ownerURL, setup.Options{KeepPassword: true}))(t)
+	m.copy()
 	m.source.Close()
-	check(t, setup.Undo(t.Context(), m.ownerURL))
-	wantEqual(t, "the slots", m.ask("SELECT string_agg(slot_name, ' ' ORDER BY slot_name) FROM pg_replication_slots"), "fanlight_audit_1 fanlight_later")
+	for range 2 {
+		check(t, setup.Undo(t.Context(), m.ownerURL))
+	}
+	wantEqual(t, "the slots", m.ask("SELECT string_agg(slot_name, ' ' ORDER BY slot_name) FROM pg_replication_slots"), "fanlight_audit_1 fanlight_later fanlight_later_2")
 }

@@ -144,7 +144,7 @@ func (p *publisher) pass(ctx context.Context) (done bool, err error) {
 	recallErr := p.recallOptions(ctx, restoring)
 	mayAdd := recallErr == nil && !restoring
 	if err = errors.Join(err, recallErr); mayAdd {
-		err = errors.Join(err, p.keepOptions(ctx))
+		err = errors.Join(err, p.claimSlots(ctx), p.keepOptions(ctx))
 	}
 	var drop, identify, add, rekey []uint32
 	var trapped, begun bool
@@ -172,6 +172,14 @@ func (p *publisher) pass(ctx context.Context) (done bool, err error) {
 	}
 	p.stuck = slices.Concat(drop, add, rekey)
 	return err == nil && len(p.stuck) == 0 && p.missingSince.IsZero(), err
+}
+
+// claimSlots has the database note how this cluster's slots are named, so that they are known after a rename.
+func (p *publisher) claimSlots(ctx context.Context) (err error) {
+	if !p.config.Private {
+		_, err = p.pool.Exec(ctx, "SELECT fanlight.claim_slots($1::text)", p.slotPrefix)
+	}
+	return err
 }
 
 // free takes whether a table is trapped now, and ends that once it has lasted.

@@ -37,7 +37,11 @@ func (w *grantWatch) regainAccess(ctx context.Context, conn querier, denied erro
 	if !w.settled(progress) {
 		return errAwaitingGrants
 	}
-	return conn.QueryRow(ctx, "SELECT fanlight.grant_access()").Scan(nil)
+	var done bool
+	if err := conn.QueryRow(ctx, "SELECT fanlight.regain_access()").Scan(&done); err != nil || done {
+		return err
+	}
+	return errAwaitingGrants
 }
 
 func (w *grantWatch) settled(progress string) bool {

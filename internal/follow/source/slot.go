@@ -111,15 +111,8 @@ func (s *Source) checkCap(ctx context.Context, _ uint64) error {
 	return err
 }
 
-// clusterSlot matches the name of any cluster's slot, and privateSlot that of a private source's.
-var (
-	clusterSlot = regexp.MustCompile(`^fanlight_[a-z0-9_]+_[0-9]+$`)
-	privateSlot = regexp.MustCompile(`^fanlight_private_[a-z0-9]{8}_[0-9]+$`)
-)
-
-// isOthersSlot tests for a slot_name that the first setup found, and that is the application's. It works without Fanlight's schema too.
-const isOthersSlot = `EXISTS (SELECT FROM pg_proc WHERE proname = 'option_others_slots' AND pronamespace = to_regnamespace('fanlight')
-	AND strpos(prosrc, concat('"', slot_name, '"')) > 0)`
+// privateSlot matches the name of a private source's slot.
+var privateSlot = regexp.MustCompile(`^fanlight_private_[a-z0-9]{8}_[0-9]+$`)
 
 // listSlots gives the generations that have a slot, and the idle slots that a rename has left behind: this
 // database's under its former name, and those under this name of the database that had it before.
@@ -137,17 +130,18 @@ func (s *Source) listSlots(ctx context.Context) (generations []uint64, orphans [
 		case active || s.config.Private:
 		case named:
 			orphans = append(orphans, name)
-		case here && clusterSlot.MatchString(name) && !privateSlot.MatchString(name):
+		case here && strings.HasPrefix(name, "fanlight_") && !privateSlot.MatchString(name):
 			renamed = append(renamed, name)
 		}
 		return nil
 	})
 	if err == nil && len(renamed) > 0 {
 		err = s.conns.With(ctx, func(conn *pgx.Conn) error {
-			if setup.IsStandIn(conn.PgConn()) {
+			if setup.IsStandIn(conn.PgConn()) { // It has no rename.
+				renamed = nil
 				return nil
 			}
-			return conn.QueryRow(ctx, "SELECT array_agg(slot_name) FROM unnest($1::text[]) slot_name WHERE NOT "+isOthersSlot, renamed).Scan(&renamed)
+			return conn.QueryRow(ctx, "SELECT array_agg(slot_name) FROM unnest($1::text[]) slot_name WHERE"+setup.IsOwnSlot(), renamed).Scan(&renamed)
 		})
 	}
 	return generations, append(orphans, renamed...), err

@@ -11,6 +11,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/choice"
 	"github.com/fanlight/fanlight/internal/follow/source/connect"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
 // shutdownWait is how long a stream that has ended goes on listening to a server that is shutting down.
@@ -28,7 +29,7 @@ var errShutDown = errors.New("the database has shut down")
 // Versions before 17 lack those columns.
 var dropSlots = `SET search_path = pg_catalog; SET ROLE NONE;
 	SELECT slot_name, pg_drop_replication_slot(slot_name) FROM pg_replication_slots s, to_jsonb(s) slot
-	WHERE pg_is_in_recovery() AND database = current_database() AND NOT active AND slot_name ~ '` + clusterSlot.String() + `' AND NOT ` + isOthersSlot + `
+	WHERE pg_is_in_recovery() AND database = current_database() AND NOT active AND ` + setup.IsOwnSlot() + `
 		AND slot ->> 'synced' IS DISTINCT FROM 'true' AND (slot_name <> '%[1]s' OR confirmed_flush_lsn <= '%[2]s'
 			OR current_setting('sync_replication_slots', true) = 'on'
 			OR timestamptz_in(textout(slot ->> 'inactive_since'), 0, -1) < now() - interval '5 min');

@@ -168,10 +168,51 @@ func TestATableThatNobodySawUnderItsLeftOutNameStaysOut(t *testing.T) {
 	}
 }
 
+func TestALeftOutNameWhoseTracesAreErasedIsNoticed(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	const (
+		owned    = "CREATE TABLE a (id int); ALTER TABLE a OWNER TO anon;"
+		renamed  = "CREATE TABLE cards (id int); ALTER TABLE cards RENAME TO a; ALTER TABLE a OWNER TO anon"
+		parents  = "CREATE TABLE logs (n int) PARTITION BY LIST (n); CREATE TABLE old (n int) PARTITION BY LIST (n)"
+		detached = "CREATE TABLE a PARTITION OF logs DEFAULT; ALTER TABLE logs DETACH PARTITION a;"
+	)
+	for _, c := range []struct{ pattern, before, migration, open, want string }{
+		{pattern: "public.cards", migration: renamed, want: "a"},
+		{pattern: "*.card*", before: "CREATE TABLE card (); CREATE TABLE cardz ()", migration: renamed, want: "a card cardz"},
+		{pattern: "vault.*", migration: "CREATE SCHEMA vault; CREATE TABLE vault.a (); ALTER SCHEMA vault RENAME TO s; GRANT USAGE ON SCHEMA s TO anon", want: "s.a"},
+		{pattern: "public.logs", before: parents, migration: detached + "ALTER TABLE old ATTACH PARTITION a DEFAULT", want: "a logs"},
+		{pattern: "public.logs", before: parents, migration: detached + "ALTER TABLE a RENAME n TO m", want: "a logs"},
+
+		{pattern: "public.old", before: parents, migration: detached + "ALTER TABLE a RENAME n TO m", want: "old"},
+		{pattern: "public.card*", migration: owned + "CREATE TABLE cards (id serial PRIMARY KEY); ALTER TABLE cards ALTER id TYPE int8, OWNER TO anon", want: "cards"},
+		{pattern: "public.card*", before: "CREATE TABLE cards (id int PRIMARY KEY)", migration: owned + "DROP TABLE cards"},
+		{pattern: "public.*_secret", migration: owned + "ALTER TABLE a ALTER id TYPE int8"},
+		{pattern: "public.cards", migration: owned, open: "CREATE TABLE cards ()"},
+		{pattern: "vault.*", migration: "CREATE SCHEMA s; CREATE TABLE s.a (); CREATE SCHEMA vault; GRANT USAGE ON SCHEMA s, vault TO anon"},
+	} {
+		db := server.NewDatabase(t)
+		pgtest.Exec(t, db, c.before)
+		install(t, db, Options{LeaveOut: []string{c.pattern}})
+		other := pgtest.Connect(t, db)
+		queryText(t, other, "pg_create_logical_replication_slot(current_database(), 'pgoutput', temporary => true)")
+		pgtest.Exec(t, db, c.migration)
+		_, err := other.Exec(t.Context(), "BEGIN;"+c.open)
+		testkit.Check(t, err)
+		for range 2 {
+			if got := leftOut(t, db); got != c.want {
+				t.Errorf("under %s, after %s: left out %q, want %q", c.pattern, c.migration, got, c.want)
+			}
+			pgtest.Exec(t, db, keepOptions)
+		}
+		testkit.Check(t, other.Close(t.Context()))
+	}
+}
+
 func TestARenameThatANewOwnerHidesIsNoticed(t *testing.T) {
 	t.Parallel()
 	db := pgtest.Start(t).URL()
-	install(t, db, Options{LeaveOut: []string{"public.cards"}})
+	install(t, db, Options{LeaveOut: []string{"public.*cards"}})
 	pgtest.Exec(t, db, "CREATE TABLE cards (id int); ALTER TABLE cards RENAME TO a; ALTER TABLE a OWNER TO anon")
 	var published error
 	if leftOut(t, db) != "a" {
@@ -227,6 +268,7 @@ func TestOptionsComeBackFromANodeUnlessASetupHasChangedThem(t *testing.T) {
 	recall := "SELECT concat(fanlight.recall_options(" + literal(textOf(t, db, "SELECT concat(fanlight.options_to_remember())")) + ", false))"
 	restore := func() {
 		pgtest.Exec(t, server.URL(), "DROP DATABASE test1 WITH (FORCE)")
+		pgtest.Exec(t, server.URL(), "COMMENT ON ROLE fanlight_test1 IS NULL") // As on another server.
 		server.Run(t, "pg_restore", "--create", "--dbname="+server.URL(), dump)
 	}
 	for when, before := range map[string]func(){"at once": func() {}, "after a plain setup": func() { install(t, db, Options{}) }} {
@@ -245,5 +287,29 @@ func TestOptionsComeBackFromANodeUnlessASetupHasChangedThem(t *testing.T) {
 			t.Errorf("after a setup with %v, left out %s", list, got)
 		}
 		testkit.Check(t, Undo(t.Context(), db))
+	}
+}
+
+func TestOptionsComeBackFromTheServerIfNoNodeRemembersThem(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	db := server.NewDatabase(t)
+	pgtest.Exec(t, db, "CREATE TABLE secrets (); CREATE TABLE logs ()")
+	install(t, db, olderLists)
+	dump := server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", db))
+	engine := install(t, db, newerLists)
+	for who, recall := range map[string]func(){
+		"a node with an empty disk": func() { pgtest.Exec(t, engine, "SELECT fanlight.recall_options(NULL, false)") },
+		"a plain setup":             func() { install(t, db, Options{KeepPassword: true}) },
+	} {
+		pgtest.Exec(t, server.URL(), "DROP DATABASE test1 WITH (FORCE)")
+		server.Run(t, "pg_restore", "--create", "--dbname="+server.URL(), dump)
+		recall()
+		wantNewerLists(t, db, "after "+who)
+	}
+	pgtest.Exec(t, server.URL(), "DROP DATABASE test1 WITH (FORCE)")
+	pgtest.Exec(t, server.URL(), "CREATE DATABASE test1")
+	if got := textOf(t, install(t, db, Options{}), "SELECT concat(fanlight.option('left_out'))"); got != "{}" {
+		t.Errorf("a new database of that name leaves out %s", got)
 	}
 }

@@ -142,7 +142,7 @@ func TestTheSetupIsUndoneBesideARestoredCopy(t *testing.T) {
 		if prepared {
 			install(t, copied, Options{})
 		}
-		pgtest.Exec(t, db, "SELECT pg_create_logical_replication_slot('fanlight_any_1', 'pgoutput')")
+		pgtest.Exec(t, db, "SELECT pg_create_logical_replication_slot(format('fanlight_%s_1', current_database()), 'pgoutput')")
 		if err := Undo(t.Context(), db); err != nil {
 			t.Fatal(err)
 		}

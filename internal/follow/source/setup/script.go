@@ -19,7 +19,7 @@ func InstallScript(options Options) (string, error) {
 
 // creation makes the schema and all that is in it.
 func creation() string {
-	return concatenate("objects", "reach") + description() + concatenate("trust", "publish", "choose", "recall", "control", "sessions", "serverfiles", "engine")
+	return concatenate("objects", "reach") + description() + concatenate("trust", "publish", "choose", "recall", "slots", "control", "sessions", "serverfiles", "engine")
 }
 
 var created = regexp.MustCompile(`(?m)^CREATE (?:OR REPLACE |UNLOGGED )?(\w+) (?:IF NOT EXISTS )?fanlight\.(\w+)`)
@@ -27,7 +27,7 @@ var created = regexp.MustCompile(`(?m)^CREATE (?:OR REPLACE |UNLOGGED )?(\w+) (?
 // listOwn tells strangers.sql the kind and name of each object that a setup makes.
 func listOwn() string {
 	own := []string{"view described_settings", "view setting_claims", "function settings_stamp", "function unseen_tables"} // Earlier releases made these.
-	for _, option := range []string{"engine", "home", "left_out", "origin", "others_slots", "record", "roles", "settings", "tables", "uncapped"} {
+	for _, option := range []string{"engine", "home", "left_out", "origin", "record", "roles", "settings", "slots", "tables", "uncapped"} {
 		own = append(own, "function option_"+option)
 	}
 	for _, match := range created.FindAllStringSubmatch(creation(), -1) {
@@ -49,6 +49,9 @@ func UncappedScript(accepted bool) string {
 // LoginCheck is the SQL that fails a node's session if the schema could have it run another role's code.
 func LoginCheck() string { return concatenate("check-login") }
 
+// IsOwnSlot is the SQL condition that slot_name is the name of a slot which this database's nodes made.
+func IsOwnSlot() string { return "\n" + concatenate("own-slot") }
+
 // UndoScript is the SQL that Undo runs.
 func UndoScript() string {
 	return begin() + concatenate("check-schema", "upgrade") + listOwn() + concatenate("undo") + "COMMIT;\n"
@@ -56,7 +59,7 @@ func UndoScript() string {
 
 // description creates all that the catalog document takes, apart from fanlight.reached.
 func description() string {
-	return concatenate("options", "printed", "types", "names", "unseen", "coverage", "tables", "settings", "roles", "document")
+	return concatenate("options", "printed", "types", "names", "unseen", "vanished", "coverage", "tables", "settings", "roles", "document")
 }
 
 // begin starts each script. The only locks that one can wait for are on Fanlight's own objects.

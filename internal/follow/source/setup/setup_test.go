@@ -81,7 +81,7 @@ func TestUndoLeavesOnlyFullIdentities(t *testing.T) {
 		conn := pgtest.Connect(t, db)
 		before := queryText(t, conn, objects)
 		pgtest.Exec(t, install(t, db, Options{}), publishAll)
-		pgtest.Exec(t, db, "SELECT pg_create_logical_replication_slot('fanlight_test_1', 'pgoutput')")
+		pgtest.Exec(t, db, "SELECT pg_create_logical_replication_slot(format('fanlight_%s_1', current_database()), 'pgoutput')")
 
 		for _, want := range []bool{true, false} {
 			if got, err := Installed(t.Context(), db); got != want || err != nil {

@@ -16,6 +16,7 @@ BEGIN
     RAISE invalid_parameter_value USING MESSAGE = format(
       'a dump or a setup of an earlier release leaves out %s, and the last setup of this one does not: give --leave-out again', ignored);
   END IF;
+  PERFORM fanlight.recall_options(NULL::jsonb, false) WHERE NOT fanlight.present_record() ? 'lost';
   PERFORM fanlight.choose(changes);
   IF EXISTS (SELECT FROM fanlight.commented_claims WHERE NOT is_copy AND setting IS NOT NULL) THEN
     PERFORM fanlight.run(format('COMMENT ON SCHEMA fanlight IS %L', note));

@@ -123,6 +123,7 @@ BEGIN
     WHERE r.pattern = ANY (patterns)
   ), descents (child, parent, is_former) AS MATERIALIZED (
     SELECT inhrelid, inhparent, false FROM pg_inherits UNION ALL SELECT *, true FROM fanlight.former_parents(census)
+    UNION ALL SELECT *, true FROM fanlight.vanished_links(census)
   ), family (given, member) AS (
     SELECT given, fanlight.tables_like(ARRAY[given]) FROM unnest(patterns) given
     -- An unknown name fits any pattern, but for a single name that a known table or schema still has.
@@ -133,6 +134,7 @@ BEGIN
       WHEN f.name IS NOT NULL THEN f.schema || '.' || f.name LIKE shape
       WHEN f.schema LIKE split_part(shape, '.', 1) THEN strpos(given, '*') > 0
         OR NOT EXISTS (SELECT FROM fanlight.tables_like(ARRAY[given]) holder WHERE census -> 'tables' ? concat(holder)) END
+    UNION SELECT given, fanlight.bearers(census, shape) FROM unnest(watched) given, fanlight.like_patterns(ARRAY[given]) shape
     UNION SELECT r.pattern, namesake FROM remembered r
     UNION SELECT r.pattern, r.id::oid FROM remembered r WHERE namesake IS NULL OR system = (SELECT concat(system_identifier) FROM pg_control_system())
     UNION SELECT given, child FROM family JOIN descents ON parent = member WHERE NOT is_former OR given = ANY (watched))

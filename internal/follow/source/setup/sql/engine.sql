@@ -37,7 +37,7 @@ EXCEPTION WHEN insufficient_privilege THEN
 END $$;
 
 -- A dump drops only the functions that it has, and then the schema. So those of the options are there from the start.
-SELECT FROM unnest('{roles,home,origin,others_slots}'::text[]) name, fanlight.set_option(name, fanlight.option(name));
+SELECT FROM unnest('{roles,home,origin}'::text[]) name, fanlight.set_option(name, fanlight.option(name));
 
 -- The other roles that may add a trigger to the control table, or an object to the schema.
 CREATE OR REPLACE FUNCTION fanlight.planters() RETURNS SETOF oid LANGUAGE sql STABLE
@@ -47,7 +47,7 @@ BEGIN ATOMIC
 END;
 
 -- Nobody else may use what is in the schema, whatever default privileges the database has. But the database's owner may
--- read all of it, and anyone the lease, because pg_dump fails without that. Nodes call it after a restore that left out privileges.
+-- read all of it, and anyone the lease, because pg_dump fails without that.
 CREATE OR REPLACE FUNCTION fanlight.grant_access() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
 DECLARE
@@ -74,6 +74,22 @@ BEGIN
 END $$;
 
 SELECT FROM fanlight.grant_access();
+
+-- Nodes call this after a restore that left out privileges, until it reports that it is done. It leaves them to a session
+-- that has stopped among a dump's last statements.
+CREATE OR REPLACE FUNCTION fanlight.regain_access() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND pg_has_role(usesysid, fanlight.publisher(), 'MEMBER')
+    AND (state = 'active' OR state_change > now() - interval '30 s')
+    AND query ~ '^((CREATE|ALTER|COMMENT ON) PUBLICATION|(GRANT|REVOKE) [^;]* ON (SCHEMA|TYPE|FUNCTION|PROCEDURE|TABLE|SEQUENCE)) [^;]*;$') THEN
+    RETURN false;
+  END IF;
+  PERFORM fanlight.grant_access();
+  PERFORM fanlight.give_way();
+  RETURN true;
+EXCEPTION WHEN lock_not_available THEN
+  RETURN false;
+END $$;
 
 -- After a restore, the holders of default privileges could otherwise write to PostgreSQL's catalogs as the views' owner.
 DO $$

@@ -67,11 +67,18 @@ BEGIN
 EXCEPTION WHEN lock_not_available OR undefined_table OR invalid_schema_name THEN NULL;
 END $$;
 
+-- Most grants take no lock. One that meets a change of its object waits, and fails unless that is rolled back.
+-- So a transaction that has made such a change ends with this, which fails it if another waits, and otherwise hastens its commit.
+CREATE OR REPLACE FUNCTION fanlight.give_way() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  SET LOCAL synchronous_commit = off;
+  IF EXISTS (SELECT FROM pg_locks WHERE CASE WHEN locktype = 'transactionid' AND NOT granted THEN pg_backend_pid() = ANY (pg_blocking_pids(pid)) END) THEN
+    RAISE lock_not_available USING MESSAGE = 'privileges are being changed';
+  END IF;
+END $$;
+
 -- Gives tables without a key the replica identity FULL. That is undone only where it breaks updates, since the
 -- application may ask for the same later, which leaves no trace.
---
--- Before version 18 a GRANT takes no lock. If it meets this change, it waits, and fails unless that is rolled
--- back. So this gives way to one that waits, and commits without waiting for the disk.
 CREATE OR REPLACE FUNCTION fanlight.identify(ids oid[], patient boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET enable_nestloop = off AS $$
 DECLARE
@@ -79,10 +86,7 @@ DECLARE
 BEGIN
   PERFORM fanlight.run(format('ALTER TABLE ONLY %s REPLICA IDENTITY FULL', id::regclass))
   FROM fanlight.fitness WHERE id = ANY (locked) AND kind = 'r' AND NOT identified AND hazard IS NULL;
-  SET LOCAL synchronous_commit = off;
-  IF EXISTS (SELECT FROM pg_locks WHERE CASE WHEN locktype = 'transactionid' AND NOT granted THEN pg_backend_pid() = ANY (pg_blocking_pids(pid)) END) THEN
-    RAISE lock_not_available USING MESSAGE = 'a table''s privileges are being changed';
-  END IF;
+  PERFORM fanlight.give_way();
 END $$;
 
 -- The members that have got a primary key, and whose updates PostgreSQL refuses because their identity is still FULL:

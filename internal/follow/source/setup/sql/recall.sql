@@ -1,10 +1,8 @@
 -- Nothing in a database outlasts a restore that makes it anew, or that takes the server back in time. So nodes remember the
 -- options too, and the one that reads the log brings them back before it publishes anything.
 
--- Where and when a setup found nothing of Fanlight's. Whatever nodes remember from before that is void, and no slot of that time is theirs.
-SELECT fanlight.set_option('origin', ARRAY[fanlight.here(), concat(fanlight.clock_number())]),
-  fanlight.set_option('others_slots', ARRAY(SELECT concat(slot_name) FROM pg_replication_slots WHERE database = current_database()
-    AND starts_with(slot_name, 'fanlight_') AND rtrim(slot_name, '0123456789') <> concat('fanlight_', current_database(), '_')))
+-- Where and when a setup found nothing of Fanlight's. Whatever nodes remember from before that is void.
+SELECT fanlight.set_option('origin', ARRAY[fanlight.here(), concat(fanlight.clock_number())])
 WHERE to_regclass('fanlight.control') IS NULL AND NOT EXISTS (SELECT FROM fanlight.publications);
 
 -- What nodes remember. A later one has a higher number.
@@ -15,17 +13,37 @@ BEGIN
     FROM fanlight.present_record() present, fanlight.kept('origin'::text) origin WHERE fanlight.is_here(present ->> 'home'));
 END $$;
 
--- Brings back what the database has lost of that, and reports whether there was any. A table stays out unless a setup has
--- since changed that list in this very database. Settings come back only to a database that stems from the same first setup.
-CREATE OR REPLACE FUNCTION fanlight.recall_options(remembered jsonb, only_look boolean) RETURNS boolean
-LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET jit = off AS $$
+-- The server has a copy as the comment on the nodes' role, which outlasts the database. A comment of the operator's stays.
+CREATE OR REPLACE FUNCTION fanlight.comment_on_engine() RETURNS text LANGUAGE sql STABLE
+  RETURN (SELECT shobj_description(oid, 'pg_authid') FROM pg_roles WHERE (rolname = (fanlight.kept('engine'::text))[1]) IS TRUE);
+
+CREATE OR REPLACE FUNCTION fanlight.copy_options_to_engine() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  engine name := (fanlight.kept('engine'::text))[1];
+  written text := fanlight.comment_on_engine();
+  due jsonb := fanlight.options_to_remember();
+BEGIN
+  -- A copy of another database names that one's role, until the setup has run in it.
+  IF (engine = ('fanlight_' || current_database())::name OR (fanlight.kept('home'::text))[1] = split_part(fanlight.here(), '/', 2) AND engine IS NOT NULL)
+    AND (written IS NULL AND due -> 'lists' <> '{}' OR fanlight.read_record(written) <> due) THEN
+    PERFORM fanlight.run(format('COMMENT ON ROLE %I IS %L', engine, due));
+  END IF;
+EXCEPTION WHEN insufficient_privilege THEN NULL;
+END $$;
+
+-- Brings back what the database has lost of the later of those two, and reports whether there was any.
+-- A table stays out unless a setup has since changed that list in this very database.
+-- Settings come back only to a database that stems from the same first setup.
+CREATE OR REPLACE FUNCTION fanlight.recall_options(told jsonb, only_look boolean) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET jit = off AS $$
 DECLARE
   origin text[] := fanlight.kept('origin'::text);
+  remembered jsonb := (SELECT kept FROM unnest(ARRAY[told, fanlight.read_record(fanlight.comment_on_engine())]) kept ORDER BY kept -> 'number' DESC NULLS LAST LIMIT 1);
   from_here boolean := fanlight.is_here(remembered ->> 'home');
   present jsonb;
   due jsonb;
 BEGIN
-  IF remembered -> 'lists' = '{}' AND remembered -> 'changed' = '{}'
+  IF remembered IS NULL OR remembered -> 'lists' = '{}' AND remembered -> 'changed' = '{}'
     OR fanlight.is_here(origin[1]) AND remembered -> 'origin' <> to_jsonb(origin)
     OR from_here AND remembered -> 'number' IN (SELECT to_jsonb(number) FROM fanlight.records) THEN
     RETURN false;

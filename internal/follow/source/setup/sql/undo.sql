@@ -2,7 +2,6 @@
 DO $$
 DECLARE
   engines text[];
-  others_slots text[] := '{}';
   engine name;
   copied boolean;
   builtin regprocedure;
@@ -10,19 +9,19 @@ DECLARE
   acting text := current_setting('role');
   -- The role and the slots outlast a DROP SCHEMA or a DROP OWNED. Then only their form shows that they are Fanlight's.
   unrecorded boolean := to_regnamespace('fanlight') IS NULL AND coalesce(current_setting('fanlight.engine', true), '') = '';
-  slot_form CONSTANT text := '^fanlight_.+_[0-9]+$';
+  slots name[] := ARRAY(SELECT slot_name FROM pg_replication_slots WHERE database = current_database() AND plugin = 'pgoutput' AND NOT temporary AND
+-- include own-slot
+  );
 BEGIN
   IF unrecorded THEN
     engines := ARRAY(SELECT rolname FROM pg_roles WHERE rolname = ('fanlight_' || current_database())::name AND rolname NOT IN (session_user, current_user)
       AND rolcanlogin AND rolreplication AND rolbypassrls AND NOT rolsuper AND (pg_has_role(oid, 'pg_read_all_data', 'USAGE') OR rolconnlimit = 6));
-    IF cardinality(engines) = 0 AND records IS NULL AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = 'fanlight_by_index')
-      AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND slot_name ~ slot_form) THEN
+    IF cardinality(engines) = 0 AND records IS NULL AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = 'fanlight_by_index') AND cardinality(slots) = 0 THEN
       RETURN;
     END IF;
   END IF;
   IF to_regprocedure('fanlight.option(text)') IS NOT NULL THEN
     engines := fanlight.option('engine'::text);
-    others_slots := fanlight.option('others_slots'::text);
     copied := (fanlight.option('home'::text))[1] <> (SELECT concat(oid) FROM pg_database WHERE datname = current_database());
   END IF;
   engines := array_append(engines, current_setting('fanlight.engine', true));
@@ -59,8 +58,7 @@ BEGIN
   END LOOP;
   SET LOCAL ROLE NONE;
   BEGIN
-    PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots
-    WHERE database = current_database() AND slot_name ~ slot_form AND plugin = 'pgoutput' AND NOT temporary AND slot_name <> ALL (others_slots);
+    PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ANY (slots);
   EXCEPTION WHEN insufficient_privilege THEN
     RAISE insufficient_privilege USING MESSAGE = format(
       '%s: for Fanlight''s slots this login needs ALTER ROLE %I REPLICATION, or your service''s role for replication', SQLERRM, session_user);

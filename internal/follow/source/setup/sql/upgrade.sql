@@ -3,6 +3,9 @@
 DO $$
 DECLARE
   engine name;
+  slots name[] := ARRAY(SELECT slot_name FROM pg_replication_slots WHERE database = current_database() AND plugin = 'pgoutput' AND NOT temporary AND
+-- include own-slot
+  );
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_proc WHERE pronamespace = to_regnamespace('fanlight') AND proname = 'before_ddl') THEN
     RETURN;
@@ -27,6 +30,5 @@ BEGIN
     EXECUTE format('ALTER ROLE %I RESET ALL', engine);
     PERFORM set_config('fanlight.engine', engine, true);
   END IF;
-  PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots
-  WHERE database = current_database() AND starts_with(slot_name, 'fanlight_') AND NOT temporary;
+  PERFORM pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ANY (slots);
 END $$;

@@ -1,0 +1,80 @@
+-- Names and parents that are gone. While the slot keeps a catalog's old rows, its indexes still list them, and a session's
+-- own statistics count those entries.
+
+-- Whether a scan through an index meets rows that cannot be seen. The first of two scans clears those that no slot keeps.
+CREATE OR REPLACE FUNCTION fanlight.meets_unseen_rows(index regclass, scan text) RETURNS boolean LANGUAGE plpgsql
+SET enable_seqscan = off SET enable_bitmapscan = off SET enable_indexscan = on SET max_parallel_workers_per_gather = 0 AS $$
+DECLARE
+  unseen int8;
+BEGIN
+  FOR pass IN 1..2 LOOP
+    EXECUTE format('SELECT -pg_stat_get_xact_tuples_returned($1) - (SELECT count(*) FROM %s) + pg_stat_get_xact_tuples_returned($1)', scan) INTO unseen USING index;
+    EXIT WHEN unseen <= 0;
+  END LOOP;
+  RETURN unseen > 0;
+END $$;
+
+-- Whether a schema, or a relation in one, has lately had a name that none has now, and that a pattern for LIKE is or begins with.
+-- An open migration's new names look the same, so beside one the answer is no. Each statement here has a snapshot of its own.
+CREATE OR REPLACE FUNCTION fanlight.name_vanished(schema oid, shape text) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  first name := replace(split_part(shape, '%', 1), chr(92), '');
+  last name := concat(first, CASE WHEN strpos(shape, '%') > 0 THEN chr(1114111) END);
+  index regclass := CASE WHEN schema IS NULL THEN 'pg_namespace_nspname_index'::regclass ELSE 'pg_class_relname_nsp_index' END;
+  names text := CASE WHEN schema IS NULL THEN 'SELECT nspname FROM pg_namespace' ELSE format('SELECT relname FROM pg_class WHERE relnamespace = %L', schema) END;
+  within text := format('(%s) n (name) WHERE name BETWEEN %L AND %L', names, first, last);
+  vanished boolean := first <> '';
+BEGIN
+  FOR pass IN 1..2 LOOP
+    EXIT WHEN NOT vanished;
+    EXECUTE format('SELECT bool_or(fanlight.meets_unseen_rows($1, concat($2, '' AND name > '' || quote_literal(before), '' AND name < '' || quote_literal(name))))
+      FROM (SELECT name, lag(name) OVER (ORDER BY name) FROM (SELECT name FROM %s UNION ALL SELECT NULL) live) gaps (name, before)', within)
+    INTO vanished USING index, within;
+    vanished := vanished AND (pass = 2 OR NOT EXISTS (SELECT FROM pg_locks WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
+      AND pid IS DISTINCT FROM pg_backend_pid() AND database = (SELECT oid FROM pg_database WHERE datname = current_database())));
+  END LOOP;
+  RETURN vanished;
+END $$;
+
+-- The new tables that may have borne a name which has vanished, whatever has erased their other traces: those that were written
+-- again, or whose new schema was. Known names that have gone explain it too.
+CREATE OR REPLACE FUNCTION fanlight.bearers(census jsonb, shape text) RETURNS SETOF oid LANGUAGE plpgsql STABLE STRICT SET enable_nestloop = on AS $$
+DECLARE
+  schema_shape text := split_part(shape, '.', 1);
+  name_shape text := substr(shape, strpos(shape, '.') + 1);
+  rewritten oid[];
+  in_rewritten oid[];
+BEGIN
+  SELECT array_agg(id) FILTER (WHERE fanlight.command(t.xmin, t.cmin) <> birth),
+    array_agg(id) FILTER (WHERE fanlight.command(n.xmin, n.cmin) > birth AND NOT census -> 'schemas' ? concat(n.oid) AND relname LIKE name_shape)
+  INTO rewritten, in_rewritten
+  FROM fanlight.new_tables(census) JOIN pg_class c ON c.oid = id JOIN pg_type t ON t.oid = reltype JOIN pg_namespace n ON n.oid = relnamespace;
+  IF rewritten IS NULL AND in_rewritten IS NULL OR census ? 'restored' OR EXISTS (
+    SELECT key, value FROM jsonb_each_text(census -> 'schemas') WHERE value LIKE schema_shape
+    UNION ALL SELECT key, value FROM jsonb_each_text(nullif(census -> 'tables', 'null'))
+    WHERE concat(census -> 'schemas' ->> split_part(value, '.', 1), substr(value, strpos(value, '.'))) LIKE shape
+    EXCEPT (SELECT concat(oid), concat(nspname) FROM pg_namespace UNION ALL SELECT concat(oid), concat(relnamespace, '.', relname) FROM pg_class)) THEN
+    RETURN;
+  END IF;
+  IF rewritten IS NOT NULL THEN
+    RETURN QUERY WITH places AS MATERIALIZED (
+      SELECT oid FROM pg_namespace WHERE nspname LIKE schema_shape AND oid IN (SELECT relnamespace FROM pg_class WHERE oid = ANY (rewritten))
+    ), bereft AS MATERIALIZED (SELECT oid FROM places WHERE fanlight.name_vanished(oid, name_shape))
+    SELECT oid FROM pg_class WHERE oid = ANY (rewritten) AND relnamespace IN (TABLE bereft);
+  END IF;
+  IF in_rewritten IS NOT NULL THEN
+    RETURN QUERY SELECT unnest(in_rewritten) WHERE fanlight.name_vanished(NULL::oid, schema_shape);
+  END IF;
+END $$;
+
+-- Each new table that has lost a parent, with each parent that has lost a child.
+CREATE OR REPLACE FUNCTION fanlight.vanished_links(census jsonb) RETURNS TABLE (child oid, parent oid) LANGUAGE plpgsql STABLE STRICT AS $$
+DECLARE
+  orphans oid[] := ARRAY(SELECT id FROM fanlight.new_tables(census)
+    WHERE fanlight.meets_unseen_rows('pg_inherits_relid_seqno_index'::regclass, format('pg_inherits WHERE inhrelid = %L', id)));
+BEGIN
+  IF cardinality(orphans) > 0 THEN
+    RETURN QUERY WITH parents AS MATERIALIZED (SELECT oid FROM pg_class WHERE oid >= 16384 AND (relkind = 'p' OR relkind = 'r' AND relhassubclass))
+    SELECT unnest(orphans), oid FROM parents WHERE fanlight.meets_unseen_rows('pg_inherits_parent_index'::regclass, format('pg_inherits WHERE inhparent = %L', oid));
+  END IF;
+END $$;
