@@ -14,13 +14,21 @@
 | any object in the schema | The setup, each node's login, each pass of the publisher and each planned write refuse it by name. |
 | a rule, default, constraint, policy or index | Those take the table's owner, and a table of another role's is such an object. |
 | a whole schema `fanlight`, while there is none | A node refuses one whose owner could not have run the setup, and closes a session that found none. |
-| a cast, an operator or a search path | No change. Sessions have only `pg_catalog` on their path, and a cast between built-in types takes a superuser. |
+| an overload that is committed just after a check | No lock covers `CREATE FUNCTION`, so each call gives exactly its function's types, and nothing can fit better. |
+| a domain with a function's name | The same. PostgreSQL reads `f('literal')` as a cast to it, which runs its `CHECK`. |
+| a function or operator on the event triggers' search path | An owner's whole setup ran with that path, so `public.unnest(text[])` ran as the owner. A schema now leaves the path if it has such a namesake, or if others may create there and no trigger needs it. |
+| a cast | No change. One between built-in types takes a superuser. |
 
 **What would not have worked.** Trusting the name `guard`, or its function: `CREATE OR REPLACE TRIGGER` needs no ownership, and its `WHEN` can call anything. So the whole definition is compared.
 A check in a statement of its own leaves a gap, and one in the `WHERE` comes after statement triggers. An immutable function runs at planning, with the table locked, and again when its triggers change.
 
 **Cost.** One more statement in a login's round trip. A heartbeat's kept plan has no check in it. A role that inherits the schema by `REASSIGN OWNED` needs `REPLICATION` unless it owns the database.
 
-**What remains.** No lock covers `CREATE FUNCTION`. A holder of a default privilege on *schemas* who commits an overload between a check and the next call is not stopped.
+**Wrong guess.** The first fix said that sessions have only `pg_catalog` on their path, and forgot the event triggers. Closing the schema before each use was considered for overloads, but a session
+does not notice a restore in one transaction, and a revocation does not stop a transaction that is open.
 
-**Tests.** `TestAnotherRolesTriggerIsDroppedUnfired`, `TestAnotherRolesObjectInTheSchemaIsRefusedByName`.
+**What remains.** While a restore that is not one transaction has made the schema and not yet a function, the holder can make that very function. No call can tell the two apart, nor can the restore.
+If an event trigger needs a schema that others can write, a namesake that is committed there during the setup is called, as it would be by the owner's own migrations.
+
+**Tests.** `TestAnotherRolesTriggerIsDroppedUnfired`, `TestAnotherRolesObjectInTheSchemaIsRefusedByName`, `TestNoOverloadWinsACall`, `TestAnotherRolesFunctionOnTheEventTriggersPathIsNotCalled`.
+`TestANodeCallsNoFunctionThatTookTheNameOfOneOfItsOwn` is expected to fail.

@@ -7,12 +7,14 @@
 | an older dump, after a partition was detached | Only a rename made a lasting record. | Any left-out table that neither a pattern nor a parent explains makes one. |
 | another database's dump | The highest number won. | A record names its database. That one's own holds, and the other only adds to what is left out. |
 | `--clean --create` | Nothing in the database outlasts it. | Nodes keep the record in a file, and tell it to each other. The reader puts it back before it publishes or copies. |
+| the same, and all nodes lose their disks | Nobody had the record. | The comment on the nodes' role has it too. The reader and the setup take the later of the two. |
 
-**Options that were dropped.** A comment on the nodes' role outlasts the database, but an owner's login has no such role. Publishing nothing until a setup has run would fail to the plain setup that the guide advises after a restore.
+**An option that was dropped.** Publishing nothing until a setup has run would fail to the plain setup that the guide advises after a restore.
 So each list notes when a setup last changed it, and only a change in the restored database, or a setup from nothing, overrules the nodes.
 
 **Cost.** One empty publication for each detach that the reader sees, and its name stays left out. A node's directory that is used for another, restored database brings its patterns along.
 
-**What remains.** If the database is made anew and all nodes lose their disks, nobody knows the later options.
+**What remains.** On another server, with empty nodes, everything is byte for byte as if the later setup had never run, so no fix is possible. An owner's login without a role for the nodes
+may write nothing that outlasts its database: a comment on itself takes the admin option, and a custom setting a superuser.
 
-**Tests.** `TestARestoreForgetsNoTableThatIsLeftOut`, `TestOptionsComeBackFromANodeUnlessASetupHasChangedThem`, `TestAnyNodeBringsBackTheOptionsOfADatabaseThatIsMadeAnew`.
+**Tests.** `TestARestoreForgetsNoTableThatIsLeftOut`, `TestOptionsComeBackFromANodeUnlessASetupHasChangedThem`, `TestAnyNodeBringsBackTheOptionsOfADatabaseThatIsMadeAnew`, `TestOptionsComeBackFromTheServerIfNoNodeRemembersThem`, whose case without the comment is expected to fail.

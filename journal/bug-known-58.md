@@ -6,6 +6,10 @@
 
 **Fix.** It is also known by its lock on `pg_extension`, which it reads before it locks any table. Sparing every transaction with a snapshot was considered, but each running query has one, so no busy table would be published.
 
-**What remains.** A restore through `psql` that stalls for 2 s just before its grants can still meet the nodes' own, if both then come in the same millisecond.
+**A restore that stalls.** Nodes took 2 s without progress for its end, and their grants could then meet its own. They cannot see another role's statements, but the setup's login can.
+So a definer's function now leaves the grants to a session whose last statement was one of a dump's last, for 30 s. It also rolls back if anybody waits for it.
+That costs up to 30 s of stale results if a session stays connected after a restore without privileges.
 
-**Test.** `TestNothingQueuesBehindADump`.
+**What remains.** A stall of over 30 s that ends between that last look and the commit. No limit would keep results stale behind any idle `psql`.
+
+**Tests.** `TestNothingQueuesBehindADump`, `TestANodeLeavesTheGrantsToARestoreThatHasStalled`.

@@ -4,8 +4,6 @@
 
 **Cause.** The operators of arrays are polymorphic, so they match no type exactly, and the cast made a second `=` fit.
 
-**Fix.** The two comparisons of such arrays call functions. It costs nothing.
+**Fix.** The SQL compares and joins arrays by functions. It costs nothing. A first fix did that only for `integer[]`, and a cast from `text[]` still failed.
 
-**Open.** A superuser's implicit cast from `text[]` still fails the setup, and one from `bigint[]` or `oid[]` probably does. `TestTheSetupWorksBesideAnImplicitCastFromTextArrays` is expected to fail.
-
-**Test.** `TestSetupIgnoresTheDatabasesDefaults`.
+**Tests.** `TestSetupIgnoresTheDatabasesDefaults`, `TestImplicitCastsFromArraysFailNothing`.

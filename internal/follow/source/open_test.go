@@ -63,3 +63,19 @@ func TestABusyTableWithoutAKeyIsPublished(t *testing.T) {
 	}
 	testkit.KnownBug(t, "known-48", waits)
 }
+
+// A restore that has made the schema again, and not yet its functions, leaves this state to a node's open session.
+func TestANodeCallsNoFunctionThatTookTheNameOfOneOfItsOwn(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), planter)
+	session := must(m.source.pool.Acquire(t.Context()))(t)
+	defer session.Release()
+	must(session.Exec(t.Context(), "SET idle_session_timeout = 0"))(t)
+	m.exec("DROP FUNCTION fanlight.check_strangers;" + asPlanter + "CREATE FUNCTION fanlight.check_strangers() RETURNS int8 LANGUAGE sql RETURN nextval('own.calls')")
+	must(session.Exec(t.Context(), "SELECT fanlight.check_strangers()"))(t)
+	var ran error
+	if m.ask("SELECT concat(is_called) FROM own.calls") == "t" {
+		ran = errors.New("another role's function ran as the nodes' role")
+	}
+	testkit.KnownBug(t, "known-25", ran)
+}

@@ -312,4 +312,14 @@ func TestOptionsComeBackFromTheServerIfNoNodeRemembersThem(t *testing.T) {
 	if got := textOf(t, install(t, db, Options{}), "SELECT concat(fanlight.option('left_out'))"); got != "{}" {
 		t.Errorf("a new database of that name leaves out %s", got)
 	}
+
+	pgtest.Exec(t, server.URL(), "DROP DATABASE test1 WITH (FORCE)")
+	pgtest.Exec(t, server.URL(), "COMMENT ON ROLE fanlight_test1 IS NULL") // As on another server.
+	server.Run(t, "pg_restore", "--create", "--dbname="+server.URL(), dump)
+	install(t, db, Options{})
+	var published error
+	if !strings.Contains(leftOut(t, db), "secrets") {
+		published = errors.New("the options are the dump's")
+	}
+	testkit.KnownBug(t, "known-32", published)
 }
