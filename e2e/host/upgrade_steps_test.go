@@ -18,16 +18,12 @@ import (
 // optionsInRecords followed 0.2.0, and has the same version.
 const optionsInRecords = "b3c56ee2c845a43523016c5b6989de900ef856a5"
 
-// withEachRecentRelease runs a test with the program of each release that nodes leave one at a time. A checkout without history
-// cannot build those. It still has their setups' SQL, for TestTheSetupsOfRecentReleases.
+// withEachRecentRelease runs a test with the program of each release that nodes leave one at a time.
 func withEachRecentRelease(t *testing.T, test func(t *testing.T, old string)) {
 	t.Parallel()
 	for _, released := range []string{optionsInSchema, optionsInRecords} {
 		t.Run(released[:8], func(t *testing.T) {
 			t.Parallel()
-			if exec.CommandContext(t.Context(), "git", "-C", program.Root, "cat-file", "-e", released).Run() != nil {
-				t.Skip("this checkout lacks the release's source")
-			}
 			test(t, buildReleased(t, released))
 		})
 	}
@@ -36,6 +32,9 @@ func withEachRecentRelease(t *testing.T, test func(t *testing.T, old string)) {
 const (
 	filesQuery = "SELECT id, tenant FROM files ORDER BY id"
 	cardsQuery = "SELECT id FROM cards"
+	// definitions lists what is in Fanlight's schema.
+	definitions = `SELECT oid::regprocedure::text, CASE WHEN proname !~ '^option_' THEN md5(pg_get_functiondef(oid)) END FROM pg_proc WHERE pronamespace = to_regnamespace('fanlight')
+		UNION ALL SELECT relname::text, md5(pg_get_viewdef(oid)) FROM pg_class WHERE relnamespace = to_regnamespace('fanlight') ORDER BY 1`
 )
 
 var givenOptions = []string{"--leave-out", "public.card*", "--setting", "app.tenant=sub"}
@@ -147,6 +146,11 @@ func TestEachOtherOrderOfAnUpgradeWorksOrStopsAndChangesNothing(t *testing.T) {
 
 			s.binary = current
 			s.fanlight("setup", "--db", s.owner)
+			fresh := newSite(t, "")
+			fresh.fanlight("setup", "--db", fresh.owner)
+			if got, want := s.sql(definitions), fresh.sql(definitions); got != want {
+				t.Errorf("the upgraded schema has\n%s\nand a new one\n%s", got, want)
+			}
 			s.binary = old
 			s.startNodes()
 			s.wantSetupToFail(old)
@@ -212,10 +216,9 @@ func (s *site) wantNodeToStop(binary, advice string) {
 
 func (s *site) wantSetupToFail(binary string, flags ...string) {
 	s.t.Helper()
-	const functions = "SELECT md5(string_agg(prosrc, '' ORDER BY oid)) FROM pg_proc WHERE pronamespace = to_regnamespace('fanlight') AND proname !~ '^option_'"
-	before := s.sql(functions)
+	before := s.sql(definitions)
 	output, err := exec.CommandContext(bounded(s.t), binary, append([]string{"setup", "--db", s.owner}, flags...)...).CombinedOutput()
-	if err == nil || s.sql(functions) != before {
+	if err == nil || s.sql(definitions) != before {
 		s.t.Fatalf("the earlier release's setup %v should fail and change nothing, and gave %v:\n%s", flags, err, output)
 	}
 }
