@@ -20,7 +20,7 @@ import (
 // Each comes with whether it is known to run nothing when it is inlined, apart from what the text of its body names.
 const listUntrusted = `SELECT DISTINCT concat(p.oid), pronargdefaults = 0 AND (NOT inlined OR NOT EXISTS (
 			SELECT FROM fanlight.distrusted WHERE (classid, objid) = (p.tableoid, p.oid)) AND NOT EXISTS (
-			SELECT FROM pg_type t WHERE t.oid = ANY (proargtypes::oid[] || prorettype) AND NOT (typtype = 'b' AND
+			SELECT FROM pg_type t WHERE t.oid = ANY (array_append(proargtypes::oid[], prorettype)) AND NOT (typtype = 'b' AND
 				(t.oid < 16384 OR typelem = 0 AND pg_has_role(typowner, fanlight.publisher(), 'USAGE'))))),
 		CASE WHEN inlined THEN prosrc ELSE '' END
 	FROM pg_depend d LEFT JOIN pg_operator o ON (o.tableoid, o.oid) = (refclassid, refobjid)

@@ -51,6 +51,7 @@ func TestMappedSettingsOutlastADumpWithoutComments(t *testing.T) {
 func forgetRecords(t *testing.T, db string) {
 	t.Helper()
 	pgtest.Exec(t, db, `SELECT fanlight.run('DROP PUBLICATION fanlight_options_' || number) FROM fanlight.records WHERE lasting;
+		SELECT fanlight.run(format('COMMENT ON ROLE %I IS NULL', engine)) FROM unnest(fanlight.option('engine')) engine;
 		DROP FUNCTION fanlight.option_record`)
 }
 

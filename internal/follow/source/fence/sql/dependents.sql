@@ -15,7 +15,7 @@ WITH RECURSIVE links (whole, part) AS MATERIALIZED (
   SELECT tableoid, oid, CASE WHEN typrelid <> ALL ($2) THEN typname END FROM pg_type, types WHERE oid = ANY (ids)
   UNION ALL SELECT tableoid, oid, relname FROM pg_class WHERE relname = ANY ($1)
   UNION ALL SELECT tableoid, oid, NULL FROM pg_class WHERE oid = ANY ($2)
-  UNION ALL SELECT tableoid, oid, proname FROM pg_proc, types WHERE oid >= 16384 AND (proname = ANY ($1) OR prorettype = ANY (ids) OR proallargtypes && ids)
+  UNION ALL SELECT tableoid, oid, proname FROM pg_proc, types WHERE oid >= 16384 AND (proname = ANY ($1) OR prorettype = ANY (ids) OR arrayoverlap(proallargtypes, ids))
   UNION ALL SELECT tableoid, oid, oprname FROM pg_operator, types WHERE oid >= 16384 AND (oprname = ANY ($1) OR oprresult = ANY (ids))
   UNION ALL SELECT tableoid, oid, collname FROM pg_collation WHERE collname = ANY ($1)
 ), users (class, id) AS MATERIALIZED (

@@ -73,8 +73,6 @@ BEGIN
   PERFORM fanlight.run('GRANT USAGE ON SCHEMA fanlight TO PUBLIC; GRANT SELECT ON fanlight.control, fanlight.lease TO PUBLIC'::text);
 END $$;
 
-SELECT FROM fanlight.grant_access();
-
 -- Nodes call this after a restore that left out privileges, until it reports that it is done. It leaves them to a session
 -- that has stopped among a dump's last statements.
 CREATE OR REPLACE FUNCTION fanlight.regain_access() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -90,6 +88,8 @@ BEGIN
 EXCEPTION WHEN lock_not_available THEN
   RETURN false;
 END $$;
+
+SELECT FROM fanlight.grant_access();
 
 -- After a restore, the holders of default privileges could otherwise write to PostgreSQL's catalogs as the views' owner.
 DO $$

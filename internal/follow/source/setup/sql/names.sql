@@ -197,7 +197,7 @@ BEGIN
       SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', oprname, 'id', o.oid::bigint,
         'args', array_remove(ARRAY[(SELECT name FROM fanlight.type_names WHERE oid = oprleft),
           (SELECT name FROM fanlight.type_names WHERE oid = oprright)], NULL),
-        'calls', fanlight.reference(oprcode),
+        'calls', fanlight.reference(oprcode::oid),
         'origin', extname,
         'membership', CASE WHEN extname IS NOT NULL THEN jsonb_build_object('version', extversion, 'untouched', o.xmin = e.xmin,
           'definition', (SELECT proname FROM pg_proc WHERE oid = oprcode)) END) ORDER BY o.oid)

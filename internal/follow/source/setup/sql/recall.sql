@@ -31,21 +31,20 @@ BEGIN
 EXCEPTION WHEN insufficient_privilege THEN NULL;
 END $$;
 
--- Brings back what the database has lost of the later of those two, and reports whether there was any.
+-- Brings back what the database has lost of the latest of those that it lacks, and reports whether there was any.
 -- A table stays out unless a setup has since changed that list in this very database.
 -- Settings come back only to a database that stems from the same first setup.
 CREATE OR REPLACE FUNCTION fanlight.recall_options(told jsonb, only_look boolean) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET jit = off AS $$
 DECLARE
   origin text[] := fanlight.kept('origin'::text);
-  remembered jsonb := (SELECT kept FROM unnest(ARRAY[told, fanlight.read_record(fanlight.comment_on_engine())]) kept ORDER BY kept -> 'number' DESC NULLS LAST LIMIT 1);
-  from_here boolean := fanlight.is_here(remembered ->> 'home');
+  remembered jsonb := (SELECT kept FROM unnest(ARRAY[told, fanlight.read_record(fanlight.comment_on_engine())]) kept
+    WHERE NOT (fanlight.is_here(kept ->> 'home') AND kept -> 'number' IN (SELECT to_jsonb(number) FROM fanlight.records)) ORDER BY kept -> 'number' DESC NULLS LAST LIMIT 1);
   present jsonb;
   due jsonb;
 BEGIN
   IF remembered IS NULL OR remembered -> 'lists' = '{}' AND remembered -> 'changed' = '{}'
-    OR fanlight.is_here(origin[1]) AND remembered -> 'origin' <> to_jsonb(origin)
-    OR from_here AND remembered -> 'number' IN (SELECT to_jsonb(number) FROM fanlight.records) THEN
+    OR fanlight.is_here(origin[1]) AND remembered -> 'origin' <> to_jsonb(origin) THEN
     RETURN false;
   END IF;
   present := CASE WHEN only_look THEN fanlight.present_record() ELSE fanlight.locked_record() END;

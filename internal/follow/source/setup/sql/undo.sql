@@ -49,7 +49,7 @@ BEGIN
         RAISE WARNING 'the role % stays, with its login, because it has privileges elsewhere: drop it if no nodes use it', engine;
       -- A role that the copy only names is the original's, unless the copy has taken over its name.
       ELSIF (copied IS NOT TRUE OR engine = ('fanlight_' || current_database())::name) AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE usename = engine AND datname <> current_database()) THEN
-        EXECUTE format('ALTER ROLE %1$I NOLOGIN PASSWORD NULL; REVOKE pg_read_all_data FROM %1$I', engine);
+        EXECUTE format('ALTER ROLE %1$I NOLOGIN PASSWORD NULL; REVOKE pg_read_all_data FROM %1$I; COMMENT ON ROLE %1$I IS NULL', engine);
         RAISE WARNING 'the role % stays, without a login, because it has privileges elsewhere, as in a restored copy of this database', engine;
       END IF;
     WHEN insufficient_privilege THEN
