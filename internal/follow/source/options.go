@@ -1,55 +1,24 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 
 	"github.com/jackc/pgx/v5"
 )
-
-// SetupOptions is what nodes remember of the setup's options, for a database that a restore has robbed of them.
-// Only setup/sql/recall.sql reads the Record.
-type SetupOptions struct {
-	// Number is higher for later options, and zero for none.
-	Number int64
-	Record string
-}
-
-type optionsMemory struct {
-	sync.Mutex
-	SetupOptions
-}
-
-// SetupOptions gives the latest that this node knows of.
-func (s *Source) SetupOptions() SetupOptions {
-	s.options.Lock()
-	defer s.options.Unlock()
-	return s.options.SetupOptions
-}
-
-// LearnSetupOptions takes those of a peer, or of the node's disk.
-func (s *Source) LearnSetupOptions(told SetupOptions) {
-	s.options.Lock()
-	defer s.options.Unlock()
-	if told.Number > s.options.Number && told.Record != "" {
-		s.options.SetupOptions = told
-	}
-}
 
 // errOptionsLost means that the database may want tables published that are left out.
 var errOptionsLost = errors.New("the database may have lost options of fanlight setup")
 
 // recallOptions gives the database back the options that it has lost, once any restore is over.
 func (s *Source) recallOptions(ctx context.Context, restoring bool) error {
-	var remembered *string
-	if known := s.SetupOptions(); known.Number != 0 {
-		remembered = &known.Record
-	}
 	var lost bool
-	err := s.pool.QueryRow(ctx, "SELECT fanlight.recall_options($1::jsonb, $2::boolean) IS TRUE FROM fanlight.check_release()", remembered, restoring).Scan(&lost)
+	err := s.pool.QueryRow(ctx, `SELECT bool_or(fanlight.recall_options(told, $2::boolean)) IS TRUE
+		FROM fanlight.check_release(), (SELECT NULL::jsonb UNION ALL SELECT jsonb_array_elements($1)) records (told)`,
+		cmp.Or(s.SetupOptions().Record, "[]"), restoring).Scan(&lost)
 	switch {
 	case err != nil:
 		return fmt.Errorf("%w: %w", errOptionsLost, err)
@@ -63,11 +32,14 @@ func (s *Source) recallOptions(ctx context.Context, restoring bool) error {
 
 // keepOptions has the database note what is left out now, and remembers its options.
 func (s *Source) keepOptions(ctx context.Context) error {
-	if _, err := s.pool.Exec(ctx, "SELECT fanlight.keep_options()"); err != nil {
+	var lookedAt uint32
+	if err := s.pool.QueryRow(ctx, `SELECT pg_snapshot_xmin(pg_current_snapshot())::xid, fanlight.keep_options()
+		FROM set_config('fanlight.looked_at', concat(nullif($1::int8, 0)), true)`, s.options.lookedAt.Load()).Scan(&lookedAt, nil); err != nil {
 		return err
 	}
+	s.options.lookedAt.Store(lookedAt)
 	var now SetupOptions
-	err := s.pool.QueryRow(ctx, "SELECT (o -> 'number')::int8, o FROM fanlight.options_to_remember() o WHERE o IS NOT NULL").Scan(&now.Number, &now.Record)
+	err := s.pool.QueryRow(ctx, "SELECT jsonb_build_array(o) FROM fanlight.options_to_remember() o WHERE o IS NOT NULL").Scan(&now.Record)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil
 	}

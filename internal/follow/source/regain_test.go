@@ -90,3 +90,15 @@ func TestANodeLeavesTheGrantsToARestoreThatHasStalled(t *testing.T) {
 	check(t, restore.Close(t.Context()))
 	eventually(t, "the node to give itself the privilege", func() bool { return beat() == nil })
 }
+
+func TestANodeLeavesTheGuardToARestore(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	guard := m.ask("SELECT pg_get_triggerdef(oid) FROM pg_trigger")
+	m.exec("DROP TRIGGER guard ON fanlight.control")
+	eventually(t, "the node to give the privileges", func() bool {
+		m.source.denial.since = m.source.denial.since.Add(-grantsSettle)
+		return m.source.denial.regainAccess(t.Context(), m.source.pool, ErrUnprepared) == nil
+	})
+	m.exec(guard)
+}

@@ -41,3 +41,23 @@ func TestUndoingNoSetupTakesNothingOfOthers(t *testing.T) {
 	pgtest.Exec(t, strings.Replace(engine, "/test1", "/live", 1), "UPDATE fanlight.control SET beat = 1")
 	pgtest.Exec(t, db, "DROP ROLE fanlight_test2; SELECT pg_drop_replication_slot('fanlight_audit')")
 }
+
+func TestAnUpgradeAndAnUndoWaitForADump(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t).URL()
+	install(t, db, Options{})
+	script, err := InstallScript(Options{})
+	testkit.Check(t, err)
+	dump := pgtest.Connect(t, db)
+	_, err = dump.Exec(t.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE pg_extension")
+	testkit.Check(t, err)
+	pgtest.Exec(t, db, script) // It has nothing to change.
+	pgtest.Exec(t, db, "CREATE OR REPLACE FUNCTION fanlight.mark_restart_point(slot name) RETURNS void LANGUAGE sql AS '-- An earlier edition'")
+	for _, sql := range []string{script, UndoScript()} {
+		if _, err := pgtest.Connect(t, db).Exec(t.Context(), sql); sqlState(err) != stateLockTimeout || !strings.Contains(err.Error(), "dump") {
+			t.Errorf("beside a dump, got %v", err)
+		}
+	}
+	testkit.Check(t, dump.Close(t.Context()))
+	install(t, db, Options{})
+}

@@ -13,14 +13,15 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_tim
   SELECT fanlight.set_option('roles', ARRAY(SELECT DISTINCT unnest(roles) ORDER BY 1))
 $$;
 
-CREATE OR REPLACE FUNCTION fanlight.clock_number() RETURNS numeric LANGUAGE sql STABLE
-  RETURN to_number(to_char(statement_timestamp() AT TIME ZONE 'UTC', 'YYYYMMDDHH24MISSMS'), '99999999999999999');
+CREATE OR REPLACE FUNCTION fanlight.number_at(moment timestamptz) RETURNS numeric LANGUAGE sql STABLE
+  RETURN to_number(to_char(moment AT TIME ZONE 'UTC', 'YYYYMMDDHH24MISSMS'), '99999999999999999');
 
 -- The record that would follow one, with some lists replaced. Beside the lists it has:
 --   tables   those that are left out now
 --   aliases  their names that neither a pattern nor a parent explains, which a dump may bring back
 --   home     the database that it was made in, and `since`, the number of the first record that was
---   changed  for each list, the number of the record in which a setup last changed it
+--   changed  for each list, the number of the record in which a setup last gave it. Giving the same again counts
+--            only after a restore or a restart of the server, which may have taken back a later one
 --
 -- It gets a new number unless a publication has its lists and aliases already. A new table that a pattern
 -- names is no reason for that, since there may be one each day.
@@ -34,6 +35,8 @@ DECLARE
   published jsonb;
   changed jsonb;
   at_home boolean := fanlight.is_here(present ->> 'home');
+  renewed text[] := ARRAY(SELECT key FROM jsonb_each(changes - 'uncapped') WHERE (at_home AND value = coalesce(present -> 'lists' -> key, '[]')
+    AND present -> 'changed' -> key >= greatest(present -> 'since', to_jsonb(fanlight.number_at(pg_postmaster_start_time())))) IS NOT TRUE);
 BEGIN
   WITH remembered AS MATERIALIZED (
     SELECT * FROM (
@@ -52,11 +55,11 @@ BEGIN
     SELECT jsonb_agg(to_jsonb(names) ORDER BY pattern, schema, name) FROM (SELECT pattern, schema, name FROM remembered WHERE id IS NULL UNION TABLE renamed) names)
   INTO tables, aliases;
   SELECT fanlight.read_record(written) INTO published FROM fanlight.records WHERE lasting AND number = next_number;
-  IF (lists <> '{}' OR next_number > 0) AND (NOT fanlight.is_here(published ->> 'home')
+  IF cardinality(renewed) > 0 OR (lists <> '{}' OR next_number > 0) AND (NOT fanlight.is_here(published ->> 'home')
     OR (published -> 'lists', published -> 'aliases') IS DISTINCT FROM (lists, aliases)) THEN
-    next_number := greatest(next_number + 1, fanlight.clock_number());
+    next_number := greatest(next_number + 1, fanlight.number_at(statement_timestamp()));
   END IF;
-  SELECT jsonb_object_agg(list, CASE WHEN coalesce(changes -> list <> coalesce(present -> 'lists' -> list, '[]'), false) THEN to_jsonb(next_number)
+  SELECT jsonb_object_agg(list, CASE WHEN list = ANY (renewed) THEN to_jsonb(next_number)
     ELSE coalesce(present -> 'changed' -> list, CASE WHEN lists ? list THEN present -> 'number' END) END)
   INTO changed FROM unnest('{left_out,settings,fixed_settings}'::text[]) list;
   RETURN jsonb_strip_nulls(jsonb_build_object('number', next_number, 'lists', lists, 'tables', coalesce(tables, '[]'), 'aliases', aliases,

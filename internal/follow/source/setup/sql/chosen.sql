@@ -22,4 +22,7 @@ BEGIN
     PERFORM fanlight.run(format('COMMENT ON SCHEMA fanlight IS %L', note));
   END IF;
   PERFORM fanlight.run('DROP FUNCTION IF EXISTS fanlight.option_left_out, fanlight.option_settings, fanlight.option_uncapped'::text);
+  IF current_setting('fanlight.upgrading') = 't' THEN
+-- include spare-dumps
+  END IF;
 END $$;

@@ -44,9 +44,9 @@ BEGIN
   RETURN NULL;
 END $$;
 
--- Leaves the table with the guard as its only trigger. Changing one holds up heartbeats. The condition spares
--- them the call: members of those roles may use any schema.
-CREATE OR REPLACE FUNCTION fanlight.mend_triggers() RETURNS void
+-- Drops each trigger but the guard. A guard that was missing stays so unless it is asked for, since a restore may be about to make it.
+-- Changing a trigger holds up heartbeats. The condition spares them the call: members of those roles may use any schema.
+CREATE OR REPLACE FUNCTION fanlight.mend_triggers(wants_guard boolean) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
 DECLARE
   other name;
@@ -56,9 +56,10 @@ BEGIN
 -- include other-triggers
   LOOP
     PERFORM fanlight.run(format('DROP TRIGGER %I ON fanlight.control', other));
+    wants_guard := wants_guard OR other = 'guard';
     RAISE WARNING 'dropped the trigger % on fanlight.control, which is not Fanlight''s', other;
   END LOOP;
-  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass('fanlight.control') AND tgname = 'guard') THEN
+  IF wants_guard AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = to_regclass('fanlight.control') AND tgname = 'guard') THEN
     PERFORM fanlight.run($guard$CREATE TRIGGER guard BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON fanlight.control
       WHEN (NOT (pg_catalog.pg_has_role('pg_read_all_data', 'USAGE') OR pg_catalog.pg_has_role('pg_write_all_data', 'USAGE')))
       EXECUTE FUNCTION fanlight.guard_control()$guard$::text);
@@ -81,7 +82,7 @@ END $$;
 -- Earlier releases logged the table, and gave it a plain key.
 DO $$
 BEGIN
-  PERFORM fanlight.mend_triggers();
+  PERFORM fanlight.mend_triggers(true);
   IF (SELECT relpersistence = 'p' FROM pg_class WHERE oid = 'fanlight.control'::regclass) THEN
     SET LOCAL fanlight.restoring_control = on;
     ALTER TABLE fanlight.control SET UNLOGGED, SET (autovacuum_analyze_threshold = 2147483647, vacuum_truncate = off), DROP id;

@@ -58,7 +58,7 @@ DECLARE
     WHERE grantee NOT IN (0, fanlight.publisher()));
 BEGIN
 -- include check-owners
-  PERFORM fanlight.mend_triggers();
+  PERFORM fanlight.mend_triggers(false);
   engine := (fanlight.option('engine'::text))[1];
   PERFORM fanlight.run(format('REVOKE ALL ON %s fanlight FROM %s CASCADE', objects, others))
   FROM unnest('{SCHEMA,ALL TABLES IN SCHEMA,ALL SEQUENCES IN SCHEMA,ALL FUNCTIONS IN SCHEMA}'::text[]) objects;

@@ -2,7 +2,7 @@
 -- options too, and the one that reads the log brings them back before it publishes anything.
 
 -- Where and when a setup found nothing of Fanlight's. Whatever nodes remember from before that is void.
-SELECT fanlight.set_option('origin', ARRAY[fanlight.here(), concat(fanlight.clock_number())])
+SELECT fanlight.set_option('origin', ARRAY[fanlight.here(), concat(fanlight.number_at(statement_timestamp()))])
 WHERE to_regclass('fanlight.control') IS NULL AND NOT EXISTS (SELECT FROM fanlight.publications);
 
 -- What nodes remember. A later one has a higher number.
@@ -31,20 +31,40 @@ BEGIN
 EXCEPTION WHEN insufficient_privilege THEN NULL;
 END $$;
 
--- Brings back what the database has lost of the latest of those that it lacks, and reports whether there was any.
+-- A record with each list of settings that a setup gave later in another. An earlier release noted no times, and among its lists the other's count.
+-- No setting may be both mapped and fixed, so one that would be stays in the later list.
+CREATE OR REPLACE FUNCTION fanlight.with_later_settings(kept jsonb, other jsonb) RETURNS jsonb LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+  both_lists CONSTANT text[] := '{fixed_settings,settings}';
+  list text;
+  rest text[];
+BEGIN
+  FOREACH list IN ARRAY both_lists LOOP
+    IF other -> 'changed' -> list > kept -> 'changed' -> list OR coalesce(kept -> 'changed' -> list, '0') = '0' THEN
+      rest := array_remove('{left_out,uncapped,settings,fixed_settings}'::text[], list);
+      SELECT kept || jsonb_object_agg(part, coalesce(kept -> part, '{}') - list || coalesce(other -> part, '{}') - rest) INTO kept FROM unnest('{lists,changed}'::text[]) part;
+    END IF;
+  END LOOP;
+  list := both_lists[CASE WHEN kept #> '{changed,fixed_settings}' > kept #> '{changed,settings}' THEN 2 ELSE 1 END];
+  RETURN coalesce(jsonb_set(kept, ARRAY['lists', list], (kept -> 'lists' -> list) - ARRAY(
+    SELECT item FROM jsonb_array_elements_text(kept -> 'lists' -> list) item, jsonb_array_elements_text(kept -> 'lists' -> (array_remove(both_lists, list))[1]) later
+    WHERE split_part(item, '=', 1) = split_part(later, '=', 1))), kept);
+END $$;
+
+-- Brings back what the database has lost of a node's record, or for NULL of that copy, and reports whether there was any.
 -- A table stays out unless a setup has since changed that list in this very database.
--- Settings come back only to a database that stems from the same first setup.
+-- Settings do not come back to a database that stems from another first setup.
 CREATE OR REPLACE FUNCTION fanlight.recall_options(told jsonb, only_look boolean) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET jit = off AS $$
 DECLARE
   origin text[] := fanlight.kept('origin'::text);
-  remembered jsonb := (SELECT kept FROM unnest(ARRAY[told, fanlight.read_record(fanlight.comment_on_engine())]) kept
-    WHERE NOT (fanlight.is_here(kept ->> 'home') AND kept -> 'number' IN (SELECT to_jsonb(number) FROM fanlight.records)) ORDER BY kept -> 'number' DESC NULLS LAST LIMIT 1);
+  remembered jsonb := coalesce(told, fanlight.read_record(fanlight.comment_on_engine()));
   present jsonb;
   due jsonb;
 BEGIN
   IF remembered IS NULL OR remembered -> 'lists' = '{}' AND remembered -> 'changed' = '{}'
-    OR fanlight.is_here(origin[1]) AND remembered -> 'origin' <> to_jsonb(origin) THEN
+    OR fanlight.is_here(origin[1]) AND remembered -> 'origin' <> to_jsonb(origin)
+    OR fanlight.is_here(remembered ->> 'home') AND remembered -> 'number' IN (SELECT to_jsonb(number) FROM fanlight.records) THEN
     RETURN false;
   END IF;
   present := CASE WHEN only_look THEN fanlight.present_record() ELSE fanlight.locked_record() END;
@@ -55,11 +75,8 @@ BEGIN
     due := fanlight.leaving_out_both(due, jsonb_build_object('aliases', ARRAY(
       SELECT a FROM jsonb_array_elements(remembered -> 'aliases') a WHERE present #> '{lists,left_out}' ? (a ->> 'pattern'))));
   END IF;
-  -- These two go together, since no setting may be in both.
-  IF remembered -> 'origin' = to_jsonb(origin) AND greatest(remembered #> '{changed,settings}', remembered #> '{changed,fixed_settings}')
-    > greatest(present #> '{changed,settings}', present #> '{changed,fixed_settings}', '0') THEN
-    SELECT due || jsonb_object_agg(part, coalesce(due -> part, '{}') - '{settings,fixed_settings}'::text[]
-      || (remembered -> part) - '{left_out,uncapped}'::text[]) INTO due FROM unnest('{lists,changed}'::text[]) part;
+  IF (remembered -> 'origin' ->> 1 <> origin[2]) IS NOT TRUE THEN
+    due := fanlight.with_later_settings(due, remembered);
   END IF;
   IF due <> present AND NOT only_look THEN
     PERFORM fanlight.store_record(due, '{}'::jsonb);

@@ -32,6 +32,7 @@ BEGIN
   PERFORM set_config('role', acting, true);
   EXECUTE concat_ws(', ', 'DROP PUBLICATION IF EXISTS fanlight, fanlight_by_index', records);
 -- include drop-schema
+-- include spare-dumps
   -- A copy of another database names that one's role, until the setup has run in it. One that has taken over
   -- a name may have nodes with that name's role.
   FOR engine IN SELECT rolname FROM pg_roles

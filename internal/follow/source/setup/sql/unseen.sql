@@ -10,20 +10,28 @@ CREATE OR REPLACE FUNCTION fanlight.census() RETURNS jsonb LANGUAGE sql STABLE
     'tables', (SELECT jsonb_object_agg(concat(oid), concat(relnamespace, '.', relname)) FROM pg_class
       WHERE oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence <> 't' AND relnamespace IS DISTINCT FROM (SELECT to_regnamespace('fanlight'))));
 
--- The last census. A restore gives new OIDs, so after one it has the schemas and tables whose names it had.
+-- The last census. A restore gives new OIDs, so after one it has the schemas and tables whose names it had. It also has the
+-- tables that the restore found there, if a later census had judged them: the slot has passed their birth, or the reader says so.
 CREATE OR REPLACE FUNCTION fanlight.last_census() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
   census jsonb := jsonb_in(textout((fanlight.kept('tables'::text))[2]));
   schemas jsonb := census -> 'schemas';
+  judged int8;
 BEGIN
   IF census IS NULL OR EXISTS (SELECT FROM pg_control_system(), pg_namespace
     WHERE census ->> 'system' = concat(system_identifier) AND nspname = 'fanlight' AND schemas ->> concat(oid) = nspname) THEN
     RETURN census;
   END IF;
+  SELECT max(fanlight.command(horizon, '0'::cid)) INTO judged FROM (
+    SELECT catalog_xmin FROM pg_replication_slots WHERE database = current_database() AND rtrim(slot_name, '0123456789') = ANY (fanlight.kept('slots'::text))
+    UNION ALL SELECT xidin(textout(nullif(current_setting('fanlight.looked_at', true), '')))) horizons (horizon);
   RETURN jsonb_build_object('restored', true,
     'schemas', (SELECT jsonb_object_agg(concat(oid), nspname) FROM pg_namespace WHERE nspname IN (SELECT value FROM jsonb_each_text(schemas))),
     'tables', (SELECT jsonb_object_agg(concat(c.oid), concat(relnamespace, '.', relname)) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-      WHERE (nspname, relname) IN (
+      WHERE c.oid IN (SELECT id FROM fanlight.new_tables('{}'::jsonb) WHERE birth < judged AND birth < (
+          SELECT fanlight.command(xmin, cmin) FROM pg_attribute WHERE attnum = -1
+            AND attrelid = (SELECT oid FROM pg_class WHERE relname = 'control' AND relnamespace = to_regnamespace('fanlight'))))
+        OR (nspname, relname) IN (
         SELECT schemas ->> split_part(value, '.', 1), substr(value, strpos(value, '.') + 1) FROM jsonb_each_text(nullif(census -> 'tables', 'null')))));
 END $$;
 
@@ -98,5 +106,7 @@ BEGIN
   WHERE o.id <> p.oid GROUP BY o.id, p.oid
   HAVING every(matches OR o.wholly AND p.known IS TRUE AND p.written > o.birth) AND bool_or(matches AND p.name <> ALL (coalesce(o.defaults, '{}')))
   UNION ALL SELECT o.id, gone FROM orphans o, jsonb_array_elements_text(nullif(census -> 'parents', 'null')) listed, oidin(textout(listed)) gone
-  WHERE o.wholly AND NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = gone);
+  WHERE o.wholly AND NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = gone) AND NOT EXISTS ( -- A restore has made it again.
+    SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, jsonb_extract_path_text(census, 'tables', listed) known
+    WHERE relname = substr(known, strpos(known, '.') + 1)::name AND nspname = census -> 'schemas' ->> split_part(known, '.', 1));
 END $$;
