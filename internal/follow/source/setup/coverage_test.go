@@ -14,6 +14,7 @@ func TestOnlyWhatClientsCanReachIsWanted(t *testing.T) {
 	pgtest.Exec(t, db, "CREATE TABLE a (n int); CREATE TABLE b (n int); CREATE ROLE staff")
 	install(t, db, Options{})
 	conn := pgtest.Connect(t, db)
+	const tooLong = "a_name_that_is_longer_than_the_sixty_three_bytes_which_postgresql_keeps"
 	const definer = "CREATE FUNCTION f() RETURNS int SECURITY DEFINER "
 	for sql, want := range map[string]string{
 		"SELECT":                                          "",
@@ -32,6 +33,7 @@ func TestOnlyWhatClientsCanReachIsWanted(t *testing.T) {
 		"ALTER TABLE b INHERIT a; GRANT SELECT ON b TO anon":                                                                "b",
 		"CREATE TABLE p (n int) PARTITION BY LIST (n); ALTER TABLE p ATTACH PARTITION a DEFAULT; GRANT SELECT ON p TO anon": "a p",
 		definer + "LANGUAGE sql AS 'SELECT n FROM public.A'":                                                                "a",
+		"CREATE VIEW " + tooLong + " AS TABLE a;" + definer + "LANGUAGE sql AS 'TABLE " + tooLong + "'":                     "a",
 		definer + "RETURN (TABLE a)":                                                                                                          "a",
 		definer + "RETURN (TABLE a); REVOKE ALL ON FUNCTION f FROM PUBLIC":                                                                    "",
 		`ALTER TABLE b RENAME TO "Größe ""b""";` + definer + `LANGUAGE sql AS 'TABLE "Größe ""b"""'`:                                          `Größe "b"`,

@@ -42,7 +42,7 @@ BEGIN
       SELECT refobjid FROM definitions d JOIN pg_depend ON classid = d.class AND objid = d.id
         WHERE refclassid IN ('pg_class'::regclass, 'pg_proc'::regclass)
       UNION SELECT inhrelid FROM found JOIN pg_inherits ON inhparent = id
-      UNION SELECT id FROM names WHERE (name IN (SELECT regexp_split_to_table(body, '[^a-z0-9_]+') FROM bodies)) IS TRUE
+      UNION SELECT id FROM names WHERE (name IN (SELECT left(regexp_split_to_table(body, '[^a-z0-9_]+'), 63) FROM bodies)) IS TRUE
       UNION SELECT id FROM names WHERE name ~ '[^a-z0-9_]' AND EXISTS (SELECT FROM bodies WHERE strpos(body, replace(name, '"', '""')) > 0) IS TRUE
       EXCEPT SELECT unnest(reached));
   END LOOP;
