@@ -1,10 +1,11 @@
-# A rolling upgrade from 0.2.0 resets everyone (open)
+# A rolling upgrade from 0.2.0 reset everyone
 
-**Found by** a tester of the operator's tools. A plain table's reader got `schema` once, and missed 7 of 139 steps.
+**Found** by a tester of the operator's tools. A plain table's reader got the reset `schema`, and missed 4 of 124 steps.
 
-**Cause.** The first new reader's description has facts that the old one lacks, such as the database's `LC_CTYPE`. Each counts as a change to everyone.
+**Cause.** 0.2.0 did not describe the database's `LC_CTYPE`, and a difference there bears on everyone.
 
-**Why it stays.** A trial that copied three such fields into the old description passed the check. But upgraded nodes have by then planned queries without those facts,
-and nothing proves that their results are the same with them. The reset comes once, and puts that right.
+**Fix.** A missing one is no difference, since a database cannot change it. Other new fields differ by name, and still reset the users of those names once: an older description of them is not to be trusted.
 
-**Test.** `TestAnUpgradeDisturbsNobody` is expected to fail.
+**Wrong guess.** That upgraded nodes may already have given other results without that fact, so that the reset had to stay. Only searches read it, and they are refused without it.
+
+**Test.** `TestAnUpgradeDisturbsNobody`.

@@ -8,6 +8,6 @@ A new column also did if the table had lost one before the last takeover (record
 **Fix.** The stamp has the inventory. We had thought that a logged stamp may be older than the slot, so that its places may have been used again. But each change to one of those rows now logs a new stamp
 with the next commit, so any later change lies past the head, where the slot keeps its versions. On another server, or another run of it, nothing is counted.
 
-**Cost.** Each logged catalog is larger by the inventory.
+**Cost.** Each logged catalog is larger by the inventory: 556 kB for 433 kB, with 500 tables of five columns.
 
 **Tests.** `TestANewReaderSparesWhatTheLastWouldHave` and `TestANewReaderCountsUpdatesOnlyOnTheSameServer`. They replace `TestANewReaderCountsNoUpdates`, which wanted the reset.

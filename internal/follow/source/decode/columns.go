@@ -37,10 +37,15 @@ func byName(table *catalog.Table, rel *relation) ([]int, error) {
 // byPlace gives the columns of a row that was written while its table's columns were changing. Their
 // names then prove nothing, since two may have been swapped. But fields come in the columns' order,
 // so their number is enough unless columns both came and went.
-func byPlace(rows *catalog.Rows, rel *relation) ([]int, error) {
+func byPlace(table *catalog.Table, rows *catalog.Rows, rel *relation) ([]int, error) {
 	fields := len(rel.columns)
 	before, now := sentColumns(rows.Earlier), sentColumns(rows.Types)
-	added := len(rows.Types) - len(rows.Earlier)
+	added := 0
+	for i := len(rows.Earlier); i < len(rows.Types); i++ {
+		if !neverSent(table, rows, i) {
+			added++
+		}
+	}
 	switch onlyAdded := len(now) == len(before)+added && slices.Equal(now[:len(before)], before); {
 	case onlyAdded && len(before) <= fields && fields <= len(now):
 		return now[:fields], nil
@@ -49,19 +54,25 @@ func byPlace(rows *catalog.Rows, rel *relation) ([]int, error) {
 	case added == 0 && fields == len(now):
 		return now, nil
 	case rows.Dropped != nil:
-		return byDroppedNames(rows, rel)
+		return byDroppedNames(table, rows, rel)
 	}
 	return nil, errAmbiguous
+}
+
+// neverSent reports whether a column is a generated one that the log leaves out. No other can become such a one.
+func neverSent(table *catalog.Table, rows *catalog.Rows, column int) bool {
+	return rows.Types[column] == 0 && !table.Columns[column].Dropped
 }
 
 var errAmbiguous = errors.New("its columns changed in more than one way")
 
 // byDroppedNames is byPlace where names do show which of the dropped columns a row still had.
-func byDroppedNames(rows *catalog.Rows, rel *relation) (columns []int, err error) {
+func byDroppedNames(table *catalog.Table, rows *catalog.Rows, rel *relation) (columns []int, err error) {
 	old := 0
 	for i, typ := range rows.Types {
 		name, dropped := rows.Dropped[i]
 		switch isNew := i >= len(rows.Earlier); {
+		case isNew && neverSent(table, rows, i):
 		case isNew && typ == 0, !isNew && !dropped && typ != rows.Earlier[i]:
 			return nil, errAmbiguous
 		case isNew:

@@ -60,7 +60,7 @@ func (l *layout) match(rel *relation, rows *catalog.Rows) (err error) {
 	var columns []int
 	if rows == nil || rows.Earlier == nil {
 		columns, err = byName(l.table, rel)
-	} else if columns, err = byPlace(rows, rel); err == nil {
+	} else if columns, err = byPlace(l.table, rows, rel); err == nil {
 		l.later, err = laterValues(l.table, rows, columns)
 	}
 	if err != nil {

@@ -165,7 +165,9 @@ func setOf[T comparable](items []T) map[T]bool {
 // doubt gives all that may have been otherwise than in after, at any time since before. It leaves out what
 // matters only if a commit lies in a blind span.
 func (f *finding) doubt(after *catalog.Catalog) *catalog.Doubt {
-	doubt := catalog.QueryDifferences(withoutMarks(f.before), f.newcomers.leftOut(withoutMarks(after))).
+	before := withoutMarks(f.before)
+	before.CType = cmp.Or(before.CType, after.CType) // Release 0.2.0 did not describe it, and a database keeps it for good.
+	doubt := catalog.QueryDifferences(before, f.newcomers.leftOut(withoutMarks(after))).
 		Join(catalog.DoubtOfParts(f.doubtedColumns(after))).Join(readNamesDoubt(f.before.Stamp.Unread, after)).Join(f.changes.doubt(f, after))
 	return after.WithAncestors(doubt, f.unwritten)
 }

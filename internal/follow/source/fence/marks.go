@@ -57,11 +57,12 @@ func (c *tableChange) noteEarlierColumns() {
 // sameRows reports whether the log has carried every change to what the table's rows read as.
 //
 // TRUNCATE, CLUSTER and VACUUM FULL give a table a new file too, but a rewrite that computes new values
-// also changes a column. Rows without a key are told apart by all their columns. After any change of
-// its type or its libraries, a column that nodes compute must be compared with the stored values again.
+// also changes a column. Rows without a key are told apart by all their columns, but a new one is the same in all older rows. After
+// any change of its type or its libraries, a column that nodes compute must be compared with the stored values again.
 func (c *tableChange) sameRows() bool {
 	old, table, oldRows, rows := c.old, c.now, c.oldRows, c.rows
-	if old.Publication != table.Publication || !c.sameKey() || len(old.Columns) > len(table.Columns) || len(table.Key) == 0 && !slices.Equal(oldRows.Types, rows.Types) {
+	if old.Publication != table.Publication || !c.sameKey() || len(old.Columns) > len(table.Columns) ||
+		len(table.Key) == 0 && !slices.Equal(oldRows.Types, rows.Types[:len(oldRows.Types)]) {
 		return false
 	}
 	rewritten := rows.File != oldRows.File && rows.Columns != oldRows.Columns

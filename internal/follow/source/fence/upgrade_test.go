@@ -1,18 +1,24 @@
 package fence
 
 import (
+	"maps"
+	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
+// Searches were refused under that catalog, so no result is reset for their names.
 func TestAnUpgradeDisturbsNobody(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
 	r.findings()
 	stored := r.account.catalog.Clone()
 	stored.Stamp.Edition, stored.CType, stored.Searches = 0, "", nil
+	maps.DeleteFunc(stored.Stamp.Versions, func(key string, _ int64) bool { return strings.HasPrefix(key, kindUnclaimed) })
 	r.start(stored)
-	testkit.KnownBug(t, "ops-upgrade-resets-everyone", r.nothingFound())
+	if got := r.findings(); got != "english simple" {
+		t.Errorf("found %q", got)
+	}
+	r.wantTruth()
 }
