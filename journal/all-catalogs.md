@@ -18,6 +18,8 @@
 The statements of a tick and of a look are made from the table. Writing it showed cases that nothing had noticed: the columns of materialized views and foreign tables, the names of languages and templates,
 the domains of `information_schema`, a renamed system view, and text search objects that came and went.
 
+**Wrong guess.** The periodic description first retried behind a lock, as the first copy's does, and so kept its snapshot. Running the source's tests with one every 0.4 s showed that. It now gives up.
+
 ## What was not built
 
 - **A whole description for every migration.** It would hold all commits for as long as that takes, and leave unread every policy that names a locked table. So kinds with a rule still narrow the scope, and the generated test compares the outcome with a whole description.
@@ -28,3 +30,5 @@ the domains of `information_schema`, a renamed system view, and text search obje
 
 It draws migrations from `testdata/migrations.txt`, many with their undoing. After each transaction a new login asks PostgreSQL 30 queries. Any that was served and whose answer ever differed must be in doubt at the next look,
 a bystander must not be, and the catalog must equal a whole description. Some looks are a new reader's, or follow a failover. It holds no commit between its moments, and compares no delivered rows.
+
+Its two usual seeds fail if updates are not counted, if dead rows are ignored, or if names are not described again. Twelve more seeds of 40 looks found nothing on PostgreSQL 18.

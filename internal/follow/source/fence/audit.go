@@ -18,7 +18,7 @@ const auditEvery, auditLimit = 10 * time.Minute, 30 * time.Second
 // audit is a whole description, and the fence's catalog from just before it.
 type audit struct{ before, described *catalog.Catalog }
 
-// auditIfDue leaves the pool's sessions to any copies.
+// auditIfDue leaves the pool's sessions to any copies. It waits for no lock, since an index build may be waiting for its snapshot.
 func (f *Fence) auditIfDue(ctx context.Context) error {
 	auditedAt := &f.config.Lookout.auditedAt
 	before, _ := f.Catalog()
@@ -32,7 +32,7 @@ func (f *Fence) auditIfDue(ctx context.Context) error {
 		if _, err := conn.Exec(ctx, beginLook+"; SET LOCAL search_path = pg_catalog"); err != nil {
 			return err
 		}
-		described, err := describeAll(ctx, conn, func(context.Context, *pgx.Conn) (string, error) { return before.Zones, nil })
+		described, err := describeAll(ctx, conn, func(context.Context, *pgx.Conn) (string, error) { return before.Zones, nil }, false)
 		if err == nil && len(described.Stamp.Unread) == 0 {
 			described.MixedZones = before.MixedZones
 			f.audited.Store(&audit{before, described})

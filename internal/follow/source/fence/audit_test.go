@@ -1,8 +1,11 @@
 package fence
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
@@ -38,4 +41,16 @@ func TestAnAuditDoubtsEveryoneOnlyForAChangeThatNoLookFound(t *testing.T) {
 	}
 	r.wantTruth()
 	check(t, r.nothingFound())
+}
+
+func TestAnAuditDoesNotKeepItsSnapshotBehindALock(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.announce()
+	r.exec("BEGIN; LOCK TABLE pg_policy")
+	r.config.Lookout.auditedAt.Store(&time.Time{})
+	err := r.auditIfDue(t.Context())
+	if refusal, refused := errors.AsType[*pgconn.PgError](err); !refused || refusal.Code != stateLockTimeout {
+		t.Errorf("the audit ended with %v", err)
+	}
 }

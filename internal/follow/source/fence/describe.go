@@ -18,10 +18,11 @@ import (
 // Describe gives the catalog at the snapshot of the transaction that conn is in, and ends that transaction.
 // It marks the tables that cannot be copied at that snapshot. The session must be new, since it shows the settings.
 func Describe(ctx context.Context, conn *pgx.Conn) (*catalog.Catalog, error) {
-	return describeAll(ctx, conn, zones.Survey)
+	return describeAll(ctx, conn, zones.Survey, true)
 }
 
-func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Context, *pgx.Conn) (string, error)) (cat *catalog.Catalog, err error) {
+// describeAll gives up at the first failure, unless it must keep its snapshot.
+func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Context, *pgx.Conn) (string, error), persists bool) (cat *catalog.Catalog, err error) {
 	if _, err := conn.Exec(ctx, "SAVEPOINT describing"); err != nil {
 		return nil, err
 	}
@@ -60,7 +61,7 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 	}
 	var failed failures
 	for err := attempt(); err != nil; err = attempt() {
-		if _, undoErr := conn.Exec(ctx, "ROLLBACK TO describing"); undoErr != nil {
+		if _, undoErr := conn.Exec(ctx, "ROLLBACK TO describing"); undoErr != nil || !persists {
 			return nil, err
 		}
 		if err := failed.count(ctx, conn, err); err != nil {

@@ -95,7 +95,7 @@ func (r *rig) truth() *catalog.Catalog {
 	defer conn.Close(r.t.Context())
 	_, err := conn.Exec(r.t.Context(), "SET search_path = pg_catalog; "+beginLook)
 	check(r.t, err)
-	cat, err := describeAll(r.t.Context(), conn, surveyOnce)
+	cat, err := describeAll(r.t.Context(), conn, surveyOnce, true)
 	check(r.t, err)
 	return cat
 }
