@@ -49,20 +49,7 @@ func TestAFetchSettlesOnAPeerThatIsNotMuchSlowerThanAnother(t *testing.T) {
 		host := &feedCounter{}
 		m := New(Config{Address: "new", Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}, host)
 		m.database, m.current = 1, 1
-		for now := TickEvery; now < 2*time.Minute; now += TickEvery {
-			for _, address := range []string{"reader", "b", "c"} {
-				status := Status{From: address, Incarnation: 1, Stamp: now, Database: 1, History: 1, Head: lsn.Position(now), For: m.incarnation, Echo: now}
-				if address == "reader" {
-					status.Term, status.Leading, status.Parent = 1, true, "b"
-				}
-				m.Receive(now, status)
-			}
-			if m.feed.Kind == Fetch {
-				m.Receiving(m.feed.ID)
-				m.Fetched(m.feed.ID, rates[m.feed.Peer]/int(time.Second/TickEvery))
-			}
-			m.Tick(now)
-		}
+		supply(m, rates)
 		if m.feed.Peer != want || host.feeds > 7 {
 			t.Errorf("after %d changes it fetches from %s, want %s", host.feeds, m.feed.Peer, want)
 		}
@@ -82,22 +69,27 @@ func TestANodeLeavesAnUpstreamThatSendsALargeBatchSlowly(t *testing.T) {
 		host := &feedCounter{}
 		m := New(Config{Address: "late", History: 1, Head: chain.Mark{Position: 1}, Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}, host)
 		m.database, m.current = 1, 1
-		for now := TickEvery; now < 2*time.Minute; now += TickEvery {
-			for _, address := range []string{"b", "c", "reader"} {
-				status := Status{From: address, Incarnation: 1, Stamp: now, Database: 1, History: 1, Head: lsn.Position(now), For: m.incarnation, Echo: now}
-				if address == "reader" {
-					status.Term, status.Leading, status.Parent = 1, true, "b"
-				}
-				m.Receive(now, status)
-			}
-			if m.feed.Kind == Follow {
-				m.Receiving(m.feed.ID)
-				m.Fetched(m.feed.ID, c.rates[m.feed.Peer]/int(time.Second/TickEvery))
-			}
-			m.Tick(now)
-		}
+		supply(m, c.rates)
 		if m.feed.Peer != c.want || host.feeds != c.feeds {
 			t.Errorf("its upstream number %d is %s, want number %d to be %s", host.feeds, m.feed.Peer, c.feeds, c.want)
 		}
+	}
+}
+
+// supply has three peers send something large for two minutes, each at its bytes a second. The reader names b as the parent.
+func supply(m *Member, rates map[string]int) {
+	for now := TickEvery; now < 2*time.Minute; now += TickEvery {
+		for _, address := range []string{"b", "c", "reader"} {
+			status := Status{From: address, Incarnation: 1, Stamp: now, Database: 1, History: 1, Head: lsn.Position(now), For: m.incarnation, Echo: now}
+			if address == "reader" {
+				status.Term, status.Leading, status.Parent = 1, true, "b"
+			}
+			m.Receive(now, status)
+		}
+		if m.feed.Kind != NoFeed {
+			m.Receiving(m.feed.ID)
+			m.Fetched(m.feed.ID, rates[m.feed.Peer]/int(time.Second/TickEvery))
+		}
+		m.Tick(now)
 	}
 }
