@@ -1,9 +1,13 @@
 # A busy new table without a key leaves its readers stale
 
-**Open. Found by** a tester of the operator's tools, [with a partition](waiting-tables.md).
+**Partly fixed. Found by** a tester of the operator's tools, [with a partition](waiting-tables.md).
 
-**Cause.** Publishing it takes `REPLICA IDENTITY FULL`, and so an exclusive lock, for which the reader queues only 20 ms. `status` names the table and the remedy.
+**Cause.** Publishing it takes `REPLICA IDENTITY FULL`, and so an exclusive lock, for which the reader queues only 20 ms. Only `status` named the table and the remedy.
 
-**Considered, and not built.** Publishing its inserts alone needs no identity, but its updates would then leave no trace in the stream. Ending its queries with an error would turn a wait that ends by itself into a failure.
+**Fix.** The wait ends. After 2 minutes its queries get `55000` with the remedy, as for [a copy that starves](bug-known-49.md). They go on waiting behind a dump, a restore or one long transaction, since those end by themselves.
 
-**Test.** `TestABusyTableWithoutAKeyIsPublished` is expected to fail.
+**Cost.** Subscriptions that a later quiet moment would have saved must be opened again.
+
+**Open.** The table stays unpublished. A longer wait for the lock would hold up the application's queries. Publishing its inserts alone needs no identity, but its updates would then leave no trace in the stream.
+
+**Tests.** `TestQueriesStopWaitingForAKeylessTableThatIsNeverFree`. `TestABusyTableWithoutAKeyIsPublished` is expected to fail.

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/fence"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -29,13 +30,15 @@ type waitingTable struct {
 	since time.Time
 	// keyless is set if it needs REPLICA IDENTITY FULL.
 	keyless bool
+	// crowded is set if it still does after starvedFor, because transactions keep taking turns at it.
+	crowded bool
 	// setbacks counts how often its copy has had to start again.
 	setbacks int
 	// name is quoted for SQL.
 	name string
 }
 
-// explainWaits posts what the marked tables wait for, until ctx ends. It only looks on, and asks nothing while there is no mark.
+// explainWaits posts what the marked tables wait for, until ctx ends. It asks nothing while there is no mark.
 func (st *Stream) explainWaits(ctx context.Context) {
 	const topic = "tables"
 	s := st.source
@@ -51,6 +54,19 @@ func (st *Stream) explainWaits(ctx context.Context) {
 			continue
 		}
 		s.waits.post(topic, sentences...)
+		st.failCrowded(ctx, waiting)
+	}
+}
+
+// failCrowded ends the queries that would wait until an operator acts. The publisher goes on trying.
+func (st *Stream) failCrowded(ctx context.Context, waiting map[uint32]*waitingTable) {
+	for _, w := range waiting {
+		if !w.crowded || w.CopyFailure != "" {
+			continue
+		}
+		if _, err := st.fence.Send(ctx, fence.Step{Table: w.ID, Mark: w.Copying, Failure: stateLockTimeout}); err == nil {
+			slog.Error("queries on a busy table fail until it has a primary key or REPLICA IDENTITY FULL", "table", w.name)
+		}
 	}
 }
 
@@ -89,8 +105,10 @@ func (s *Source) explainTables(ctx context.Context, waiting map[uint32]*waitingT
 		return nil
 	})
 	for _, id := range ids {
-		if cause := waiting[id].cause(locks, restoring); cause != "" {
-			sentences = append(sentences, "Results that read "+waiting[id].name+" wait for "+cause)
+		w := waiting[id]
+		w.crowded = w.keyless && w.Publication == "" && !restoring && time.Since(w.since) >= s.starvedFor && w.heldInTurns(locks)
+		if cause := w.cause(locks, restoring); cause != "" {
+			sentences = append(sentences, "Results that read "+w.name+" wait for "+cause)
 		}
 	}
 	if more := len(sentences) - maxExplained; more > 0 {
@@ -105,7 +123,7 @@ func (w *waitingTable) cause(locks []tableLock, restoring bool) string {
 	switch {
 	case at >= 0:
 		return locks[at].blame()
-	case w.CopyFailure != "" && w.CopyFailure != stateInUse:
+	case w.CopyFailure != "" && w.CopyFailure != stateInUse && w.CopyFailure != stateLockTimeout:
 		return "a copy that the database keeps refusing, with " + w.CopyFailure + ". See the reader's log."
 	case w.setbacks >= namedAfter:
 		return "a copy that has to start again each time that the table is rewritten or locked exclusively. Leave it alone until it is copied."
@@ -117,6 +135,20 @@ func (w *waitingTable) cause(locks []tableLock, restoring bool) string {
 		return "a moment in which no query uses it, since it has no primary key. Give it one, or run ALTER TABLE " + w.name + " REPLICA IDENTITY FULL."
 	}
 	return "it to be published. See the reader's log."
+}
+
+// heldInTurns reports whether the table is locked, but by no dump, nor by a transaction that was there from the start. Those end by themselves.
+func (w *waitingTable) heldInTurns(locks []tableLock) (held bool) {
+	for _, lock := range locks {
+		if lock.table != uint32(w.ID) {
+			continue
+		}
+		if lock.dumping || lock.since.Sub(w.since) < explainAfter {
+			return false
+		}
+		held = true
+	}
+	return held
 }
 
 func (w *waitingTable) waitsBehind(lock tableLock) bool {

@@ -154,3 +154,23 @@ func TestATransactionThatHoldsUpTheFirstCopyIsNamed(t *testing.T) {
 	copying.Wait()
 	wantEqual(t, "the waits", len(m.source.Waits()), 0)
 }
+
+func TestQueriesStopWaitingForAKeylessTableThatIsNeverFree(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), "CREATE TABLE logs (n int) PARTITION BY LIST (n); CREATE TABLE busy PARTITION OF logs DEFAULT; INSERT INTO logs VALUES (1)")
+	m.source.starvedFor = 0
+	first, second := pgtest.Connect(t, m.ownerURL), pgtest.Connect(t, m.ownerURL)
+	must(first.Exec(t.Context(), "BEGIN; SELECT FROM logs"))(t)
+	m.copy()
+	check(t, m.connect())
+	m.awaitWait("busy", fmt.Sprint("process ", first.PgConn().PID()))
+	m.beatAndApply()
+	wantEqual(t, "the failure behind one transaction", m.table("busy").CopyFailure, "")
+
+	must(second.Exec(t.Context(), "BEGIN; SELECT FROM logs"))(t)
+	check(t, first.Close(t.Context()))
+	eventually(t, "its queries to fail", func() bool { m.beatAndApply(); return m.table("busy").CopyFailure == stateLockTimeout })
+	check(t, second.Close(t.Context()))
+	m.awaitNoWait()
+	wantEqual(t, "the failure once it is published", m.table("busy").CopyFailure, "")
+}

@@ -17,7 +17,7 @@ import (
 // A doubt often lasts a few commits, so the client is told that the result is stale only when the
 // connection is about to move on without it. A copy takes longer, and is announced at once.
 
-const objectNotReady, objectInUse = sqlerr.Code("55000"), sqlerr.Code("55006")
+const objectNotReady, objectInUse, lockNotAvailable = sqlerr.Code("55000"), sqlerr.Code("55006"), sqlerr.Code("55P03")
 
 // unknown is what binding gives at such a position, so no window is ever opened there.
 type unknown struct {
@@ -41,6 +41,9 @@ func whyCopying(cat *catalog.Catalog, tables []catalog.TableID) error {
 	for _, t := range copying {
 		if t.CopyFailure == string(objectInUse) {
 			return sqlerr.New(objectNotReady, "table %s cannot be copied: it keeps being rewritten or locked before its copy is whole", t.Name)
+		}
+		if t.CopyFailure == lockNotAvailable {
+			return sqlerr.New(objectNotReady, "table %s or a partition of it has no key, and is too busy to be published: give that a primary key or REPLICA IDENTITY FULL", t.Name)
 		}
 		if t.CopyFailure != "" {
 			return sqlerr.New(objectNotReady, "table %s cannot be copied: the database answers with SQLSTATE %s, and the reader's log has its message", t.Name, t.CopyFailure)
