@@ -115,7 +115,7 @@ func TestNewLeftOutTablesMakeNoPublications(t *testing.T) {
 
 func TestATableThatNobodySawUnderItsLeftOutNameStaysOut(t *testing.T) {
 	t.Parallel()
-	db, owner := pgtest.Start(t).NewOwnedDatabase(t)
+	db, owner := pgtest.Start(t, "autovacuum=off").NewOwnedDatabase(t) // Its snapshot would keep one case's dead rows for the next.
 	pgtest.Exec(t, owner, `CREATE SCHEMA vault; CREATE SCHEMA other; CREATE SCHEMA third; CREATE TABLE report (); CREATE TABLE third.pins ();
 		CREATE TABLE logs (n int, body text) PARTITION BY LIST (n); CREATE TABLE third.base (secret text)`)
 	pgtest.Exec(t, db, "CREATE ROLE keeper ROLE "+textOf(t, owner, "SELECT quote_ident(current_user)")+"; GRANT CREATE ON SCHEMA public TO keeper")
@@ -187,6 +187,7 @@ func TestALeftOutNameWhoseTracesAreErasedIsNoticed(t *testing.T) {
 		{pattern: "public.old", before: parents, migration: detached + "ALTER TABLE a RENAME n TO m", want: "old"},
 		{pattern: "public.card*", migration: owned + "CREATE TABLE cards (id serial PRIMARY KEY); ALTER TABLE cards ALTER id TYPE int8, OWNER TO anon", want: "cards"},
 		{pattern: "public.card*", before: "CREATE TABLE cards (id int PRIMARY KEY)", migration: owned + "DROP TABLE cards"},
+		{pattern: "public.card*", before: "CREATE TABLE cards (id int PRIMARY KEY, year int UNIQUE)", migration: owned + "ALTER TABLE cards DROP year", want: "cards"},
 		{pattern: "public.*_secret", migration: owned + "ALTER TABLE a ALTER id TYPE int8"},
 		{pattern: "public.cards", migration: owned, open: "CREATE TABLE cards ()"},
 		{pattern: "vault.*", migration: "CREATE SCHEMA s; CREATE TABLE s.a (); CREATE SCHEMA vault; GRANT USAGE ON SCHEMA s, vault TO anon"},

@@ -15,6 +15,7 @@ BEGIN
 END $$;
 
 -- Whether a schema, or a relation in one, has lately had a name that none has now, and that a pattern for LIKE is or begins with.
+-- One that adds an underscore and more to a live name does not count, since indexes and sequences have those.
 -- An open migration's new names look the same, so beside one the answer is no. Each statement here has a snapshot of its own.
 CREATE OR REPLACE FUNCTION fanlight.name_vanished(schema oid, shape text) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
@@ -28,7 +29,8 @@ BEGIN
   FOR pass IN 1..2 LOOP
     EXIT WHEN NOT vanished;
     EXECUTE format('SELECT bool_or(fanlight.meets_unseen_rows($1, concat($2, '' AND name > '' || quote_literal(before), '' AND name < '' || quote_literal(name))))
-      FROM (SELECT name, lag(name) OVER (ORDER BY name) FROM (SELECT name FROM %s UNION ALL SELECT NULL) live) gaps (name, before)', within)
+      FROM (SELECT name, max(concat(name, ''`'') COLLATE "C") OVER (ORDER BY name ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
+        FROM (SELECT name FROM %s UNION ALL SELECT NULL) live) gaps (name, before)', within)
     INTO vanished USING index, within;
     vanished := vanished AND (pass = 2 OR NOT EXISTS (SELECT FROM pg_locks WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
       AND pid IS DISTINCT FROM pg_backend_pid() AND database = (SELECT oid FROM pg_database WHERE datname = current_database())));
