@@ -42,7 +42,7 @@ func whyCopying(cat *catalog.Catalog, tables []catalog.TableID) error {
 		if t.CopyFailure == string(objectInUse) {
 			return sqlerr.New(objectNotReady, "table %s cannot be copied: it keeps being rewritten or locked before its copy is whole", t.Name)
 		}
-		if t.CopyFailure == lockNotAvailable {
+		if sqlerr.Code(t.CopyFailure) == lockNotAvailable {
 			return sqlerr.New(objectNotReady, "table %s or a partition of it has no key, and is too busy to be published: give that a primary key or REPLICA IDENTITY FULL", t.Name)
 		}
 		if t.CopyFailure != "" {
