@@ -16,7 +16,7 @@
 | a whole schema `fanlight`, while there is none | A node refuses one whose owner could not have run the setup, and closes a session that found none. |
 | an overload that is committed just after a check | No lock covers `CREATE FUNCTION`, so each call gives exactly its function's types, and nothing can fit better. |
 | a domain with a function's name | The same. PostgreSQL reads `f('literal')` as a cast to it, which runs its `CHECK`. |
-| a function or operator on the event triggers' search path | An owner's whole setup ran with that path, so `public.unnest(text[])` ran as the owner. A schema now leaves the path if it has such a namesake, or if others may create there and no trigger needs it. |
+| a function or operator on the event triggers' search path | An owner's whole setup ran with that path, so its calls of `unnest` met another role's `public.unnest(text[])`. A schema now leaves the path if it has such a namesake, or if others may create there and no trigger needs it. |
 | a cast | No change. One between built-in types takes a superuser. |
 
 **What would not have worked.** Trusting the name `guard`, or its function: `CREATE OR REPLACE TRIGGER` needs no ownership, and its `WHEN` can call anything. So the whole definition is compared.
