@@ -478,14 +478,18 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 
 These are in the order of their ids. One that starts with `refix` was found by trying to break another's fix. [What is left to do](left-to-do.md) has the unfinished work and the leads.
 
+- [app-database-vacuum-full-resets](bug-app-database-vacuum-full-resets.md): VACUUM FULL of the database reset readers
 - [app-owner-search-path-refuses-all](bug-app-owner-search-path-refuses-all.md): `setup` and `check` pass, and nodes refuse every query
 - [app-standin-custom-settings](bug-app-standin-custom-settings.md): The stand-in dropped SET FROM CURRENT, and forgot custom settings
 - [app-standin-pgbench-init](bug-app-standin-pgbench-init.md): PostgreSQL 18's `pgbench -i` failed on the stand-in
 - [app-standin-second-grant-inherits](bug-app-standin-second-grant-inherits.md): On the stand-in, a second GRANT undid INHERIT FALSE
+- [catalog-drop-then-add-copies](bug-catalog-drop-then-add-copies.md): Columns that go and come have their table copied (open)
+- [catalog-dropped-tenant-resets-others](bug-catalog-dropped-tenant-resets-others.md): A dropped table reset the readers of its namesakes
 - [catalog-extension-view-late-reset](bug-catalog-extension-view-late-reset.md): A view that joined an extension was reset later
 - [catalog-extension-view-uncovers-table](bug-catalog-extension-view-uncovers-table.md): A view that joined an extension uncovered a table
 - [catalog-handler-misses-passing-grant](bug-catalog-handler-misses-passing-grant.md): A handler missed a brief grant
 - [catalog-heir-leaves-unseen](bug-catalog-heir-leaves-unseen.md): An heir left unnoticed
+- [catalog-other-roles-grants-reset](bug-catalog-other-roles-grants-reset.md): A grant to another role reset subscribers
 - [catalog-partition-not-null-ahead](bug-catalog-partition-not-null-ahead.md): A partition's NOT NULL was trusted too early
 - [catalog-passing-database-owner](bug-catalog-passing-database-owner.md): A brief owner of the database went unnoticed
 - [catalog-renamed-schema-hides-unseen](bug-catalog-renamed-schema-hides-unseen.md): A schema that was briefly on the path went unnoticed
@@ -493,6 +497,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [catalog-result-type-swapped-back](bug-catalog-result-type-swapped-back.md): Fields of a result swapped names and back
 - [catalog-second-namesake-unseen](bug-catalog-second-namesake-unseen.md): A second sequence of one name went unnoticed
 - [catalog-two-settings-cancel-out](bug-catalog-two-settings-cancel-out.md): Two first settings cancelled out
+- [catalog-virtual-column-copies](bug-catalog-virtual-column-copies.md): A new virtual column had its table copied
 - [client-giving-up-leaves-rows](bug-client-giving-up-leaves-rows.md): Giving up left the rows of earlier claims
 - [client-idle-tab-saves-after-sign-out](bug-client-idle-tab-saves-after-sign-out.md): An idle tab saved rows after a sign-out
 - [client-late-marks](bug-client-late-marks.md): The TypeScript client told of stale results late
@@ -515,6 +520,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [clients-late-token-resets-worker](bug-clients-late-token-resets-worker.md): A late token made a worker miss transactions
 - [clients-mapwith-keeps-old-values](bug-clients-mapwith-keeps-old-values.md): An inline `mapWith` that read a store kept its old values
 - [clients-migration-forgets-closed-queries](bug-clients-migration-forgets-closed-queries.md): A migration took closed queries out of the store for good
+- [clients-mounting-after-refresh-drops-patch](bug-clients-mounting-after-refresh-drops-patch.md): A new query dropped the patches after a harmless refresh
 - [clients-old-preload-hides-later-rows](bug-clients-old-preload-hides-later-rows.md): A hook without an answer kept an old preload on show for the others
 - [clients-old-tab-restores-revoked-row](bug-clients-old-tab-restores-revoked-row.md): A disconnected tab that closed a query brought a revoked row back
 - [clients-orm-parameter-differs-from-pg](bug-clients-orm-parameter-differs-from-pg.md): Some parameters found other rows than under `pg`
@@ -529,6 +535,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [clients-typed-json-parameter-finds-other-rows](bug-clients-typed-json-parameter-finds-other-rows.md): A generated function took an array for JSON, and found other rows
 - [clients-withdrawn-key-locks-clients-out](bug-clients-withdrawn-key-locks-clients-out.md): After a key was withdrawn, its users never asked for new tokens
 - [clients-write-reported-lost-too-soon](bug-clients-write-reported-lost-too-soon.md): A write to a new primary could be reported as lost
+- [core-long-name-in-function-refused](bug-core-long-name-in-function-refused.md): A table that a function names with over 63 bytes is not published
 - [design-function-column-shows-in-error](bug-design-function-column-shows-in-error.md): An error revealed what a definer's result masks
 - [design-generated-column-shows-in-error](bug-design-generated-column-shows-in-error.md): An error revealed the column behind a generated one
 - [disk-batched-load-passes-memory](bug-disk-batched-load-passes-memory.md): A load in small transactions ended the node
@@ -536,6 +543,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [disk-cold-reads-never-freed](bug-disk-cold-reads-never-freed.md): Rows that were read from the disk stayed in memory
 - [disk-default-column-stops-restart](bug-disk-default-column-stops-restart.md): After a new column with a default, no node could start
 - [disk-drop-then-large-load-ends-nodes](bug-disk-drop-then-large-load-ends-nodes.md): A dropped table and then a large transaction ended all nodes
+- [disk-keyless-new-column-resets](bug-disk-keyless-new-column-resets.md): A new column of a table without a key had it copied
 - [disk-many-cores-pass-limit](bug-disk-many-cores-pass-limit.md): On many busy cores, a node died under `ulimit -d`
 - [disk-many-partitions-stay-in-memory](bug-disk-many-partitions-stay-in-memory.md): Many small partitions never went to disk
 - [disk-ordered-partitions-load-whole-table](bug-disk-ordered-partitions-load-whole-table.md): An ordered search of partitions ended the node
@@ -571,8 +579,13 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [gate-unread-pongs-fill-memory](bug-gate-unread-pongs-fill-memory.md): Unread pongs took memory without bound
 - [go-late-marks](bug-go-late-marks.md): The Go client announced stale marks late
 - [go-lost-position](bug-go-lost-position.md): The Go client waited for a position that a failover had lost
+- [haproxy-refuses-when-all-are-late](bug-haproxy-refuses-when-all-are-late.md): HAProxy's example refused everyone when all nodes were late
+- [known-1](bug-known-1.md): Updates fail after a key is dropped, and an index build then costs a copy of all tables
 - [known-5](bug-known-5.md): `CREATE INDEX CONCURRENTLY` waits for a copy
 - [known-7](bug-known-7.md): A table that had a left-out name between two looks is published
+- [known-8](bug-known-8.md): A dump with grants fails on a server without the nodes' role
+- [known-9](bug-known-9.md): A part of a dump takes one more option where Fanlight is not
+- [known-10](bug-known-10.md): A dump from under an earlier release does not restore with `--clean`
 - [known-22](bug-known-22.md): A former primary stays live for 11 s after a listed standby is promoted
 - [known-23](bug-known-23.md): A former primary stays live while its successor refuses the login
 - [known-24](bug-known-24.md): A reload that is undone can have failed a query unseen
@@ -584,13 +597,15 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [known-33](bug-known-33.md): The sizes of compressed packets told of a result's text
 - [known-34](bug-known-34.md): An insert of a cold row's key went unnoticed
 - [known-35](bug-known-35.md): The stand-in took damage to its last commit for a torn write
+- [known-36](bug-known-36.md): Edits to the server's word lists went unseen
 - [known-39](bug-known-39.md): A query that loaded during a write counted it twice
 - [known-42](bug-known-42.md): Deleted rows stayed on the nodes' disks with no bound
 - [known-43](bug-known-43.md): One large transaction, or a first grant, ended every node
 - [known-44](bug-known-44.md): Nothing bounded the sum of a node's memory
-- [known-46](bug-known-46.md): A row of many MiB takes many times that in a save or a merge
+- [known-46](bug-known-46.md): A row of many MiB took many times that in a save or a merge
 - [known-47](bug-known-47.md): A long transfer of a checkpoint started again without end
 - [known-48](bug-known-48.md): A busy new table without a key leaves its readers stale
+- [known-49](bug-known-49.md): A table that keeps being rewritten or locked is never copied
 - [known-50](bug-known-50.md): Two nodes that are paused amid their logins keep everyone from reading
 - [known-51](bug-known-51.md): A node could not start after a merge had filled its disk
 - [known-52](bug-known-52.md): A damaged image counted as a copy until it was read
@@ -599,9 +614,12 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [known-56](bug-known-56.md): One visitor held up 63 others
 - [known-57](bug-known-57.md): Under load, a failover takes longer than the manual said
 - [known-58](bug-known-58.md): A parallel dump under another name can fail behind the reader
+- [known-59](bug-known-59.md): A new history starts although no disk was lost (open)
+- [known-60](bug-known-60.md): A failover just after the primary's restart copies all tables
 - [known-61](bug-known-61.md): A slow shutdown needs `fanlight follow`
 - [known-65](bug-known-65.md): A slow key server delayed a new key by a failed fetch
 - [known-66](bug-known-66.md): An effect could loop on an inline `mapWith`
+- [listed-name-moves](bug-listed-name-moves.md): A listed standby's name moves to a promoted server
 - [load-cascade-misses-migration](bug-load-cascade-misses-migration.md): On the stand-in, a cascade that waited for a migration went by the old keys
 - [load-create-table-as-takes-no-snapshot](bug-load-create-table-as-takes-no-snapshot.md): On the stand-in, copying and then emptying a table lost a row
 - [load-silent-connection-stalls-cluster](bug-load-silent-connection-stalls-cluster.md): One silent connection stops all results
@@ -610,11 +628,20 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [load-slow-peer-holds-new-node](bug-load-slow-peer-holds-new-node.md): A new node stays with a slow peer
 - [load-stand-in-fails-where-postgres-waits](bug-load-stand-in-fails-where-postgres-waits.md): The stand-in failed statements that PostgreSQL lets wait
 - [merged-reset-names-no-span](bug-merged-reset-names-no-span.md): A merged step with only a first result named no span
+- [node-log-damage](bug-node-log-damage.md): Damage to a node's log before its checkpoint discarded a usable copy
 - [operator-foreign-timeline-never-ready](bug-operator-foreign-timeline-never-ready.md): A node with another cluster's directory ignores its peers' word on the primary
+- [operator-moved-address-refuses-login](bug-operator-moved-address-refuses-login.md): The address moves to a server that refuses the login, and the old one stays live
+- [operator-nodes-trigger-fails-restore](bug-operator-nodes-trigger-fails-restore.md): Nodes make their trigger during a restore, which then fails
 - [operator-old-node-loses-its-directory](bug-operator-old-node-loses-its-directory.md): An upgraded peer's checkpoint destroyed an old node's own
 - [operator-other-publication-hides-partition](bug-operator-other-publication-hides-partition.md): An edit of the other publication loses a partition's writes
 - [operator-primary-full-disk-starts-history](bug-operator-primary-full-disk-starts-history.md): A primary that is short of disk for seconds starts a new history
+- [operator-restore-leaves-out-others](bug-operator-restore-leaves-out-others.md): A restore leaves out tables that no pattern matched
+- [operator-restore-options](bug-operator-restore-options.md): The wrong options hold after a restore that makes the database anew
+- [operator-slow-standby-promoted-unseen](bug-operator-slow-standby-promoted-unseen.md): A listed standby behind a slow link is promoted unseen
+- [operator-smart-shutdown-never-ends](bug-operator-smart-shutdown-never-ends.md): Nodes keep the primary from a smart shutdown
 - [operator-undo-drops-foreign-slot](bug-operator-undo-drops-foreign-slot.md): Nodes and `setup --undo` drop the application's slots
+- [operator-upgrade-ends-subscriptions](bug-operator-upgrade-ends-subscriptions.md): Amid a rolling upgrade, upgraded nodes end subscriptions with `0A000`
+- [operator-upgrade-fails-a-dump](bug-operator-upgrade-fails-a-dump.md): The upgrade's setup spoils a dump that is under way
 - [operator-whole-restore-not-announced](bug-operator-whole-restore-not-announced.md): A late client was not told of a restore of every disk
 - [ops-going-back-publishes-left-out](bug-ops-going-back-publishes-left-out.md): The setup of 0.2.0 publishes what a later one left out
 - [ops-listed-former-primary-keeps-slot](bug-ops-listed-former-primary-keeps-slot.md): A listed former primary keeps its slot
@@ -623,12 +650,15 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [ops-setup-fails-a-dump](bug-ops-setup-fails-a-dump.md): Running the setup again fails a dump
 - [ops-upgrade-before-setup](bug-ops-upgrade-before-setup.md): Nodes that are upgraded before the setup look well until none can read
 - [ops-upgrade-keeps-old-description](bug-ops-upgrade-keeps-old-description.md): An upgrade kept the old release's description
+- [ops-upgrade-resets-everyone](bug-ops-upgrade-resets-everyone.md): A rolling upgrade from 0.2.0 reset everyone
 - [outside-cleared-storage-undoes-sign-out](bug-outside-cleared-storage-undoes-sign-out.md): Clearing the site's storage undid a sign-out
 - [outside-huge-pages-use-up-address-limit](bug-outside-huge-pages-use-up-address-limit.md): A small node died under a large `ulimit -v`
+- [outside-lost-column-starts-history](bug-outside-lost-column-starts-history.md): A failover that loses an `ADD COLUMN` starts a new history
 - [outside-lost-write-keeps-old-label](bug-outside-lost-write-keeps-old-label.md): A row kept its old label after a failover
 - [outside-reused-transaction-id-hides-migration](bug-outside-reused-transaction-id-hides-migration.md): A transaction ID that was used again hid a migration
 - [outside-sending-checkpoint-takes-all-files](bug-outside-sending-checkpoint-takes-all-files.md): Sending a checkpoint took all open files
 - [outside-stalled-key-connection](bug-outside-stalled-key-connection.md): One silent connection kept a withdrawn key trusted
+- [padded-loop-row](bug-padded-loop-row.md): A looping set function under `LEFT JOIN LATERAL` gave `XX000`
 - [pool-merged-step-of-another-position](bug-pool-merged-step-of-another-position.md): A merging client got the step of another position
 - [pool-old-route-meets-new-type](bug-pool-old-route-meets-new-type.md): A change of a column's type ended the node
 - [pool-visitor-with-steady-cost-stalls-strangers](bug-pool-visitor-with-steady-cost-stalls-strangers.md): One visitor's steady cost made others 10 s late
@@ -648,12 +678,17 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [query-repeated-row-stalls-recursion](bug-query-repeated-row-stalls-recursion.md): A recursion escaped the limit on time
 - [query-set-function-confirms-guess](bug-query-set-function-confirms-guess.md): A set function's error confirmed a guess
 - [query-unreached-branch-raises](bug-query-unreached-branch-raises.md): A branch that is never reached raised its error
+- [record-column-after-takeover](bug-record-column-after-takeover.md): A new column reset readers after a dropped one and a takeover
 - [record-distant-switchover](bug-record-distant-switchover.md): A clean switchover is missed at a round trip of 80 ms
+- [record-dropped-namesake](bug-record-dropped-namesake.md): Dropping another schema's table reset this one's readers
+- [record-open-grant-resets](bug-record-open-grant-resets.md): An open GRANT resets its role at other roles' changes (open)
+- [record-revoked-role-resets-again](bug-record-revoked-role-resets-again.md): A revoked membership reset its role again
 - [record-switchover-after-migration](bug-record-switchover-after-migration.md): A clean switchover is missed while the stream is being opened
 - [record-takeover-after-large-commit](bug-record-takeover-after-large-commit.md): A takeover after a large transaction takes 8 s
 - [record-takeover-after-late-log](bug-record-takeover-after-late-log.md): A takeover after a late log takes 6 s
+- [record-work-mem-in-outage](bug-record-work-mem-in-outage.md): A harmless change during an outage or a takeover reset subscribers
 - [refix-bulk-update-rewrites-table](bug-refix-bulk-update-rewrites-table.md): An update of 40,000 rows rewrote a table of 1.5 million
-- [refix-cast-in-join-key-quotes-hidden-row](bug-refix-cast-in-join-key-quotes-hidden-row.md): A view's cast in a join's key quotes a hidden row
+- [refix-cast-in-join-key-quotes-hidden-row](bug-refix-cast-in-join-key-quotes-hidden-row.md): A view's cast in a join's key quoted a hidden row
 - [refix-closed-streams-hold-quota](bug-refix-closed-streams-hold-quota.md): Closed streams went on counting as connections
 - [refix-closing-tab-restores-revoked-row](bug-refix-closing-tab-restores-revoked-row.md): A disconnected tab's last save brought a revoked row back
 - [refix-concurrent-index-starves-copy](bug-refix-concurrent-index-starves-copy.md): Concurrent index builds keep a table from being copied
@@ -671,9 +706,10 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [refix-rewrites-multiply-disk](bug-refix-rewrites-multiply-disk.md): Each rewrite left a copy of its table on the disk
 - [refix-settled-swap-repeats-row](bug-refix-settled-swap-repeats-row.md): A settled patch that sorts repeated a row
 - [refix-sort-passes-refuse-query](bug-refix-sort-passes-refuse-query.md): A sort with a long list of keys was refused
-- [refix-views-and-definers-lose-probes](bug-refix-views-and-definers-lose-probes.md): Narrow queries of some views and definers read the whole table
+- [refix-views-and-definers-lose-probes](bug-refix-views-and-definers-lose-probes.md): The seals cost everyday queries their probes
 - [refix-watch-holds-standby-shutdown](bug-refix-watch-holds-standby-shutdown.md): The reader keeps a listed standby from a smart shutdown
 - [report-closed-tab-keeps-revoked-rows](bug-report-closed-tab-keeps-revoked-rows.md): A revoked row that a closed tab saved stayed on the device
+- [report-dropped-partition-resets-again](bug-report-dropped-partition-resets-again.md): A dropped partition reset its parent's readers again
 - [report-kept-queries-fail-open-one](bug-report-kept-queries-fail-open-one.md): Closed queries failed the open one
 - [report-lost-write-stays-on-show](bug-report-lost-write-stays-on-show.md): A write that a failover lost stayed on show
 - [report-settled-patch-stays](bug-report-settled-patch-stays.md): A settled patch kept a deleted row on show
@@ -695,6 +731,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [seeds-unreached-rows-raise](bug-seeds-unreached-rows-raise.md): A branch that was not taken raised its error
 - [seeds-varchar-taken-for-text](bug-seeds-varchar-taken-for-text.md): A varchar under a nondeterministic collation picked overloads as text
 - [seeds-view-for-others-shows-secret](bug-seeds-view-for-others-shows-secret.md): A view for administrators ran its subquery for anyone
+- [stalled-commits-keep-lease](bug-stalled-commits-keep-lease.md): A reader whose commits do not pass keeps its lease
 - [suite-add-and-drop-column](bug-suite-add-and-drop-column.md): A test of migrations raced the reader's look
 - [suite-cold-rows](bug-suite-cold-rows.md): The long test of cold rows was off, and failed when it was on
 - [suite-dropped-table](bug-suite-dropped-table.md): A test looked for four digits that can occur by chance
