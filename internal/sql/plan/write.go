@@ -39,7 +39,10 @@ const (
 const PresentSetting = "present setting"
 
 // RelationName and RelationOID name the database's functions that look up the text of a regclass.
-const RelationName, RelationOID = "relation name", "relation oid"
+const (
+	RelationName = "relation name"
+	RelationOID  = "relation oid"
+)
 
 // FirstStepTable is the least ID that a Step's Output can have. No table of the stand-in has one as large.
 const FirstStepTable catalog.TableID = 0xffff0000
