@@ -8,9 +8,9 @@
 
 **Test.** `TestAWriteAfterAMigrationThatIsOnlyLoggedPassesInDoubt`.
 
-**Second fix.** It is doubted too if its session runs a `COMMIT` or `COMMIT PREPARED`, or is active without a snapshot. Reaching that stage holds commits for up to another 0.5 s first, so an ordinary commit causes no doubt.
-A migration whose deferred triggers take longer now resets all that it may bear on. `TestAWriteAfterAMigrationThatIsHeldUpInItsCommitPassesInDoubt` uses such a trigger, and so tests only the `COMMIT`.
+**Second fix.** It is doubted too if, for another 0.5 s, its session is always seen active without a snapshot, or a `COMMIT PREPARED` runs. Going by the word `COMMIT` [reset bystanders](bug-refix-slow-commit-resets-bystanders.md).
+`TestAWriteAfterAMigrationThatIsHeldUpInItsCommitPassesInDoubt` hides a standby's wait from the fence, and its last case is expected to fail.
 
-**Still open.** Without a separate `COMMIT`, a process that is held up just after its commit record may still have a snapshot of the catalogs, and then looks like a long statement. So does any that the setup's login may not see. It is missed after 0.5 s, or after 10 ms if the migration has already held commits that long. We could not stop a backend there in a test. An uncommitted deletion whose `xmax` is a multixact is not seen either.
+**Still open.** Under `REPEATABLE READ`, or without a separate `COMMIT`, a process that is held up just after its commit record may still have a snapshot, and then looks like a long statement. So does any that the setup's login may not see. It is missed after 0.5 s, or after 10 ms if the migration has already held commits that long. An uncommitted deletion whose `xmax` is a multixact is not seen either.
 
 **What failed.** The first fix doubted in that case too, which was sound, and [reset bystanders of everyday migrations](bug-refix-open-migration-resets-everyone.md). By our reading, `pg_xact_status` and `backend_xmin` cannot tell the two apart. The physical log could, which was not tried.

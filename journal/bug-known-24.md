@@ -7,7 +7,7 @@
 **Fix.** Namesakes of every kind now count, so the path can no longer lead to other rows unseen. A value that fails the query is still missed. The sound fix resets, at each reload, restart or switchover amid writes, every query with a bare table name or row security. That contradicts the tests that a switchover resets nobody.
 
 **Second fix.** A plain reload amid writes now resets everyone if no reader saw it within a second, or if another followed before the look had read the settings. So a reload during an outage or a takeover costs that reset.
-Doing so at every reload would reset everyone for each edit of `pg_hba.conf`. After a superuser's setup the files' times spare a reload that follows no edit, and the limit is 0.2 s. They are whole seconds, so they cannot show that an `ALTER SYSTEM` came before the last tick.
+Doing so at every reload would reset everyone for each edit of `pg_hba.conf`. After a superuser's setup the limit is 0.2 s if the files' times show an edit. They are whole seconds, so they cannot show that an `ALTER SYSTEM` came before the last tick.
 
 **Still open.** Two reloads between two ticks that are closer than that, and any that the reader misses before a restart or a promotion.
 

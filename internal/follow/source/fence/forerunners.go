@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ type forerunner struct {
 	heldAt time.Time
 	// stage is the one at which it was last excused.
 	stage stage
+	// committingAt is the time since which it has always seemed to be committing, or zero.
+	committingAt time.Time
 }
 
 // stage is how far a transaction may have come with a migration.
@@ -87,8 +90,19 @@ func (f *forerunners) completeUpTo(e *endings) lsn.Position {
 // excuse takes transactions that hold up no commit up to a position.
 func (f *forerunners) excuse(upTo lsn.Position, at stage, ids ...uint32) {
 	for _, id := range ids {
-		f.byID[id] = forerunner{harmless: upTo, stage: at}
+		f.byID[id] = forerunner{harmless: upTo, stage: at, committingAt: f.byID[id].committingAt}
 	}
+}
+
+// noteCommitting takes whether a transaction seems to be committing, and gives for how long it has.
+func (f *forerunners) noteCommitting(id uint32, commits bool, now time.Time) time.Duration {
+	r := f.byID[id]
+	since := cmp.Or(r.committingAt, now)
+	if r.committingAt = since; !commits {
+		r.committingAt, since = time.Time{}, now
+	}
+	f.byID[id] = r
+	return now.Sub(since)
 }
 
 // before lists those of some transactions that may have logged a change before a position.

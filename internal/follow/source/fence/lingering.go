@@ -17,24 +17,28 @@ import (
 //   - or the catalogs have no uncommitted row that an answer could depend on,
 //   - or else after doubtAfter. If it may be committing or waiting for a standby, all that such rows bear on is then in doubt.
 //
-// Otherwise it is taken to be at work. A process that is stopped just after its commit record can look the same, if it was
-// sent no COMMIT of its own. But to doubt for that would reset bystanders at each long migration.
+// Otherwise it is taken to be at work. A process that is stopped just after its commit record can look the same, if it still
+// has a snapshot. But to doubt for that would reset bystanders at each long migration.
 // See journal/bug-fence-write-passes-ending-policy.md.
 const (
 	searchAfter = 10 * time.Millisecond
 	doubtAfter  = 500 * time.Millisecond
 	// searchRest is how many times as long as a search took the session leaves the catalogs alone, up to doubtAfter.
 	searchRest = 2
+	// Between two statements a session looks for a moment as if it were committing. So it must do so commitSamples times in a row, at each search for doubtAfter.
+	commitSamples = 8
 )
 
 // stillOpenSQL comes after whatever excuses the transactions in $1. One that has committed since the tick may have been
 // logged before it, whatever its session and the catalogs show now.
 const stillOpenSQL = "SELECT ARRAY(SELECT id::xid FROM unnest($1::xid8[]) id WHERE pg_xact_status(id) <> 'committed')"
 
-// mayBeLoggedSQL gives whether one of the transactions in $1 may be waiting for a standby, and whether one of those in $2 may be committing.
-const mayBeLoggedSQL = `SELECT bool_or(fanlight.may_await_standby(pid)) IS TRUE,
-	bool_or(fanlight.may_be_committing(pid)) FILTER (WHERE transactionid = ANY ($2::xid[])) IS TRUE FROM pg_lock_status()
-	WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND transactionid = ANY ($1::xid[])`
+// These ask about any of the transactions in $1.
+const (
+	anySessionSQL      = "SELECT EXISTS (SELECT FROM pg_lock_status() WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND transactionid = ANY ($1::xid[]) AND "
+	mayAwaitStandbySQL = anySessionSQL + "fanlight.may_await_standby(pid))"
+	mayBeCommittingSQL = anySessionSQL + "fanlight.may_be_committing(pid))"
+)
 
 // excuseLingering moves a tick's complete on, as far as the held commits need and the database allows.
 func (f *Fence) excuseLingering(ctx context.Context, t *tick) error {
@@ -98,11 +102,11 @@ func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32
 	doubt := found.doubt(nil, nil)
 	now := unsuspected
 	if doubt != nil {
-		if now, err = f.stageOf(ctx, suspects); err != nil {
-			return err
-		}
-		if held < f.doubtAfter && now > was { // Each stage holds commits once.
+		if held < f.doubtAfter && was == unsuspected {
 			return nil
+		}
+		if now, err = f.stageOf(ctx, suspects); err != nil || now == unsuspected {
+			return err
 		}
 	}
 	if suspects, err = f.watch.stillOpen(ctx, suspects); err != nil {
@@ -115,20 +119,32 @@ func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32
 	return nil
 }
 
-// stageOf is for transactions that may have uncommitted rows in the catalogs.
-// A busy application always has one in its COMMIT, so that counts only for one that has lingered.
+// stageOf is for transactions that may have uncommitted rows in the catalogs. It gives unsuspected while it cannot tell.
 func (f *Fence) stageOf(ctx context.Context, ids []uint32) (stage, error) {
-	var awaitsStandby, commits bool
 	w := f.watch
-	lingering := slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool {
-		r := w.forerunners.byID[id]
-		return r.stage == unsuspected && time.Since(r.heldAt) < f.doubtAfter
-	})
-	err := w.conn.QueryRow(ctx, mayBeLoggedSQL, ids, lingering).Scan(&awaitsStandby, &commits)
-	if awaitsStandby || commits || w.refused(err) {
+	var awaitsStandby bool
+	if err := w.conn.QueryRow(ctx, mayAwaitStandbySQL, ids).Scan(&awaitsStandby); awaitsStandby || w.refused(err) {
 		return committing, nil
+	} else if err != nil {
+		return unsuspected, err
 	}
-	return migrating, err
+	now := migrating
+	for _, id := range ids {
+		r := w.forerunners.byID[id]
+		// A busy application always has one that is committing, so that counts only for one that has lingered.
+		commits := r.stage != unsuspected || time.Since(r.heldAt) >= f.doubtAfter
+		for i := 0; commits && i < commitSamples; i++ {
+			if err := w.conn.QueryRow(ctx, mayBeCommittingSQL, []uint32{id}).Scan(&commits); err != nil {
+				return unsuspected, err
+			}
+		}
+		if w.forerunners.noteCommitting(id, commits, time.Now()) >= f.doubtAfter && commits {
+			return committing, nil
+		} else if commits {
+			now = unsuspected
+		}
+	}
+	return now, nil
 }
 
 // uncommitted finds what some of a tick's running transactions may have changed by then, if they are still open afterwards.

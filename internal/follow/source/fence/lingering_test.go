@@ -107,63 +107,49 @@ func TestAnOpenMigrationThatCannotAwaitAStandbyDoubtsNobody(t *testing.T) {
 	r.exec("ROLLBACK PREPARED 'open'")
 }
 
-// holdUpCommit runs a transaction that a deferred trigger keeps in its COMMIT, until end is called.
-// From outside, that is how one looks that is stopped after its commit record.
-func (r *rig) holdUpCommit(sql string) (end func()) {
-	ctx := r.t.Context()
+// The wait for a standby is hidden from the fence, and so stands for any other stop after the commit record.
+func TestAWriteAfterAMigrationThatIsHeldUpInItsCommitPassesInDoubt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, startUnconfirming(t), true)
+	r.exec("CREATE OR REPLACE FUNCTION fanlight.may_await_standby(session int) RETURNS boolean RETURN false")
+	r.settle()
+	r.doubtAfter = 0
+	passAfter := func(begin string) string {
+		defer r.settle()
+		defer r.logOnly(pgtest.Connect(t, r.url), begin+"; ALTER POLICY seen ON notes USING (false)", "COMMIT")()
+		return r.passWrite()
+	}
+	if got := passAfter("BEGIN"); got != "notes" {
+		t.Errorf("a write passes with %q in doubt", got)
+	}
+	var wrong error
+	if passAfter("BEGIN ISOLATION LEVEL REPEATABLE READ") == "" {
+		wrong = errors.New("a write passes a migration that is in the log and still has a snapshot, with no doubt")
+	}
+	t.Run("with a snapshot", func(t *testing.T) { testkit.KnownBug(t, "fence-write-passes-ending-policy", wrong) })
+}
+
+func TestAMigrationThatRunsItsDeferredTriggersDoubtsNobody(t *testing.T) {
+	t.Parallel()
+	r, ctx := newRig(t, pgtest.Start(t, "autovacuum=off"), true), t.Context()
 	r.exec(`CREATE FUNCTION spin() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(7); LOOP END LOOP; END';
 		CREATE CONSTRAINT TRIGGER spin AFTER INSERT ON private INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION spin()`)
 	r.settle()
-	conn := pgtest.Connect(r.t, r.url).PgConn()
-	check(r.t, conn.Exec(ctx, "BEGIN; INSERT INTO private VALUES (1); "+sql).Close())
+	r.doubtAfter = 0
+	conn := pgtest.Connect(t, r.url).PgConn()
+	check(t, conn.Exec(ctx, "BEGIN; INSERT INTO private VALUES (1); CREATE ROLE visitor").Close())
 	commit := conn.Exec(ctx, "COMMIT")
-	testkit.Eventually(r.t, "the commit to begin", func() (begun bool) {
-		check(r.t, r.owner.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = $1)", conn.PID()).Scan(&begun))
+	testkit.Eventually(t, "the commit to begin", func() (begun bool) {
+		check(t, r.owner.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = $1)", conn.PID()).Scan(&begun))
 		return begun
 	})
-	return func() {
-		_, err := r.owner.Exec(ctx, "SELECT pg_cancel_backend($1)", conn.PID())
-		if check(r.t, err); commit.Close() == nil {
-			r.t.Error("the commit was not held up")
-		}
-	}
-}
-
-func TestAWriteAfterAMigrationThatIsHeldUpInItsCommitPassesInDoubt(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
-	r.doubtAfter = 0
-	defer r.holdUpCommit("ALTER POLICY seen ON notes USING (false)")()
-	if got := r.passWrite(); got != "notes" {
-		t.Errorf("a write passes with %q in doubt", got)
-	}
-}
-
-func TestAnotherTransactionsCommitPutsNoOpenMigrationInDoubt(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off", "max_prepared_transactions=1"), true)
-	r.doubtAfter = 0
-	r.exec("BEGIN; REVOKE SELECT ON teams FROM authenticated; PREPARE TRANSACTION 'open'")
-	r.passWrite()
-	r.doubtAfter = time.Hour
-	defer r.holdUpCommit("SELECT")()
 	if got := r.passWrite(); got != "" {
 		t.Errorf("%q is in doubt", got)
 	}
-}
-
-// The setup's login may not see the migration's session.
-func TestAWriteAfterAnUnseenSessionsCommitPassesInDoubt(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
-	r.doubtAfter = 0
-	r.exec("ALTER FUNCTION fanlight.may_be_committing OWNER TO clerk")
-	defer r.holdUpCommit("ALTER POLICY seen ON notes USING (false)")()
-	var wrong error
-	if r.passWrite() == "" {
-		wrong = errors.New("a write passes a migration that may be in the log, with no doubt")
+	_, err := r.owner.Exec(ctx, "SELECT pg_cancel_backend($1)", conn.PID())
+	if check(t, err); commit.Close() == nil {
+		t.Error("the commit was not held up")
 	}
-	testkit.KnownBug(t, "fence-write-passes-ending-policy", wrong)
 }
 
 // Transaction 7 is logged between the tick and the first glance, is visible at the second, and still has its lock at the next tick.

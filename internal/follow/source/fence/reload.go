@@ -24,8 +24,8 @@ type reload struct {
 	unwatched bool
 }
 
-// Two ticks that are this far apart are not trusted to have seen each reload. Where nothing shows whether the files were
-// edited, most reloads change no setting, so that takes longer.
+// Two ticks that are this far apart are not trusted to have seen each reload. Most reloads change no setting, so that takes longer
+// unless a file is known to have been edited. Old files prove nothing, since another may have come and gone.
 const unwatchedAfter, blindlyUnwatchedAfter = 2 * idleEvery, time.Second
 
 // loading is when the server last read its configuration, and when that was last edited, if that is known.
@@ -49,8 +49,6 @@ func (f *finding) reloadedUnwatched(w *watch, last loading) bool {
 	case stamp.LoadedMicros == 0:
 		return stamp.ReloadedUnwatched
 	case w.server != stamp.Server || last.at.UnixMicro() <= stamp.LoadedMicros:
-		return false
-	case last.editedAt != nil && last.editedAt.Add(time.Second).UnixMicro() <= stamp.LoadedMicros:
 		return false
 	case last.editedAt == nil || last.editedAt.UnixMicro() <= stamp.LoadedMicros:
 		limit = blindlyUnwatchedAfter

@@ -63,6 +63,15 @@ func TestAnUnwatchedReloadConcernsThoseWhomAnotherSettingFails(t *testing.T) {
 	}
 }
 
+func TestAnUnwatchedReloadCountsThoughNoFileShowsAnEdit(t *testing.T) {
+	t.Parallel()
+	f := &finding{before: &catalog.Catalog{Stamp: &catalog.Stamp{LoadedMicros: time.Hour.Microseconds()}}, unticked: blindlyUnwatchedAfter}
+	last := loading{at: time.Unix(7200, 0), editedAt: new(time.Unix(0, 0))}
+	if !f.reloadedUnwatched(&watch{loadedMicros: last.at.UnixMicro()}, last) {
+		t.Error("a file that came and went would go unseen")
+	}
+}
+
 const afterAll = lsn.Position(1 << 62)
 
 // No rows are written, so only a heartbeat could pass under the other zone.

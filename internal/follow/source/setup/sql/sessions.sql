@@ -22,7 +22,7 @@ BEGIN
     current_setting('synchronous_standby_names') <> '');
 END $$;
 
--- Whether a session may be past its commit record for another reason: it runs a COMMIT, or has let go of its last statement's snapshot.
+-- Whether a session may be past its commit record for another reason: it is active without a snapshot, which statements and deferred triggers have.
 -- Any session may be committing a prepared transaction.
 CREATE OR REPLACE FUNCTION fanlight.may_be_committing(session int) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -30,5 +30,5 @@ BEGIN
   RETURN EXISTS (SELECT FROM pg_stat_get_activity(session) WHERE state = 'active' AND CASE
     WHEN datid <> (SELECT oid FROM pg_database WHERE datname = current_database()) THEN false
     WHEN session IS NULL THEN query ~* '^[[:space:]]*commit[[:space:]]+prepared'
-    ELSE backend_xmin IS NULL OR query ~* '^[[:space:]]*(commit|end)[[:>:]][^;]*[;[:space:]]*$' END);
+    ELSE backend_xmin IS NULL END);
 END $$;
