@@ -85,14 +85,18 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 		return nil, err
 	}
 	noteLibraries(cat)
+	markUnpublished(cat)
+	cat.Doubt = unreadDoubt(stamp)
+	return cat, nil
+}
+
+func markUnpublished(cat *catalog.Catalog) {
 	for _, table := range cat.Tables {
 		if followed(table) && table.Publication == "" {
 			table.Copying = 1
 		}
 	}
 	cat.FitBacklog()
-	cat.Doubt = unreadDoubt(stamp)
-	return cat, nil
 }
 
 // scope says what to describe again.

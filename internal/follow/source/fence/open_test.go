@@ -66,3 +66,14 @@ func TestRebuildingAnIdentitysIndexDisturbsNobody(t *testing.T) {
 	r.exec("REINDEX INDEX CONCURRENTLY identity")
 	testkit.KnownBug(t, "reindexed-identity", r.nothingFound())
 }
+
+func TestAnEmptyPartitionThatIsLockedNeedsNoCopy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.exec("CREATE TABLE visits_31 PARTITION OF visits FOR VALUES IN (2031)", "BEGIN; LOCK TABLE visits_31")
+	var wrong error
+	if got := r.findings(); got != "visits_31" {
+		wrong = fmt.Errorf("found %q", got)
+	}
+	testkit.KnownBug(t, "core-locked-empty-partition-resets", wrong)
+}
