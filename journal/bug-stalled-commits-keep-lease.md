@@ -7,6 +7,6 @@
 **Fix.** A stream ends if commits have arrived and none has passed for 20 s while the node waits for them, or if it has been unable to confirm for as long. The reader then hands over, if it has a standby.
 The limit doubles each time. Timing the heartbeats in the member was considered, but PostgreSQL may rightly decode for many minutes and send nothing.
 
-**Cost.** A wait that the database causes, as for a synchronous standby that is down, costs each reader a takeover after 20 s, 40 s and so on. In a trial of 50 s, those reset nobody.
+**Cost.** A long lock on a system catalog costs each reader a takeover after 20 s, 40 s and so on. So did [a synchronous standby that is down](bug-refix-stall-gives-up-sound-stream.md), at first.
 
 **Tests.** `TestAStreamEndsWhenItsCommitsDoNotPass`, `TestAStreamEndsWhenItCannotMoveTheSlot`, `TestAReaderWhoseStreamStallsHandsOver`.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/fanlight/fanlight/internal/follow/source/fence"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -41,9 +42,37 @@ func TestAStreamEndsWhenItsCommitsDoNotPass(t *testing.T) {
 	m.verify()
 }
 
+func TestAStreamOutlastsASynchronousStandbyThatIsDown(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t, "synchronous_standby_names=down", "synchronous_commit=local").URL(), notes)
+	m.copy()
+	check(t, m.connect())
+	m.verify()
+	writer, committed := pgtest.Connect(t, m.ownerURL), make(chan error, 1)
+	go func() {
+		_, err := writer.Exec(t.Context(), "SET synchronous_commit = on; UPDATE notes SET id = id + 1")
+		committed <- err
+	}()
+	const waiting = " FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+	eventually(t, "the commit to wait", func() bool { return m.ask("SELECT count(*)"+waiting) == "1" })
+
+	answers := m.stream.fence.Awaited()
+	eventually(t, "the fence to wait for it", func() bool { return m.stream.fence.Awaited() > answers+20 })
+	// This watches the same fence with less patience.
+	hasty := &Stream{source: &Source{stallLimit: 4 * time.Second}, guard: &confirmGuard{}, fence: m.stream.fence}
+	hasty.passage.arrived.Store(1)
+	hasty.passage.awaited.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+	defer cancel()
+	stall := hasty.watchProgress(ctx)
+	m.exec("SELECT pg_cancel_backend(pid)" + waiting)
+	check(t, errors.Join(stall, <-committed))
+	m.verify()
+}
+
 func TestAStreamEndsWhenItCannotMoveTheSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		st := &Stream{source: &Source{stallLimit: stallLimit}, guard: &confirmGuard{}}
+		st := &Stream{source: &Source{stallLimit: stallLimit}, guard: &confirmGuard{}, fence: &fence.Fence{}}
 		ended := make(chan error, 1)
 		go func() { ended <- st.watchProgress(t.Context()) }()
 		go st.guard.run(t.Context(), failingDatabase{}, &st.confirmed, new(board))

@@ -28,16 +28,17 @@ type passage struct {
 	awaited atomic.Bool
 }
 
-// watchProgress ends a stream whose commits do not pass or whose slot does not move, whatever the cause. Each wait has its own
-// bound, but a link that trickles or a statement that fails again and again passes them all. The database itself may be the cause,
-// so the limit grows.
+// watchProgress ends a stream whose commits do not pass or whose slot does not move. Each wait has its own
+// bound, but a link that trickles or a statement that fails again and again passes them all. A commit that waits for a synchronous standby is no
+// stall, since no other stream could pass it. The database may be the cause in other ways too, so the limit grows.
 func (st *Stream) watchProgress(ctx context.Context) error {
-	var taken uint64
+	var taken, answers uint64
 	var heldFor, unconfirmedFor time.Duration
 	for wait.Sleep(ctx, stallLookEvery) == nil {
-		before := taken
-		taken = st.passage.taken.Load()
-		if heldFor += stallLookEvery; taken != before || taken >= st.passage.arrived.Load() || !st.passage.awaited.Load() {
+		takenBefore, answersBefore := taken, answers
+		taken, answers = st.passage.taken.Load(), st.fence.Awaited()
+		works := taken != takenBefore || answers != answersBefore
+		if heldFor += stallLookEvery; works || taken >= st.passage.arrived.Load() || !st.passage.awaited.Load() {
 			heldFor = 0
 		}
 		if unconfirmedFor += stallLookEvery; !st.guard.asking.Load() || st.guard.answered.Swap(false) {

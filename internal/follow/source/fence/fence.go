@@ -111,6 +111,8 @@ type Fence struct {
 	// tickedAt and lookedAt are zero at first.
 	tickedAt, lookedAt time.Time
 
+	awaited atomic.Uint64
+
 	mu      sync.Mutex
 	passed  *catalog.Catalog
 	changed chan struct{}
@@ -135,6 +137,9 @@ func (f *Fence) Catalog() (*catalog.Catalog, <-chan struct{}) {
 	defer f.mu.Unlock()
 	return f.passed, f.changed
 }
+
+// Awaited counts the database's answers that a commit must wait for a transaction to end.
+func (f *Fence) Awaited() uint64 { return f.awaited.Load() }
 
 // Stir says that the primary's log has moved. Nothing depends on it but time.
 func (f *Fence) Stir() { queue.Signal(f.stirred) }
@@ -295,6 +300,9 @@ func (f *Fence) cleared(t *tick) int {
 	case n > 0:
 		f.blocked = 0
 	default:
+		if len(t.running) > 0 {
+			f.awaited.Add(1)
+		}
 		if f.blocked++; f.blocked == 2 && !t.runs(f.held[0].Transaction) || f.blocked%100 == 0 {
 			f.nudger.wantPosition()
 		}
