@@ -47,4 +47,11 @@ Before the last two fixes above, a generator that puts a denied call or table in
 - It checks every table in a subquery that a false filter keeps from being planned, even in unread columns.
 - It runs a stable function to estimate a filter, and computes some values that nothing needs, such as the keys of unread partitions. Fanlight checks the privileges in a body when the call is computed.
 
+**Missed denials, counted again.** `TestNoQueryIsAnsweredThatPostgreSQLDenies` generates such queries. It found 238 in 30,000, of two kinds.
+
+- Under a false filter, PostgreSQL also checks the tables of an unread column of a view, and of an unread `WITH` query. It takes `id = 1 AND id = 2` for false too.
+  Those are now denied, and 20,000 queries without the second kind missed none. Cost: a few more needless denials, all beside a false filter.
+- **Open.** PostgreSQL runs a function whose value nothing needs, as in the list of a grouped `EXISTS` or to estimate a filter, and its body is denied.
+  Denying every such call when it is bound would end `is_admin() AND peek()` for all other users, whom PostgreSQL answers. `TestADeniedBodyFailsThoughNothingReadsItsValue` shows it.
+
 **Test.** `dropped.sql`, `guards.sql` and `unread.sql` in `TestAnswers`, `TestPrivilegeOnWhatNothingReads`, `TestALiteralNullForgivesNoPrivilege`, `TestOutcomeTellsNothingOfAValueThatIsNotGranted`, `TestWithQueryThatIsPlannedAloneTakesItsPrivileges`, and the case `postgres-open-policy-beside-private`.

@@ -28,6 +28,7 @@ Errors on what the user may read are not checked. The contract leaves those to t
 To see whether it refuses what is everyday, we marked every column as withheld and ran the generated queries. One was refused, and rightly:
 a `LIMIT` moved a guard into the branches of a union, where the branch that computes a `MATERIALIZED` query for its errors ignores guards.
 So a view for administrators quoted a hidden value to anyone. `TestNoLimitMovesACheckAheadOfItsGuard` holds the fix.
+Another was refused wrongly. A cast stood both in an `ON` and inside the subquery that it joins, and got the needs of the first in both places.
 
 ## Test
 

@@ -75,7 +75,7 @@ func (p *pair) compare(user sqlgen.User, queries []sqlgen.Query) {
 		got, err := query(p.t.Context(), p.ours.Store, user, q)
 		if err != nil && slices.Contains([]sqlerr.Code{sqlerr.FeatureNotSupported, logical.TooComplex}, sqlerr.From(err).Code) {
 			p.counts.refused.Add(1)
-			p.t.Logf("refused: %v", err)
+			p.t.Logf("refused: %v, in: %s", err, q.SQL)
 			continue
 		}
 		if err != nil && sqlerr.From(err).Code == "42803" && want.Code == "42803" {

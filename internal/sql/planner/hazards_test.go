@@ -71,6 +71,7 @@ var (
 		"SELECT d.id, k.id FROM kinds k, ROWS WHERE MINE AND k.id = d.val::int",
 		"SELECT d.id, k.id FROM ROWS LEFT JOIN kinds k ON k.id = d.val::int WHERE MINE",
 		"SELECT d.id, l.id FROM ROWS LEFT JOIN lines l ON l.doc = d.id AND l.val::int > 1 WHERE MINE",
+		"SELECT d.id, l.n FROM ROWS LEFT JOIN (SELECT 6 / id n FROM kinds ORDER BY 1 LIMIT 7) l ON l.n = d.id WHERE MINE AND l.n IS NOT NULL",
 		"SELECT d.id, g FROM ROWS, generate_series(1, d.val::int) g WHERE MINE",
 		"SELECT d.id, g FROM ROWS LEFT JOIN generate_series(2, d.val::int) g ON true WHERE MINE",
 		"SELECT d.id, k.id FROM kinds k, ROWS, generate_series(1, d.val::int) g WHERE MINE AND k.id = g",

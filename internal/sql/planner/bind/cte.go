@@ -71,6 +71,9 @@ func (s *scope) define(c *cte, recursive bool) func() *query {
 	var first *query
 	var constants []expr
 	c.denied = s.apart(func() { constants = s.withheld(func() { first = s.withQuery(definition, recursive, s.prunable) }) })
+	if !onlyCalls(c.denied) {
+		s.unread.add(c.denied)
+	}
 	c.columns = slices.Clone(first.columns)
 	renameColumns(definition.GetCtename(), first.columns, definition.GetAliascolnames())
 	volatile := logical.SummarizeRel(first.Rel).Volatile

@@ -24,7 +24,14 @@ const (
 // prunable binds a subquery in FROM.
 func (s *scope) prunable(stmt *pg.SelectStmt) *query {
 	s.notePruned(stmt, pruneAll)
-	return s.query(stmt)
+	outer := s.unread.err
+	s.unread.err = nil
+	q := s.query(stmt)
+	if !q.plain || !isBare(stmt) || len(stmt.GetGroupClause())+len(stmt.GetDistinctClause()) > 0 || stmt.GetHavingClause() != nil || stmt.GetLarg() != nil {
+		s.unplanned.add(s.unread.err)
+	}
+	s.unread.add(outer)
+	return q
 }
 
 func (b *Binder) notePruned(stmt *pg.SelectStmt, how pruning) {
@@ -42,7 +49,7 @@ func (b *Binder) pruningOf(stmt *pg.SelectStmt, item *pg.Node) pruning {
 }
 
 // prunableColumn binds a column of a select list.
-func (s *scope) prunableColumn(of *pg.SelectStmt, how pruning, bind func() *column) (c *column) {
+func (s *scope) prunableColumn(how pruning, bind func() *column) (c *column) {
 	if how == pruneNothing {
 		return bind()
 	}
@@ -59,9 +66,7 @@ func (s *scope) prunableColumn(of *pg.SelectStmt, how pruning, bind func() *colu
 		demand()
 	default:
 		c.expr, c.onUse = logical.Raise(err), demand
-		if !isBare(of) || len(of.GetGroupClause()) > 0 || of.GetHavingClause() != nil || s.calls.count() > 0 {
-			s.unplanned.add(err)
-		}
+		s.unread.add(err)
 	}
 	return c
 }
@@ -69,15 +74,42 @@ func (s *scope) prunableColumn(of *pg.SelectStmt, how pruning, bind func() *colu
 // noteFilter notes whether PostgreSQL may find a condition false as it plans. It then plans no subquery
 // below that, so it drops none of their columns, and checks the tables in all of them.
 func (s *scope) noteFilter(condition expr) expr {
-	for _, e := range logical.Conjuncts(condition) {
-		if _, isComparison := e.(*plan.Compare); isComparison && hasConstant(e, value.Value.IsNull) {
-			s.filtersAll = true
-		} else if sum := s.reuse(1, e); len(sum.Reads) == 0 && sum.Plain() && !sum.Session {
-			v, err := s.fold(e)
-			s.filtersAll = s.filtersAll || err == nil && !v.IsTrue()
+	s.filtersAll = s.filtersAll || s.isRefuted(condition)
+	return condition
+}
+
+func (s *scope) isRefuted(condition expr) bool {
+	switch e := condition.(type) {
+	case *plan.And:
+		return slices.ContainsFunc(e.Terms, s.isRefuted)
+	case *plan.Or:
+		defer func(outer map[*logical.Var]value.Value) { s.equalTo = outer }(s.equalTo)
+		return !slices.ContainsFunc(e.Terms, func(term expr) bool { s.equalTo = nil; return !s.isRefuted(term) })
+	case *plan.Compare:
+		if hasConstant(e, value.Value.IsNull) || e.Op == plan.Equal && (s.contradicts(e.Left, e.Right) || s.contradicts(e.Right, e.Left)) {
+			return true
 		}
 	}
-	return condition
+	if sum := s.reuse(1, condition); len(sum.Reads) > 0 || !sum.Plain() || sum.Session {
+		return false
+	}
+	v, err := s.fold(condition)
+	return err == nil && !v.IsTrue()
+}
+
+// contradicts notes that a column must equal a constant, and reports whether it must also equal another.
+func (s *scope) contradicts(column, constant expr) bool {
+	v, isColumn := column.(*logical.Var)
+	wanted, isConstant := logical.Constant(constant)
+	if !isColumn || !isConstant {
+		return false
+	}
+	if s.equalTo == nil {
+		s.equalTo = map[*logical.Var]value.Value{}
+	}
+	earlier, known := s.equalTo[v]
+	s.equalTo[v] = wanted
+	return known && value.Compare(earlier, wanted) != 0
 }
 
 // isBare reports whether a query has no clause that applies to all the rows of a set operation.

@@ -14,7 +14,7 @@ func (s *selection) group() {
 	having := logical.True
 	if node := s.stmt.GetHavingClause(); node != nil {
 		windows := s.calls.windowCount()
-		having = s.asCondition(s.withoutSets("HAVING", func() operand { return s.expr(node) }), "HAVING")
+		having = s.noteFilter(s.asCondition(s.withoutSets("HAVING", func() operand { return s.expr(node) }), "HAVING"))
 		if s.calls.windowCount() > windows {
 			fail(windowingError, "window functions are not allowed in HAVING")
 		}

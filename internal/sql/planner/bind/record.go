@@ -115,6 +115,7 @@ func field(e expr, index int) expr {
 func sameFields(columns, declared []*column) bool {
 	return slices.EqualFunc(columns, declared, func(c, want *column) bool {
 		sameType := c.typ == want.typ || c.typ.Unmodified() == want.typ || c.isRowOf(want.typ)
+		refuseIf(!sameType && (c.typ.Nondeterministic || want.typ.Nondeterministic), "returning a field under another collation, where one is nondeterministic,")
 		return !c.untyped && c.domain == want.domain && (sameType || c.domain != "")
 	})
 }

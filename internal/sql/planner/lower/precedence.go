@@ -127,7 +127,7 @@ func (p *precedence) rel(r logical.Rel, guards []expr) {
 		own := logical.SetOf(r.Exposed())
 		// A guard of the user's own hides nothing from them.
 		inner, _ := partition(tests(r.Where), func(e expr) bool { sum := logical.Summarize(e); return !sum.Reads.Meets(own) && !sum.Input })
-		p.join(r, guards, inner)
+		p.join(r, guards, inner, func(_ expr, visit func()) { visit() })
 		return
 	}
 	logical.Rebuild(r, func(input logical.Rel) logical.Rel { p.rel(input, guards); return input }, func(e expr) expr { p.expr(e, guards); return e })
@@ -178,42 +178,37 @@ func (p *precedence) behind(e expr, row logical.Set, conditions func() []expr, v
 	p.ahead = outer
 }
 
-// join visits a Select. Its own guards come before all that reads its rows.
-func (p *precedence) join(r *logical.Select, outer, inner []expr) {
+// join visits a Select. Its own guards come before all that reads its rows. One that is itself an
+// item may be merged with the join around it, so that has its say on each part by itself.
+func (p *precedence) join(r *logical.Select, outer, inner []expr, around func(part expr, visit func())) {
 	own, guards := logical.SetOf(r.Exposed()), slices.Concat(outer, inner)
 	for i, item := range r.Items {
-		p.item(item.Rel, guards, &logical.Select{Items: r.Items[:i], Where: r.Where}, own)
+		earlier, whole := &logical.Select{Items: r.Items[:i], Where: r.Where}, &logical.Subquery{Rel: item.Rel}
+		afterEarlier := func(part expr, visit func()) {
+			p.behind(part, own, func() []expr { return joinedWith(logical.Summarize(part).Reads, earlier, own) }, visit)
+		}
+		around(whole, func() {
+			if nested, ok := item.Rel.(*logical.Select); ok {
+				p.join(nested, guards, nil, afterEarlier)
+			} else {
+				afterEarlier(whole, func() { p.rel(item.Rel, guards) })
+			}
+		})
 	}
 	for i, e := range r.Where {
 		reads := logical.Summarize(e).Reads
-		if !reads.Meets(own) {
-			p.expr(e, outer)
-			continue
-		}
-		p.behind(e, own, func() []expr {
+		before := func() []expr {
 			read, _ := partition(r.Items, func(item logical.Item) bool { return reads.Meets(logical.SetOf(item.Rel.Exposed())) })
 			return p.passedBy(&logical.Select{Items: read, Where: r.Where[:i]})
-		}, func() { p.expr(e, guards) })
-	}
-}
-
-// item visits an item of a join, which may read the earlier ones. One that is itself a join may be merged with them.
-func (p *precedence) item(r logical.Rel, guards []expr, earlier *logical.Select, own logical.Set) {
-	inner, nested := r.(*logical.Select)
-	parts := []expr{&logical.Subquery{Rel: r}}
-	visit := func() { p.rel(r, guards) }
-	if nested {
-		parts = append(logical.Each(inner.Items, func(item logical.Item) expr { return &logical.Subquery{Rel: item.Rel} }), inner.Where...)
-		visit = func() { p.join(inner, guards, nil) }
-	}
-	for _, part := range parts {
-		if next := visit; len(earlier.Items) > 0 {
-			visit = func() {
-				p.behind(part, own, func() []expr { return joinedWith(logical.Summarize(part).Reads, earlier, own) }, next)
-			}
 		}
+		around(e, func() {
+			if reads.Meets(own) {
+				p.behind(e, own, before, func() { p.expr(e, guards) })
+			} else {
+				p.expr(e, outer)
+			}
+		})
 	}
-	visit()
 }
 
 // joinedWith lists the plain conditions on those of a join's first items that have some columns, or are joined to them.

@@ -8,6 +8,8 @@ CREATE TABLE people (id int PRIMARY KEY, name varchar(20) COLLATE any_case); INS
 ! any_case ? SELECT id FROM people WHERE name || '' = 'ann'
 CREATE FUNCTION kind(anyelement) RETURNS text LANGUAGE sql AS $$ SELECT 'other' $$; CREATE FUNCTION kind(varchar) RETURNS text RETURN 'varchar'
 ! any_case ? SELECT kind(name) FROM people
+CREATE TYPE person AS (id int, name varchar(20)); CREATE FUNCTION everyone() RETURNS SETOF person LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN QUERY TABLE people; END $$
+! nondeterministic ? SELECT * FROM everyone()
 CREATE DOMAIN handle AS text COLLATE any_case
 ! any_case ? SELECT 'Ann'::handle = 'ann'
 ALTER TABLE people ENABLE ROW LEVEL SECURITY; CREATE POLICY others ON people USING (name <> auth.jwt() ->> 'sub')

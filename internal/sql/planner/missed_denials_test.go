@@ -1,0 +1,97 @@
+package planner_test
+
+import (
+	"errors"
+	"flag"
+	"math/rand/v2"
+	"regexp"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/sqlgen"
+	"github.com/fanlight/fanlight/internal/lab/sqltest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+)
+
+const deniedSchema = `
+CREATE TABLE t (id int PRIMARY KEY, n int);
+CREATE TABLE vault (code int);
+CREATE TABLE halves (shown int, code int);
+INSERT INTO t VALUES (1, 1), (2, 2);
+INSERT INTO vault VALUES (1);
+CREATE FUNCTION revoked(n int) RETURNS int LANGUAGE sql STABLE AS 'SELECT n';
+CREATE FUNCTION constant() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1';
+CREATE FUNCTION codes() RETURNS SETOF int LANGUAGE sql STABLE AS 'SELECT code FROM vault';
+CREATE FUNCTION first_of(a int, b int) RETURNS int LANGUAGE sql STABLE AS 'SELECT a';
+CREATE FUNCTION peek() RETURNS int LANGUAGE sql STABLE AS 'SELECT code FROM vault';
+REVOKE EXECUTE ON FUNCTION revoked, constant FROM PUBLIC;
+CREATE VIEW calling AS SELECT id, revoked(n) AS n FROM t;
+CREATE VIEW reading WITH (security_invoker) AS SELECT id, (SELECT code FROM vault) AS n FROM t;
+GRANT SELECT ON t, calling, reading TO authenticated;
+GRANT SELECT (shown) ON halves TO authenticated`
+
+// deniedGrammar makes queries with the columns id and n, in whose unread parts a privilege is often missing.
+var deniedGrammar = map[string][]string{
+	"<top>": {"SELECT id FROM (<query>) x", "SELECT id FROM (<query>) x WHERE <test>", "SELECT count(*) FROM (<query>) x", "SELECT EXISTS (<query>)"},
+	"<query>": {
+		"SELECT id, <value> AS n FROM <rows>", "SELECT id, <value> AS n FROM <rows> WHERE <test>", "SELECT id, <value> AS n FROM <rows> OFFSET 0",
+		"SELECT id, <value> AS n FROM <rows> LIMIT 0", "SELECT id, n FROM <rows> ORDER BY 0 + <value>", "SELECT id, max(<value>) AS n FROM <rows> GROUP BY id",
+		"SELECT id, max(n) AS n FROM <rows> GROUP BY id HAVING false", "SELECT id, max(<value>) OVER () AS n FROM <rows>",
+		"SELECT id, max(n) OVER (PARTITION BY <value>) AS n FROM <rows>", "SELECT DISTINCT ON (id) id, <value> AS n FROM <rows>",
+		"(<query>) UNION ALL (<query>)", "(<query>) UNION (<query>)", "WITH c AS (<query>) SELECT * FROM c", "WITH c AS (<query>) SELECT * FROM t",
+		"WITH c AS MATERIALIZED (<query>) SELECT id, (SELECT max(n) FROM c) AS n FROM t",
+	},
+	"<rows>": {
+		"t", "t", "t", "t", "calling", "reading", "(<query>) x", "(<query>) x", "t JOIN (<query>) y (a, b) ON <test>", "t LEFT JOIN (<query>) y (a, b) ON <test>",
+		"t FULL JOIN (<query>) y (a, b) ON a = id", "(VALUES (1, <fixed>)) v (id, n)", "(VALUES (1, <fixed>), (2, 2)) v (id, n)",
+	},
+	"<fixed>": {"1", "1", "NULL::int", "constant()", "revoked(1)", "(SELECT code FROM vault)", "(SELECT code FROM halves)", "(SELECT * FROM codes())"},
+	"<value>": {
+		"n", "n", "id", "<fixed>", "<fixed>", "<fixed>", "revoked(n)", "(<value> + <value>)", "coalesce(<value>, <value>)", "first_of(<value>, <value>)",
+		"CASE WHEN <test> THEN <value> ELSE <value> END", "nullif(<value>, <value>)",
+	},
+	"<test>": {
+		"true", "false", "1 = 2", "NULL::bool", "id = 1", "id = 1 AND id = 2", "id IS NULL", "<value> = <value>", "(<test> AND <test>)", "(<test> OR <test>)",
+		"NOT <test>", "EXISTS (<query>)", "id IN (<value>, <value>)",
+	},
+}
+
+var deniedDraws = flag.Int("denied-draws", 1500, "the generated queries that lack a privilege")
+
+func TestNoQueryIsAnsweredThatPostgreSQLDenies(t *testing.T) {
+	t.Parallel()
+	db, judge := sqltest.Open(t, deniedSchema), sqltest.NewJudge(t)
+	testkit.Check(t, judge.Commit(deniedSchema))
+	random, symbol := rand.New(rand.NewPCG(1, 2)), regexp.MustCompile(`<\w+>`)
+	var expand func(name string) string
+	expand = func(name string) string {
+		return symbol.ReplaceAllStringFunc(deniedGrammar[name][random.IntN(len(deniedGrammar[name]))], expand)
+	}
+	denied, needless := 0, 0
+	for range *deniedDraws {
+		sql := expand("<top>")
+		for len(sql) > 400 {
+			sql = expand("<top>")
+		}
+		want := judge.Ask(sqlgen.User{Role: "authenticated", Claims: "{}"}, sqlgen.Query{SQL: sql})
+		switch _, err := db.Query("authenticated", "{}", sql); {
+		case want.Code == "42501" && err == nil:
+			t.Errorf("%s is answered, and PostgreSQL says: %s", sql, want.Message)
+		case want.Code == "42501":
+			denied++
+		case want.Code == "" && err != nil:
+			needless++
+		}
+	}
+	if t.Logf("both deny %d queries, and only Fanlight fails %d", denied, needless); denied < *deniedDraws/10 {
+		t.Error("too few queries are denied")
+	}
+}
+
+// PostgreSQL checks a function's body when it computes the call, also where the result does not need that.
+func TestADeniedBodyFailsThoughNothingReadsItsValue(t *testing.T) {
+	var wrong error
+	if outcome(sqltest.Open(t, deniedSchema), "SELECT EXISTS (SELECT max(peek()) FROM t GROUP BY id)") != "42501" {
+		wrong = errors.New("it is answered, and PostgreSQL gives 42501")
+	}
+	testkit.KnownBug(t, "known-27", wrong)
+}
