@@ -107,13 +107,14 @@ func (s *scope) rowsOf(t *catalog.Table, descendants bool) (logical.Rel, []*logi
 	}
 	union := &logical.Union{Vars: s.newScan(t).Vars}
 	s.markSecrets(t, union.Vars)
+	listed := map[*catalog.Table]bool{}
 	for family := []*catalog.Table{t}; len(family) > 0; family = family[1:] {
 		member := family[0]
 		for _, id := range member.Children {
 			child := s.catalog.Table(id)
 			refuseIf(child == nil, "table "+t.Name+", with a partition that is not published,")
-			if descendants && !slices.Contains(family, child) {
-				family = append(family, child)
+			if descendants && !listed[child] {
+				family, listed[child] = append(family, child), true
 			}
 		}
 		if member.Partitioned {

@@ -39,3 +39,6 @@ DROP SCHEMA public CASCADE; CREATE SCHEMA public; CREATE TABLE ledger (id int); 
 ? SELECT * FROM public.ledger
 GRANT USAGE ON SCHEMA public TO PUBLIC
 ? SELECT * FROM ledger
+-- A table that inherits by two paths has its rows once.
+CREATE TABLE assets (cost int); CREATE TABLE vans () INHERITS (assets); CREATE TABLE vehicles () INHERITS (assets); ALTER TABLE vans INHERIT vehicles; INSERT INTO vans VALUES (100)
+? SELECT count(*), sum(cost) FROM assets
