@@ -1,23 +1,35 @@
 package builtin
 
 import (
-	"math"
 	"strconv"
 	"strings"
 	"sync"
 
+	"github.com/fanlight/fanlight/internal/sql/builtin/vectorsum"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
+// vectorMeasures has the names of the distances. <#> negates its measure.
+var vectorMeasures = map[string]int{
+	"<->": vectorsum.Distance, "l2_distance": vectorsum.Distance, "<=>": vectorsum.CosineDistance, "cosine_distance": vectorsum.CosineDistance,
+	"<#>": vectorsum.InnerProduct, "inner_product": vectorsum.InnerProduct,
+}
+
+// AsBuilt has a distance of pgvector add up as the build that gave a sample does. It leaves any other function alone.
+func (f *Func) AsBuilt(sample func(extension string) string) *Func {
+	extension, name, _ := strings.Cut(f.Name, ".")
+	if _, measures := vectorMeasures[name]; extension != "vector" || !measures {
+		return f
+	}
+	built := *f
+	built.Eval = measuring(name, vectorsum.BuildOf(sample(extension)))
+	return &built
+}
+
 func defineVector(r *registry) {
-	for names, measure := range map[string]func(a, b value.Vector) float64{
-		"<-> l2_distance":     func(a, b value.Vector) float64 { return math.Sqrt(squaredDistance(a, b)) },
-		"<#>":                 func(a, b value.Vector) float64 { return -innerProduct(a, b) },
-		"inner_product":       innerProduct,
-		"<=> cosine_distance": cosineDistance,
-	} {
-		r.aliases(names, "(vector, vector) float8", measuring(measure))
+	for name := range vectorMeasures {
+		r.def(name+"(vector, vector) float8", measuring(name, vectorsum.BuildOf("")))
 	}
 	r.total("vector_dims(vector) int4", func(a []value.Value) value.Value { return integer(dimensionsOf(a[0])) })
 	for _, element := range []string{"int4", "float4", "float8", "numeric"} {
@@ -84,7 +96,8 @@ func (last *lastVector) read(v value.Value) value.Vector {
 
 var lastVectors = sync.Pool{New: func() any { return new([2]lastVector) }}
 
-func measuring(measure func(a, b value.Vector) float64) evalFunc {
+func measuring(name string, build *vectorsum.Build) evalFunc {
+	measure := vectorMeasures[name]
 	return func(args []value.Value) (value.Value, error) {
 		last := lastVectors.Get().(*[2]lastVector)
 		defer lastVectors.Put(last)
@@ -92,37 +105,10 @@ func measuring(measure func(a, b value.Vector) float64) evalFunc {
 		if len(a) != len(b) {
 			return value.Null, sqlerr.New(dataException, "different vector dimensions %d and %d", len(a), len(b))
 		}
-		return value.Float8(measure(a, b)), nil
-	}
-}
-
-// innerProduct adds up reals in the order that pgvector leaves to its compiler, which is here that of GCC for x86-64:
-// fused products in eight lanes, then in four, and then one by one. See journal/extension-types.md.
-func innerProduct(a, b value.Vector) float64 {
-	var lanes [8]float32
-	for _, width := range [...]int{8, 4, 2, 1} {
-		for i := 0; i < width && width < len(lanes); i++ {
-			lanes[i] += lanes[i+width]
+		distance, err := build.Measure(measure, a, b)
+		if name == "<#>" {
+			distance = -distance
 		}
-		for ; len(a) >= width && width != 2; a, b = a[width:], b[width:] {
-			for i := range width {
-				lanes[i] = float32(float64(a[i])*float64(b[i]) + float64(lanes[i]))
-			}
-		}
+		return value.Float8(distance), err
 	}
-	return float64(lanes[0])
-}
-
-func squaredDistance(a, b value.Vector) float64 {
-	var scratch [2048]float32
-	apart := append(value.Vector(scratch[:0]), a...)
-	for i := range apart {
-		apart[i] -= b[i]
-	}
-	return innerProduct(apart, apart)
-}
-
-func cosineDistance(a, b value.Vector) float64 {
-	similarity := innerProduct(a, b) / math.Sqrt(innerProduct(a, a)*innerProduct(b, b))
-	return 1 - max(-1, min(similarity, 1))
 }

@@ -43,8 +43,10 @@ type Catalog struct {
 	// It is empty if it is not known. "2.31.12" is a 2.31 with Unicode 12.
 	Glibc string `json:"glibc,omitempty"`
 	// ICU is the version of the root collation of the database's ICU, such as "153.120", if it has one.
-	// That of release 73 ends in ".73".
+	// That of release 73 ends in ".73", and one that fails the setup's sample is "1.0".
 	ICU string `json:"icu,omitempty"`
+	// Samples has digests of what an extension computes, by its name. They tell one build of it from another.
+	Samples map[string]string `json:"samples,omitempty"`
 	// Zones is how the database's time zones differ from the built-in ones. See value.PatchedZones.
 	Zones string `json:"zones,omitempty" doubt:"zones"`
 	// MixedZones names, in lower case, the zones whose rules have changed since the server started. A session

@@ -53,7 +53,7 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 		if stamp.Known, _, err = readKnown(ctx, conn, nil); err != nil {
 			return err
 		}
-		if settings, err = readFields(ctx, conn, settingsSQL); err != nil {
+		if settings, err = describeSettings(ctx, conn); err != nil {
 			return err
 		}
 		read, err = readDescription(ctx, session, scope{all: true})

@@ -27,7 +27,7 @@ func (f *Fence) readSettings(ctx context.Context, reloaded, wordLists bool) (set
 		renew(ctx, f.pool) // An open session takes up a reload too, apart from what holds from its login.
 	}
 	err = WithSpare(ctx, f.pool, func(spare *pgx.Conn) (err error) {
-		if settings, err = readFields(ctx, spare, settingsSQL); err == nil && wordLists {
+		if settings, err = describeSettings(ctx, spare); err == nil && wordLists {
 			err = addEditedSearches(ctx, spare, settings)
 		}
 		if err != nil || !reloaded {

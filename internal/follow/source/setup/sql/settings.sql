@@ -131,6 +131,13 @@ BEGIN
   IF glibc = '2.31' AND lower(chr(42951)) = chr(42951) AND lower(chr(201)) <> chr(201) THEN
     glibc := '2.31.12';
   END IF;
+  -- Nodes take a library that tells no release, or a later one than they know, for the last that they do. So it must act like that.
+  IF (glibc IS NULL OR glibc > '2.43') AND NOT fanlight.libc_is_as_known() THEN
+    glibc := 'none';
+  END IF;
+  IF split_part(icu, '.', 1)::int * 1000 + split_part(icu || '.0', '.', 2)::int > 153136 AND NOT fanlight.icu_is_as_known() THEN
+    icu := '1.0';
+  END IF;
   -- ICU 73 orders quotes unlike 72, under the same version.
   IF icu = '153.120' THEN
     icu := icu || CASE WHEN concat('O', chr(8217), 'B') COLLATE pg_catalog."und-x-icu" < 'O''C' THEN '.73' ELSE '' END;

@@ -1,0 +1,23 @@
+# Vector distances had the digits of one build of pgvector
+
+**Found by** a review of the documents, by models.
+
+**How it showed.** On any build but GCC's for x86-64 with fused products, distances differed in their last digits, and so could the order of near ties.
+
+**Cause.** pgvector lets the compiler reorder its sums. Fanlight had one order.
+
+**Fix.** The reader asks the server for 324 distances, and the catalog holds their digests. Package `vectorsum` finds the order that gives them, among those that compilers use, and adds in it.
+If none does, the sizes concerned get `0A000`. Refusing every other build was the first plan, and would have closed pgvector on ARM.
+
+We built the loops of pgvector 0.8.1 twelve ways, with GCC 12 and Clang 14 for x86-64 and aarch64, the latter under QEMU. Each gave 3,306 pairs of 1 to 1,600 dimensions in three measures.
+No distance differed. Ten builds had every size answered. GCC's, tuned for Zen 3 or Neoverse N1, had sizes above 3 that are no multiple of 64 refused. The whole path ran only on the build for x86-64.
+
+**Cost.** One more round trip for each description of a database that has pgvector.
+
+**Test.** `TestDistancesHaveTheDigitsOfTheDatabasesBuild`, `TestOnlyTheSizesThatABuildAddsInAnUnknownWayAreRefused` and `TestTheCatalogTellsTheBuildOfPGVector`.
+
+**What failed.** The first draft called the functions by name in SQL. The owner of their schema could have swapped it between the check and the call, and so run code as the nodes' role. They are now called by OID.
+The first sample also took two builds for others, until it had four dimensions, and a tail's order had to fit the main loop's sample too.
+
+**Open.** Where the nodes' role may not call the functions, the build is taken to be GCC's for x86-64. PostGIS's distances are not sampled. They depend on the C library and on each fused product of a long
+algorithm, so another build could only be refused, and that would end `ST_Distance` on ARM. No test shows it, since it takes such a server.

@@ -1,0 +1,13 @@
+# A library that tells no release, or a later one, was taken on trust
+
+**Found by** a review of the documents, by models.
+
+**How it could show.** A server with only `C.UTF-8` tells no release, so musl was taken for glibc, and `\s` or `\w` could match other characters than there. No wrong answer was seen.
+
+**Fix.** For such a library, and for a glibc or an ICU later than nodes know, the setup's `samples.sql` tries the classes of 15 characters and the order of 15 texts.
+One that differs is described as another library, or as an ancient ICU. Nodes already refuse what is in doubt for those. Known releases are not asked, so it costs them nothing.
+
+**Test.** `TestSamplesTellLibrariesApart` and `TestACLibraryWithoutAReleaseMustActLikeGlibc`. No server with musl or a later library was at hand.
+
+**Open.** A sample finds another library, or a wholesale change. It would not find a later release that moves a few characters, as ICU 73 did with quotes.
+To compare them all would sort 150,000 texts at each migration. To refuse every later release would end `ORDER BY` on accented text with each upgrade of the system.
