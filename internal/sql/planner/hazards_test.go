@@ -32,6 +32,8 @@ INSERT INTO blocks VALUES (2, '1');
 INSERT INTO orgs VALUES (1), (2);
 INSERT INTO kinds SELECT generate_series(1, 8);
 CREATE FUNCTION me() RETURNS text LANGUAGE sql STABLE AS $$ SELECT auth.jwt() ->> 'sub' $$;
+CREATE FUNCTION number(t text) RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN IF t !~ '^[0-9]+$' THEN RAISE 'bad %', t; END IF; RETURN t; END $$;
+CREATE FUNCTION numbers(t text) RETURNS SETOF int LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN NEXT number(t); RETURN NEXT 0; END $$;
 CREATE FUNCTION is_member(o int) RETURNS bool LANGUAGE sql STABLE SECURITY DEFINER AS 'SELECT EXISTS (SELECT FROM members WHERE org = o AND who = me())';
 CREATE FUNCTION my_orgs() RETURNS SETOF int LANGUAGE sql STABLE SECURITY DEFINER AS 'SELECT org FROM members WHERE who = me()';
 CREATE FUNCTION is_admin() RETURNS bool LANGUAGE sql STABLE SECURITY DEFINER AS 'SELECT EXISTS (SELECT FROM admins WHERE who = me())'`
@@ -72,6 +74,13 @@ var (
 		"SELECT d.id, k.id FROM ROWS LEFT JOIN kinds k ON k.id = d.val::int WHERE MINE",
 		"SELECT d.id, l.id FROM ROWS LEFT JOIN lines l ON l.doc = d.id AND l.val::int > 1 WHERE MINE",
 		"SELECT d.id, l.n FROM ROWS LEFT JOIN (SELECT 6 / id n FROM kinds ORDER BY 1 LIMIT 7) l ON l.n = d.id WHERE MINE AND l.n IS NOT NULL",
+		"SELECT d.id, n FROM ROWS, jsonb_to_record(jsonb_build_object('n', d.val)) r (n int) WHERE MINE",
+		"SELECT d.id, n FROM ROWS, abs(d.val::int) n WHERE MINE",
+		"SELECT d.id, n FROM ROWS LEFT JOIN abs(d.val::int) n ON true WHERE MINE",
+		"SELECT d.id, n FROM ROWS, LATERAL (SELECT d.val::int n) l WHERE MINE",
+		"SELECT d.id, n FROM ROWS, LATERAL (VALUES (d.val::int), (0)) l (n) WHERE MINE",
+		"SELECT d.id, n FROM ROWS, number(d.val) n WHERE MINE",
+		"SELECT d.id, n FROM ROWS, numbers(d.val) n WHERE MINE",
 		"SELECT d.id, g FROM ROWS, generate_series(1, d.val::int) g WHERE MINE",
 		"SELECT d.id, g FROM ROWS LEFT JOIN generate_series(2, d.val::int) g ON true WHERE MINE",
 		"SELECT d.id, k.id FROM kinds k, ROWS, generate_series(1, d.val::int) g WHERE MINE AND k.id = g",
@@ -170,6 +179,8 @@ func TestAViewsJoinKeyOrFunctionFailsOnNoHiddenRow(t *testing.T) {
 	for i, body := range []string{
 		"SELECT d.id, k.id x FROM docs d LEFT JOIN blocks b ON b.org = d.org AND b.who = me() LEFT JOIN kinds k ON k.id = d.val::int WHERE b.org IS NULL",
 		"SELECT d.id, x FROM docs d CROSS JOIN admins a, generate_series(1, d.val::int) x WHERE a.who = me()",
+		"SELECT id, x FROM docs, jsonb_to_record(jsonb_build_object('x', val)) r (x int) WHERE is_member(org)",
+		"SELECT id, x FROM docs, number(val) x WHERE is_member(org)",
 	} {
 		db.Exec(fmt.Sprintf("CREATE VIEW v%[1]d WITH (security_barrier) AS %s; GRANT SELECT ON v%[1]d TO authenticated", i, body))
 		if err := eachPlanAnswers(t, db, user, fmt.Sprintf("SELECT id FROM v%d WHERE x > 1 AND id = 7", i), sqltest.Answer{}); err != nil {

@@ -62,7 +62,7 @@ func (l *Lowerer) graph(r *logical.Select, where []expr) *graph {
 		rest = g.findClasses(rest)
 	}
 	overtakes := len(r.Items) > 1
-	for _, e := range rest {
+	for _, e := range checksLast(rest, g.own) {
 		sum := l.summarize(e)
 		switch {
 		case sum.Volatile || logical.IsLate(e):

@@ -28,6 +28,29 @@ func (g *graph) mayQuoteWithheld(e expr, sum logical.Summary) bool {
 	return len(withheld) > 0 && (isHazardous(e, g.own) || logical.FailsOn(e, withheld) && !slices.ContainsFunc(g.members, isKey))
 }
 
+// isLateralCall matches the check that stands for a function in FROM that gives one row, if that can fail on a withheld value.
+func isLateralCall(e expr, row logical.Set) bool { return !logical.ChoosesRows(e) && isHazardous(e, row) }
+
+// checksLast moves those behind the other conditions, which PostgreSQL tests before it calls the function.
+// One that may test the user's rights stays ahead of the hazards that follow it.
+func checksLast(conditions []expr, row logical.Set) (ordered []expr) {
+	var guards, checks []expr
+	for _, e := range conditions {
+		switch {
+		case !isLateralCall(e, row):
+			if len(guards) > 0 && isHazardous(e, row) {
+				ordered, guards = append(ordered, guards...), nil
+			}
+			ordered = append(ordered, e)
+		case logical.Summarize(e).Explicit:
+			guards = append(guards, e)
+		default:
+			checks = append(checks, e)
+		}
+	}
+	return slices.Concat(ordered, guards, checks)
+}
+
 var forNow = &builtin.Func{Name: "for now", Infallible: true, Eval: func(args []value.Value) (value.Value, error) { return args[0], nil }}
 
 // meanwhile stands in a postponed condition's place. It gives the same probes, and unless

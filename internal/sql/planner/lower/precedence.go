@@ -195,11 +195,12 @@ func (p *precedence) join(r *logical.Select, outer, inner []expr, around func(pa
 			}
 		})
 	}
-	for i, e := range r.Where {
+	where := checksLast(r.Where, own)
+	for i, e := range where {
 		reads := logical.Summarize(e).Reads
 		before := func() []expr {
 			read, _ := partition(r.Items, func(item logical.Item) bool { return reads.Meets(logical.SetOf(item.Rel.Exposed())) })
-			return p.passedBy(&logical.Select{Items: read, Where: r.Where[:i]})
+			return p.passedBy(&logical.Select{Items: read, Where: where[:i]})
 		}
 		around(e, func() {
 			if reads.Meets(own) {

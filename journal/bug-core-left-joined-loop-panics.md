@@ -1,6 +1,6 @@
 # A looping set function under `LEFT JOIN LATERAL` gave `XX000`
 
-**Found by** a tester (a model) of the planner's fixes, as a lead.
+**Found by** a tester (a model) of the planner's fixes, as a lead. A tester of the core showed it, and also where a check of the loop was computed ahead for a constant NULL.
 
 **How it showed.** `LEFT JOIN LATERAL (SELECT * FROM f(id) x ORDER BY x LIMIT 2)` failed for an outer row for which the function gave none.
 
