@@ -29,7 +29,9 @@ func (g *graph) mayQuoteWithheld(e expr, sum logical.Summary) bool {
 }
 
 // isLateralCall matches the check that stands for a function in FROM that gives one row, if that can fail on a withheld value.
-func isLateralCall(e expr, row logical.Set) bool { return !logical.ChoosesRows(e) && isHazardous(e, row) }
+func isLateralCall(e expr, row logical.Set) bool {
+	return !logical.ChoosesRows(e) && isHazardous(e, row)
+}
 
 // checksLast moves those behind the other conditions, which PostgreSQL tests before it calls the function.
 // One that may test the user's rights stays ahead of the hazards that follow it.
