@@ -100,23 +100,24 @@ func (r *rig) truth() *catalog.Catalog {
 	return cat
 }
 
-// surveyed holds for every server of these tests, since they read the same zone files.
-var surveyed struct {
+// surveyed holds for all servers of one build, since they read the same zone files.
+var surveyed = struct {
 	sync.Mutex
-	zones *string
-}
+	zones map[string]string
+}{zones: map[string]string{}}
 
 func surveyOnce(ctx context.Context, conn *pgx.Conn) (string, error) {
 	surveyed.Lock()
 	defer surveyed.Unlock()
-	if surveyed.zones == nil {
+	build := conn.PgConn().ParameterStatus("server_version")
+	if _, known := surveyed.zones[build]; !known {
 		patches, err := zones.Survey(ctx, conn)
 		if err != nil {
 			return "", err
 		}
-		surveyed.zones = &patches
+		surveyed.zones[build] = patches
 	}
-	return *surveyed.zones, nil
+	return surveyed.zones[build], nil
 }
 
 // start replaces the fence with one that knows only a stored catalog.
