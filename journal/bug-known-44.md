@@ -34,4 +34,9 @@ Dropping the ceilings would have let one use take all that is free, and windows 
 
 **Cost.** A node whose heap is full refuses with `53000`, where it collected without a break or died. Such a node collects at least every 5 s. The tables give nothing back to clients. The run at 4 GiB was not repeated.
 
+**The mixed load,** written anew, ran for 954 s on PostgreSQL 18, before the half of the margin was added. The node had `ulimit -d` of 1 GiB and three shared cores. Five tables began with 2.9 GiB of text and ended with 3.6.
+Its 38 steps were loads, backfills, purges, defaults, changes of type, truncations, clashes, four kills and 30 queries at once. The peak was 646 MiB, and the account's 467. All 395 answers equalled PostgreSQL's.
+During steps, 191 queries were told that the node was behind, two that it had no memory, and four lost their connection. Another 15 got `54000`. When the six kinds of query were tried alone, only a sort by an
+expression over wide rows without a key got that.
+
 **Test.** `TestAUseMayHoldWhatTheOthersLeave`, `TestMemoryThatNobodyToldOfCountsUntilItIsFreed`, `TestWhatTheRestOfTheNodeHoldsRefusesLargeUsersAndNoSmallOne`, `TestWhatTheRestOfTheNodeHoldsLeavesLessForOutput`.
