@@ -6,6 +6,6 @@
 
 **Fix.** Those updates [no longer rewrite](bug-refix-bulk-update-rewrites-table.md). A rewrite counts for half of the history's bound, and a gone table's rows go as soon as its readers have.
 
-**Cost.** Two rewrites within `--history` shorten it.
+**Cost.** Two rewrites within `--history` shorten it, so [a needless one is avoided](bug-core-history-cut-at-small-load.md).
 
 **Test.** `TestRewritesInARowLeaveFewCopiesOnDisk`.

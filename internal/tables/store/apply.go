@@ -32,9 +32,8 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 	commit := entry.Commit{Position: e.Position, CommitMicros: e.CommitMicros, Catalog: tx.schema.catalog}
 	commit.UnlistedBytes = tx.supersededBytes + int(tx.arrivedBytes) // So far, those are of slices.
 	if len(tx.rewriting.made) > 0 {
-		// The history keeps the old tables on the disk, and must not hold many.
-		s.history.bytes += s.history.maxBytes / 2
-		commit.UnlistedBytes += int(s.history.maxBytes / 2)
+		s.history.bytes += s.history.weightOfRewrite()
+		commit.UnlistedBytes += int(s.history.weightOfRewrite())
 	}
 	tx.endRewriting(tx.schema)
 	commit.Changes = tx.roomForChanges()

@@ -84,7 +84,7 @@ func (s *Store) overflowing(e *entry.Entry) (tables []catalog.TableID) {
 	mostBytes := max(s.commitBytes, s.history.maxBytes)
 	for _, id := range ids {
 		isMostOfIt := views[id] == nil || bytes[id] >= views[id].rowBytes.Load()
-		if total > mostBytes || isMostOfIt && bytes[id] > s.commitBytes {
+		if total > mostBytes || isMostOfIt && bytes[id] > s.commitBytes && !s.history.prefersMemory(total) {
 			tables, total = append(tables, id), total-bytes[id]
 		}
 	}

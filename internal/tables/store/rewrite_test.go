@@ -347,10 +347,24 @@ func TestOnlyALargePartOfATableOrAShortageHasItRewritten(t *testing.T) {
 	}
 }
 
-func TestRewritesInARowLeaveFewCopiesOnDisk(t *testing.T) {
+func TestLargeCommitsThatFitInMemoryLeaveTheHistoryWhole(t *testing.T) {
 	const rows = 300
 	_, saved := coldJobs(t, rows, 1)
 	s := load(t, saved, Options{MaxBytes: 1, MaxPastBytes: 16 << 20, Retain: time.Hour})
+	commit(t, s)
+	first := s.Head()
+	for range 10 {
+		commitHuge(t, s, backfill(rows)...)
+	}
+	if s.Oldest() > first {
+		t.Errorf("the history begins at %s, and not at %s", s.Oldest(), first)
+	}
+}
+
+func TestRewritesInARowLeaveFewCopiesOnDisk(t *testing.T) {
+	const rows = 300
+	_, saved := coldJobs(t, rows, 1)
+	s := load(t, saved, Options{MaxBytes: 1, MaxPastBytes: 256 << 10, Retain: time.Hour})
 	var numbers []tableNumber
 	for range 10 {
 		commitHuge(t, s, backfill(rows)...)

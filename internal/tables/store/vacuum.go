@@ -79,10 +79,14 @@ func (h *history) at(position lsn.Position) mark {
 	return h.last(func(m mark) bool { return m.position <= position })
 }
 
-// retained is the commit that was current when the retained time began, or a later one if the rows that
-// were replaced since then take too much memory.
+// firstInTime is the commit that was current when the retained time began.
+func (h *history) firstInTime() mark {
+	return h.last(func(m mark) bool { return h.elapsed-m.elapsed >= h.retainMicros })
+}
+
+// retained is firstInTime, or a later commit if the rows that were replaced since then take too much memory.
 func (h *history) retained() lsn.Position {
-	first := h.last(func(m mark) bool { return h.elapsed-m.elapsed >= h.retainMicros })
+	first := h.firstInTime()
 	if h.bytes-first.bytes > h.maxBytes {
 		first = h.last(func(m mark) bool { return h.bytes-m.bytes > h.maxBytes })
 		h.floor, h.warnings.Interval = first.position, time.Minute
@@ -143,6 +147,15 @@ func (h *history) record(e *entry.Entry, nowMicros int64, ops int, bytes int64) 
 // some history, unless a few such commits would not fit.
 func (h *history) weightOfArrival(bytes int64) int64 {
 	return min(arrivalWeight*bytes, max(h.maxBytes/2, arrivalWeight/2*bytes), h.maxBytes)
+}
+
+// weightOfRewrite is what one counts for. The history keeps the old tables on the disk, and must not hold many.
+func (h *history) weightOfRewrite() int64 { return h.maxBytes / 2 }
+
+// prefersMemory reports whether a rewrite would leave the history little room, where a commit of so many bytes would not.
+func (h *history) prefersMemory(bytes int64) bool {
+	room := threeQuarters(h.maxBytes) - (h.bytes - h.firstInTime().bytes)
+	return h.weightOfRewrite() > room && arrivalWeight*bytes <= room
 }
 
 // round gives the number of ops that a round of vacuum is to answer for, or 0 if none is due.
