@@ -23,7 +23,7 @@ the domains of `information_schema`, a renamed system view, and text search obje
 ## What was not built
 
 - **A whole description for every migration.** It would hold all commits for as long as that takes, and leave unread every policy that names a locked table. So kinds with a rule still narrow the scope, and the generated test compares the outcome with a whole description.
-- **Stopping under `invariants` when the periodic comparison finds a difference.** An edit to the server's word lists is such a difference, and no fault.
+- **Stopping under `invariants` when the periodic comparison finds a difference.** It only logs and counts one.
 - **A proof that a probe covers all rows of its catalog.** A tick cannot afford to read them all. The next look or comparison finds the rest.
 
 ## The generated test

@@ -56,7 +56,11 @@ func (f *Fence) judgeAudit(found *finding, after *catalog.Catalog) *catalog.Doub
 	if !found.contradicted {
 		return nil
 	}
-	missed := catalog.Differences(withoutMarks(found.before), withoutMarks(after))
+	// Temporary objects and the server's files change these with no alarm. The look doubts their differences by name.
+	was, is := withoutMarks(found.before), withoutMarks(after)
+	is.Settings, is.RoleSettings, is.AskedSettings = was.Settings, was.RoleSettings, was.AskedSettings
+	is.StyledTypes, is.EditedSearches = was.StyledTypes, was.EditedSearches
+	missed := catalog.Differences(was, is)
 	if missed == nil {
 		return nil
 	}

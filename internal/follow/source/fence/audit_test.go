@@ -54,3 +54,18 @@ func TestAnAuditDoesNotKeepItsSnapshotBehindALock(t *testing.T) {
 		t.Errorf("the audit ended with %v", err)
 	}
 }
+
+func TestAnAuditAfterEverydayChangesDisturbsNoBystander(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.exec("CREATE SEQUENCE numbers; CREATE TEXT SEARCH CONFIGURATION mine (COPY = simple); CREATE VIEW odd AS SELECT currval('numbers'), to_tsvector('mine', '')")
+	for _, sql := range []string{
+		"CREATE TEMP TABLE report (during tstzrange)", "ALTER SEQUENCE numbers SET SCHEMA early", "ALTER TEXT SEARCH CONFIGURATION mine RENAME TO ours", "DISCARD TEMP",
+	} {
+		r.findings()
+		r.exec(sql)
+		r.findings()
+		r.audit()
+		r.wantDoubted(false, "SELECT id FROM teams")
+	}
+}

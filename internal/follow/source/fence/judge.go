@@ -118,7 +118,7 @@ func (f *finding) scope() scope {
 	details, detailNames := f.changed(kindDetail)
 	changed := slices.Concat(relationNames, c[kindName], c[kindCast], c[kindRoleName], f.affected)
 	for _, name := range c[kindOther] {
-		if _, stays := f.versions[kindOther+" "+name]; !stays { // A sequence may have been renamed.
+		if _, was := f.stamp.Versions[kindOther+" "+name]; was { // It may have been renamed or moved, and be printed in a constant.
 			changed = append(changed, name)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 const (
 	kindRelation    = "relation"    // a table or a view
 	kindDetail      = "detail"      // of a table, such as an index
-	kindOther       = "other"       // an index or a sequence that has no readable namesake, by its own name
+	kindOther       = "other"       // an index or a sequence that has no readable namesake, or a search configuration or dictionary that is refused
 	kindName        = "name"        // a function, type, operator, collation or schema
 	kindCast        = "cast"        // by a type's name
 	kindOrder       = "order"       // by a type's name

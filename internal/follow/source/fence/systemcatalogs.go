@@ -27,9 +27,10 @@ const (
 )
 
 var (
-	everyRow   = []string{"oid > 0"}
-	addedRows  = []reading{{where: "oid >= 16384"}}
-	byRelation = probe{byRelation: true}
+	everyRow      = []string{"oid > 0"}
+	addedRows     = []reading{{where: "oid >= 16384"}}
+	addedSearches = []string{"oid >= 16384"}
+	byRelation    = probe{byRelation: true}
 )
 
 // systemCatalogs has every catalog of PostgreSQL.
@@ -180,8 +181,8 @@ var systemCatalogs = []*systemCatalog{
 
 	// Text search. Nodes refuse all but two configurations and one dictionary.
 	{
-		name: "pg_ts_config", spared: []string{"NOT " + searchConfigurations}, claims: []claim{{"", kindName, "cfgname"}},
-		probe: probe{counted: []reading{{where: searchConfigurations}}, index: "pg_ts_config_cfgname_index"},
+		name: "pg_ts_config", claims: []claim{{searchConfigurations, kindName, "cfgname"}, {"", kindOther, "cfgname"}},
+		probe: probe{counted: []reading{{where: searchConfigurations}}, index: "pg_ts_config_cfgname_index", read: addedSearches},
 	},
 	{
 		name: "pg_ts_config_map", key: "(mapcfg::int8 << 16) + (maptokentype << 8) + mapseqno", joins: []string{"pg_ts_config c ON c.oid = mapcfg"},
@@ -192,10 +193,10 @@ var systemCatalogs = []*systemCatalog{
 		},
 	},
 	{
-		name: "pg_ts_dict", spared: []string{"NOT " + searchDictionaries},
-		claims: []claim{{"dictname = 'english_stem'", kindName, "'english'"}, {"", kindName, "dictname"}},
+		name:   "pg_ts_dict",
+		claims: []claim{{"dictname = 'english_stem'", kindName, "'english'"}, {searchDictionaries, kindName, "dictname"}, {"", kindOther, "dictname"}},
 		also:   []string{`SELECT 'name', 'english', 0, oid::int8, xmin FROM pg_ts_dict WHERE dictname = 'simple'`},
-		probe:  probe{counted: []reading{{where: searchDictionaries}}, index: "pg_ts_dict_dictname_index"},
+		probe:  probe{counted: []reading{{where: searchDictionaries}}, index: "pg_ts_dict_dictname_index", read: addedSearches},
 	},
 	{name: "pg_ts_template", claims: []claim{{"", kindExtension, nameless}}, probe: probe{read: everyRow}, lasting: onlyByOID},
 	{name: "pg_ts_parser", writtenWith: "pg_ts_config"}, // It can only get another name.
