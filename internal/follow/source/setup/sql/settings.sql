@@ -135,7 +135,7 @@ BEGIN
   IF (glibc IS NULL OR glibc > '2.43') AND NOT fanlight.libc_is_as_known() THEN
     glibc := 'none';
   END IF;
-  IF split_part(icu, '.', 1)::int * 1000 + split_part(icu || '.0', '.', 2)::int > 153136 AND NOT fanlight.icu_is_as_known() THEN
+  IF int4in(textout(split_part(icu, '.', 1))) * 1000 + int4in(textout(split_part(icu || '.0', '.', 2))) > 153136 AND NOT fanlight.icu_is_as_known() THEN
     icu := '1.0';
   END IF;
   -- ICU 73 orders quotes unlike 72, under the same version.
