@@ -10,4 +10,6 @@
 
 **Cost.** Views and indexes have no stored ID, so their oids are hashes of their names. The cast counts as volatile.
 
+**Wrong turns.** At first `oid::regclass::text` still compared by the oid, which a tester of the fixes saw.
+
 **Test.** `regclass.sql` in `pgwire`'s `TestScripts`, with answers recorded from PostgreSQL 18.

@@ -10,4 +10,6 @@
 
 **Cost.** Where each refresh changes a claim, a query that changes within its round trip has no previous rows.
 
+**Wrong turns.** At first nothing told the hooks when the rows were owned again, which a tester of the fixes saw.
+
 **Test.** "keepPrevious keeps no rows of the token before…" in `clients/js/test/react.test.tsx`. Its neighbours now use real JWTs, since the claims decide.

@@ -8,6 +8,8 @@
 
 **Fix.** For a name it binds the query's canonical form. The list's shape would not do, since that ignores how parameters are numbered.
 
-**Cost.** Cursors of named queries from b3c56ee2 get `mismatch` once.
+**Cost.** A node of b3c56ee2 gives the new cursors `mismatch`.
+
+**Wrong turns.** At first that release's cursors were not taken either, so its workers would have missed transactions. They are now renewed.
 
 **Test.** `TestACursorOfANamedQueryOutlivesItsSpelling` and `TestANamedQueryStaysTheSameHoweverItIsSpelled`.

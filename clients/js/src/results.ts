@@ -167,6 +167,7 @@ export class Results implements Registry {
     if (record.kind === "progress" && this.owner !== this.accepted) {
       this.owner = this.accepted;
       for (const { held } of this.all) if (held) held.origin.claims = this.owner;
+      this.onOutdated?.();
     }
     this.keeper?.advanced(record);
     // Under other claims a patch stays only while no result is replaced. Nobody may have looked at it in between.

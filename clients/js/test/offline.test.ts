@@ -409,6 +409,28 @@ test("a client that gives up erases rows whose user was not saved", async (t) =>
   assert.ok(!has("boiler"));
 });
 
+test("rows that have not changed outlast a save that was cut short", async (t) => {
+  const { launch, connect, pass, tab } = await device(t);
+  const store = tab();
+  const { client } = await launch(ann, store);
+  const node = await connect();
+  node.step();
+  await pass(1100);
+  store.setItem = (key, value) => key.includes("/rows/") || tab().setItem(key, value);
+  node.step();
+  client.close();
+  await pass(10);
+  assert.equal(shown((await launch()).list), "stale boiler");
+});
+
+test("a store that throws at once gives unsaved, and nothing else", async (t) => {
+  const { launch, connect, pass, tab } = await device(t);
+  const { events } = await launch(ann, { ...tab(), setItem: () => assert.fail("full") });
+  (await connect()).step();
+  await pass(100);
+  assert.equal(events.filter(({ kind }) => kind === "unsaved").length, 1);
+});
+
 test("closed queries give way to open ones that meet a limit", async (t) => {
   const { launch, connect, pass } = await device(t);
   const { client } = await launch();

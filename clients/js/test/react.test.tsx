@@ -423,6 +423,17 @@ test("a list that was scrolled far opens offline", async (t) => {
   assert.deepEqual([later.pages.result.state, later.pages.result.rows], ["stale", [{ id: 1n, title: "a" }]]);
 });
 
+test("keepPrevious works again once a refresh with another claim has spared the rows", async (t) => {
+  const { world, client, page, show, node } = await keptList(t);
+  client.setToken(tokenOf("ann", { aal: 2 }));
+  await world.pass(100);
+  node.acceptToken();
+  node.step();
+  await world.pass(100);
+  show("done");
+  assert.equal(page.textContent, "loading[ann's]");
+});
+
 test("keepPrevious keeps rows through several changes of the query, also after a refresh", async (t) => {
   const { world, client, page, show, node } = await keptList(t);
   client.setToken(tokenOf("ann", { iat: 2 }));

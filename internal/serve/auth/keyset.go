@@ -279,19 +279,17 @@ func (s *keySet) recheck(ctx context.Context, token *jwt.Token, arrived time.Tim
 	if a, _ := s.beginIfDue(ctx); a != nil && a.wait(ctx) != nil {
 		return false
 	}
-	return !s.fetchedAt().Before(arrived) || s.postdates(token, true)
+	return !s.fetchedAt().Before(arrived) || s.postdates(token)
 }
 
-// postdates reports whether the keys were fetched after a token was issued, or gives undated if that does not say when.
+// postdates reports whether the keys were fetched after a token was issued, as far as that says.
 // The bearers of a withdrawn key's tokens must hear that they need new ones, without a fetch for each.
-func (s *keySet) postdates(token *jwt.Token, undated bool) bool {
+func (s *keySet) postdates(token *jwt.Token) bool {
 	if s.failing.Load() || s.youngerThan(jwksMaxAge) == nil {
 		return false
 	}
-	if issued, _ := token.Claims.GetIssuedAt(); issued != nil {
-		return issued.Add(time.Second).Before(s.fetchedAt()) // The claim is in whole seconds.
-	}
-	return undated
+	issued, _ := token.Claims.GetIssuedAt()
+	return issued == nil || issued.Add(time.Second).Before(s.fetchedAt()) // The claim is in whole seconds.
 }
 
 func (s *keySet) fetchedAt() time.Time {
@@ -307,7 +305,7 @@ func (s *keySet) lookUp(ctx context.Context, token *jwt.Token) error {
 	id := fmt.Sprint(token.Header[jwkset.HeaderKID])
 	if a, own := s.beginIfDue(ctx); a != nil {
 		sought := s.seek(id, own)
-		if err := a.wait(turn); s.knows(token) || err == nil && s.postdates(token, sought) {
+		if err := a.wait(turn); s.knows(token) || err == nil && sought && s.postdates(token) {
 			return nil
 		} else if own || errors.Is(err, errStillFetching) {
 			return err

@@ -112,10 +112,10 @@ func TestEachBearerOfAWithdrawnKeyHearsSoAtOnce(t *testing.T) {
 	}
 	for range 3 {
 		p.expect("old", "refused")
-		p.expectOf("older", issued("older", time.Now().Add(-time.Minute)), "refused")
+		p.expectOf("old", issued("old", time.Now().Add(-time.Minute)), "refused")
 	}
 	p.expect("next", "later")
-	p.expectOf("next", issued("next", time.Now()), "later")
+	p.expectOf("next", issued("next", time.Now().Add(-5*time.Minute)), "later")
 	if fetches := p.fetches.Load(); fetches != 2 {
 		t.Errorf("it took %d fetches", fetches)
 	}

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -73,16 +74,18 @@ func TestACursorOfANamedQueryOutlivesItsSpelling(t *testing.T) {
 			}
 		})
 	}
-	p, session := signIn(t, listing("Q", "q"), gt.Token(t, "ann"))
-	p.subscribe(1, "@jobs")
-	session.Answer(100, "a")
-	cursor := p.expect(protocol.RecordStep).Items[0].Cursor
-	for node, want := range map[*gt.Node]delivery.Reason{listing(" q ", "q"): "", listing("R", "r"): delivery.ReasonMismatch} {
-		p := dial(t, node, nil)
-		p.send(protocol.Request{Kind: protocol.RequestHello, Token: gt.Token(t, "ann"), History: gt.History, Position: 100, Resumes: 1})
-		p.send(protocol.Request{Kind: protocol.RequestResume, ID: 1, SQL: "@jobs", Cursor: cursor})
-		if got := node.Session().Options.Resume.Reset; got != want {
-			t.Errorf("got the reason %q, want %q", got, want)
+	for _, signed := range []string{"q", ""} { // Before 0.3.0, a node signed the spelling.
+		p, session := signIn(t, listing("Q", signed), gt.Token(t, "ann"))
+		p.subscribe(1, "@jobs")
+		session.Answer(100, "a")
+		cursor := p.expect(protocol.RecordStep).Items[0].Cursor
+		for node, want := range map[*gt.Node]delivery.Reason{listing(cmp.Or(signed, "Q"), "q"): "", listing("R", "r"): delivery.ReasonMismatch} {
+			p := dial(t, node, nil)
+			p.send(protocol.Request{Kind: protocol.RequestHello, Token: gt.Token(t, "ann"), History: gt.History, Position: 100, Resumes: 1})
+			p.send(protocol.Request{Kind: protocol.RequestResume, ID: 1, SQL: "@jobs", Cursor: cursor})
+			if got := node.Session().Options.Resume.Reset; got != want {
+				t.Errorf("signed as %q: got the reason %q, want %q", signed, got, want)
+			}
 		}
 	}
 }

@@ -127,19 +127,25 @@ func (s *subscriptions) sign(id uint32, step *delivery.Step, held heldCursor) st
 	return held.String()
 }
 
-// checkCursor checks the cursor of a resume request that has been added. One that holds only under
-// the alternate secret is renewed, so that it outlives that secret. The new one vouches for no more.
+// checkCursor checks the cursor of a resume request that has been added. One that holds only under the alternate
+// secret, or for a named query's present spelling, is renewed to outlive that. The new one vouches for no more.
 func (c *connection) checkCursor(request *protocol.Request, history lsn.History, from lsn.Position) (reason delivery.Reason, newToken bool) {
-	s, alternate, held := &c.subscriptions, c.gateway.config.AlternateCursorSecret, splitCursor(request.Cursor)
+	s, held := &c.subscriptions, splitCursor(request.Cursor)
 	cursor := []byte(held.signed)
 	i, _ := s.find(request.ID)
 	g := &grounds{s.bearer, s.live[i].query, history}
-	if reason, newToken = g.check(s.secret, cursor, from); reason == "" || alternate == "" {
+	if reason, newToken = g.check(s.secret, cursor, from); reason == "" {
 		return reason, newToken
 	}
-	if reason, newToken = g.check(alternate, cursor, from); reason == "" {
-		held.signed = string(g.signAgain(s.secret, cursor))
-		c.reply(protocol.AppendCursor(newBatch(), request.ID, held.String()))
+	spelled, _ := queryDigest(request.SQL, request.Params)
+	for _, secret := range []string{s.secret, cmp.Or(c.gateway.config.AlternateCursorSecret, s.secret)} {
+		for _, query := range []digest{g.query, spelled} {
+			if reason, newToken = (&grounds{s.bearer, query, history}).check(secret, cursor, from); reason == "" {
+				held.signed = string(g.signAgain(s.secret, cursor))
+				c.reply(protocol.AppendCursor(newBatch(), request.ID, held.String()))
+				return reason, newToken
+			}
+		}
 	}
 	return reason, newToken
 }

@@ -1,4 +1,4 @@
-import type { Place } from "../records.js";
+import { nowhere, type Place } from "../records.js";
 import type { Results } from "../results.js";
 import type { LiveQuery } from "../subscription.js";
 import { clearTimer, setTimer, type Timer } from "../time.js";
@@ -37,6 +37,8 @@ export class Saver {
   /** What this tab last wrote: its claims, and each result's cursor and rows by identity. */
   #saved: unknown[] = [];
   #place: Place | undefined;
+  /** Where it first wrote those rows. */
+  #since = nowhere;
   #placeAt = -Infinity;
   #heardAt = -Infinity;
 
@@ -100,9 +102,10 @@ export class Saver {
     if (!changed && (last ? place.position === this.#place?.position : started - this.#placeAt < placeEveryMs)) return;
     // Another tab may have saved later rows since this one last heard a node.
     const mayReplace = started - this.#heardAt <= saveEveryMs;
+    if (changed) this.#since = place;
     const written =
       changed || (last && mayReplace)
-        ? this.shelf.save({ claims, place, results: distinct.map(resultOf) }, mayReplace || (last && due))
+        ? this.shelf.save({ claims, place, results: distinct.map(resultOf) }, this.#since, mayReplace || (last && due))
         : this.shelf.advance(claims, place).then((stands) => {
             if (stands || !mayReplace) return;
             this.forget();

@@ -38,9 +38,11 @@ const maxOwners = 4;
 /** The last work that each store was given. A sign-out must come after the saves before it, and before the next load. */
 const queues = new WeakMap<Store, Promise<unknown>>();
 
+type PrintedPlace = [history: string, position: string, commitMicros: number];
+
 const checksum = (text: string) => crc32(new TextEncoder().encode(text));
 const printPlace = (place: Place) => [`${place.history}`, `${place.position}`, place.commitMicros];
-const parsePlace = ([history, position, commitMicros]: [string, string, number]): Place => ({
+const parsePlace = ([history, position, commitMicros]: PrintedPlace): Place => ({
   history: BigInt(history),
   position: BigInt(position),
   commitMicros,
@@ -54,6 +56,7 @@ const isAsLate = (claims: Claims, place: Place, other: Place) =>
  *
  * - `rows/OWNER` is a whole snapshot behind its checksum. It is one entry, so no crash or other tab can leave two positions.
  * - `place/OWNER` says when and by which user that was last saved, and a later place at which the snapshot with that checksum still held.
+ *   Any snapshot from before its `since` is outdated.
  * - `era` changes when all is erased. Snapshots of another era do not count, and a shelf of another writes no more.
  *   It is never empty, so a store that the browser has wiped is of no shelf's era. It begins with its sign-out's time, or 0.
  */
@@ -98,7 +101,7 @@ export class Shelf {
       this.#checksum = Number.parseInt(entry, 10);
       this.#used.add(owner);
       const place = parsePlace(later?.checksum === this.#checksum ? later.place : saved.place);
-      if (later && !isAsLate(claims, place, parsePlace(later.place))) return undefined; // A later save was cut short.
+      if (later?.since && !isAsLate(claims, place, parsePlace(later.since))) return undefined; // A later save was cut short.
       return {
         claims,
         place,
@@ -109,9 +112,9 @@ export class Shelf {
 
   /**
    * It reads the snapshot before it returns. If that cannot be saved the earlier one goes, since it may hold revoked rows.
-   * Unless it is `news`, it first looks at what other tabs have done.
+   * Its rows have been the same `since` a place. Unless it is `news`, it first looks at what other tabs have done.
    */
-  async save({ claims, place, results }: Snapshot, news: boolean): Promise<void> {
+  async save({ claims, place, results }: Snapshot, since: Place, news: boolean): Promise<void> {
     const owner = ownerOf(claims);
     if (!owner) return;
     this.#used.add(owner);
@@ -123,8 +126,8 @@ export class Shelf {
       const text = `{"era":${JSON.stringify(this.#era)},${fields}}`;
       this.#checksum = checksum(text);
       await Promise.all([
-        this.#setPlace(claims, place),
-        this.store.setItem(`${this.#prefix}rows/${owner}`, `${this.#checksum} ${text}`),
+        this.#setPlace(claims, place, since),
+        this.#set(`rows/${owner}`, `${this.#checksum} ${text}`),
       ]);
     };
     const atOnce = news && this.#era && this.store.peek?.(`${this.#prefix}era`) === this.#era ? put() : undefined;
@@ -165,7 +168,7 @@ export class Shelf {
     return this.#inTurn(async () => {
       // The first makes room in a full store. The second removes what another tab wrote meanwhile.
       await this.#eraseAll();
-      await this.store.setItem(`${this.#prefix}era`, `${Date.now()} ${Math.random()}`);
+      await this.#set("era", `${Date.now()} ${Math.random()}`);
       await this.#eraseAll();
     });
   }
@@ -219,9 +222,14 @@ export class Shelf {
     return (await this.store.getItem(this.#prefix + key)) ?? "";
   }
 
+  /** A store may also throw at once. */
+  async #set(key: string, value: string): Promise<void> {
+    await this.store.setItem(this.#prefix + key, value);
+  }
+
   async #getPlace(
     owner: string,
-  ): Promise<{ at: number; user?: string; checksum: number; place: [string, string, number] } | undefined> {
+  ): Promise<{ at: number; user?: string; checksum: number; place: PrintedPlace; since?: PrintedPlace } | undefined> {
     const text = await this.#get(`place/${owner}`);
     try {
       return JSON.parse(text);
@@ -230,9 +238,9 @@ export class Shelf {
     }
   }
 
-  async #setPlace(claims: Claims, place: Place): Promise<void> {
+  async #setPlace(claims: Claims, place: Place, since = place): Promise<void> {
     const entry = { at: Date.now(), user: userOf(claims), checksum: this.#checksum, place: printPlace(place) };
-    await this.store.setItem(`${this.#prefix}place/${ownerOf(claims)}`, JSON.stringify(entry));
+    await this.#set(`place/${ownerOf(claims)}`, JSON.stringify({ ...entry, since: printPlace(since) }));
   }
 
   async #erase(owner: string): Promise<void> {

@@ -172,9 +172,9 @@ this.failingSince=void 0,this.pending!==k&&(this.pending=k,this.notifyAll())}gre
 held:a}of i){if(!a)continue;let l=r?void 0:this.keeper?.summary(a);this.send($e(s,o,r?new Uint8Array:a.cursor,a.hash(),l))}for(let s of i)!s.held&&s.retry===void 0&&this.request(s)}advance(e){let t=this.
 place,r=e.kind==="step"?e.items:[];this.check(e,r),this.place={history:e.history,position:e.position,commitMicros:e.commitMicros};let i=r.some(({kind:a,id:l})=>a==="reset"&&this.byID.get(l)?.history),
 s=r.flatMap(a=>this.byID.get(a.id)?.apply(a,t.position)??[]);if(this.servedHistory=e.history,t.history&&e.history!==t.history&&this.leaveHistory(),e.kind==="progress"&&this.owner!==this.accepted){this.
-owner=this.accepted;for(let{held:a}of this.all)a&&(a.origin.claims=this.owner)}this.keeper?.advanced(e);let o=this.patches.length;o>0&&i&&(this.patches=this.patches.filter(({write:a})=>j(a.origin,this.
-accepted))),e.history!==t.history&&this.onOutdated?.(),e.kind==="step"&&s.length>0?this.announce(s,e):(e.position!==t.position||e.history!==t.history)&&this.emit({kind:"progress",position:S(e.position)}),
-this.patches.length<o&&this.notifyAll()}reject(e,t){let r=this.byID.get(e)?.apply({kind:"end",id:e,error:t},this.place.position);r&&this.announce([r],{commitMicros:0,first:void 0,replayed:!1})}renew(e,t){
+owner=this.accepted;for(let{held:a}of this.all)a&&(a.origin.claims=this.owner);this.onOutdated?.()}this.keeper?.advanced(e);let o=this.patches.length;o>0&&i&&(this.patches=this.patches.filter(({write:a})=>j(
+a.origin,this.accepted))),e.history!==t.history&&this.onOutdated?.(),e.kind==="step"&&s.length>0?this.announce(s,e):(e.position!==t.position||e.history!==t.history)&&this.emit({kind:"progress",position:S(
+e.position)}),this.patches.length<o&&this.notifyAll()}reject(e,t){let r=this.byID.get(e)?.apply({kind:"end",id:e,error:t},this.place.position);r&&this.announce([r],{commitMicros:0,first:void 0,replayed:!1})}renew(e,t){
 let r=this.byID.get(e)?.held;r&&(r.cursor=t)}leaveHistory(){this.leftHistory=p();for(let e of this.all.filter(({after:t})=>t>this.place.position))this.remove(e),e.restart()}announce(e,t){this.emit({kind:"\
 step",position:S(this.place.position),changes:e,commitTime:t.commitMicros/1e3,first:t.first===void 0?void 0:S(t.first),replayed:t.replayed});for(let{subscription:r}of e)r.notify()}check(e,t){let r=e.history===
 this.place.history,i=r&&e.position>this.place.position,s=new Map;for(let o of t){let a=this.byID.get(o.id);if(this.keeper?.complete(o),a&&(s.has(o.id)||!a.fits(o,i)))throw new f("step");s.set(o.id,o)}

@@ -11,8 +11,11 @@ import (
 
 // namingRelation looks up the result of a cast, if that is to regclass.
 func (s *scope) namingRelation(to *pg.TypeName, o operand) operand {
-	if s.options.Function == nil || o.typ != textType || s.findType(qualified(names(to.GetNames()))) != "regclass" {
+	if s.options.Function == nil || o.typ != textType {
 		return o
+	}
+	if s.findType(qualified(names(to.GetNames()))) != "regclass" {
+		return asPlainText(o)
 	}
 	if f := s.options.Function(plan.RelationName, []value.Type{textType}); f != nil {
 		return s.apply(f, o)
@@ -26,6 +29,17 @@ func asWritten(o operand) operand {
 		return o.as(lookup.Args[0])
 	}
 	return o
+}
+
+// asPlainText makes a regclass count as only its text. Any other operand stays.
+func asPlainText(o operand) operand {
+	lookup, ok := o.expr.(*plan.Call)
+	if !ok || lookup.Func.Name != plan.RelationName {
+		return o
+	}
+	plain := *lookup.Func
+	plain.Name += " as text"
+	return o.as(&plan.Call{Func: &plain, Args: lookup.Args})
 }
 
 // asOID gives the oid of a regclass. Any other operand stays.
