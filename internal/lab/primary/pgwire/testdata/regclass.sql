@@ -15,3 +15,4 @@ SELECT relname, relkind, oid::regclass FROM pg_class WHERE relname IN ('t_pkey',
 SELECT nextval('t_id_seq'::regclass), setval('public.t_id_seq'::regclass, 7)
 => SELECT 1 (1|7)
 SELECT relkind FROM pg_class WHERE oid::regclass::text = 't'
+=> SELECT 1 (r)
