@@ -77,3 +77,24 @@ func TestAnEmptyPartitionThatIsLockedNeedsNoCopy(t *testing.T) {
 	}
 	testkit.KnownBug(t, "core-locked-empty-partition-resets", wrong)
 }
+
+// Each case has a bug, a query that it resets, and the steps that lead there.
+func TestOtherHarmlessChangesDisturbNobody(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	show := func(query string, steps func()) error {
+		r.settle()
+		if steps(); r.doubted(query) != nil {
+			return fmt.Errorf("%s is in doubt", query)
+		}
+		return nil
+	}
+	testkit.KnownBug(t, "known-62", show("SELECT id FROM teams", func() {
+		r.exec("ALTER TABLE teams ADD motto text")
+		r.failOver(r.account.catalog, afterAll)
+	}))
+	testkit.KnownBug(t, "known-64", show("SELECT public.shown(1)", func() { r.exec("CREATE FUNCTION early.shown(int) RETURNS bool RETURN true") }))
+	testkit.KnownBug(t, "known-63", show("SELECT yr FROM visits", func() {
+		r.exec("CREATE TABLE a PARTITION OF visits FOR VALUES IN (1)", "BEGIN; CREATE TABLE b PARTITION OF visits FOR VALUES IN (2)")
+	}))
+}
