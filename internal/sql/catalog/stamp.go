@@ -52,6 +52,8 @@ type Ahead struct {
 	Versions []string `json:"versions,omitempty"`
 	// Tables lists those whose stored rows were judged by what lies there.
 	Tables []TableID `json:"tables,omitempty"`
+	// Altered lists those whose columns changed there, and whose stored values did not.
+	Altered []TableID `json:"altered,omitempty"`
 }
 
 // Extended gives a copy that lasts until a later position. It is empty if the stream has passed all of this one, which may be nil.
@@ -59,7 +61,7 @@ func (a *Ahead) Extended(passed, until lsn.Position) *Ahead {
 	if a == nil || passed >= a.Until {
 		return &Ahead{Until: until}
 	}
-	return &Ahead{Until: until, Versions: slices.Clone(a.Versions), Tables: slices.Clone(a.Tables)}
+	return &Ahead{Until: until, Versions: slices.Clone(a.Versions), Tables: slices.Clone(a.Tables), Altered: slices.Clone(a.Altered)}
 }
 
 // On gives what a stamp proves on a server whose log is the stream's up to head, and what it may have lost there.

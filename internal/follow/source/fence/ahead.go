@@ -30,8 +30,10 @@ func (f *finding) ahead(after *catalog.Catalog, passed, until lsn.Position) *cat
 		}
 	}
 	for id, rows := range after.Stamp.Rows {
-		if !sameStorage(before.Rows[id], rows) || f.respells(rows) || f.unwritten[id] {
+		if old := before.Rows[id]; !atMostWider(old, rows) || f.respells(rows) || f.unwritten[id] {
 			a.Tables = append(a.Tables, id)
+		} else if old.Columns != rows.Columns && !slices.Contains(a.Altered, id) {
+			a.Altered = append(a.Altered, id)
 		}
 	}
 	slices.Sort(a.Versions)
@@ -40,12 +42,13 @@ func (f *finding) ahead(after *catalog.Catalog, passed, until lsn.Position) *cat
 	return a
 }
 
-// sameStorage compares all but what only serves a later look, or the decoder.
-func sameStorage(old, now *catalog.Rows) bool {
-	if old == nil {
+// atMostWider reports whether a table has the file, key and types that it had, and perhaps more columns.
+func atMostWider(old, now *catalog.Rows) bool {
+	if old == nil || len(now.Types) < len(old.Types) || !slices.Equal(now.Types[:len(old.Types)], old.Types) {
 		return false
 	}
 	rest := *now
+	rest.Types, rest.Columns = old.Types, old.Columns
 	rest.Unique, rest.Earlier, rest.Dropped, rest.Libraries = old.Unique, old.Earlier, old.Dropped, old.Libraries
 	return reflect.DeepEqual(old, &rest)
 }
@@ -61,6 +64,9 @@ func (f *finding) readOldLabels(ctx context.Context, conn *pgx.Conn) (err error)
 
 // distrusts reports whether a table's stored rows may rest on something that never came true.
 func (f *finding) distrusts(id catalog.TableID, rows *catalog.Rows) bool {
-	return f.lost != nil && slices.Contains(f.lost.Tables, id) ||
-		slices.ContainsFunc(rows.Spelled, func(enum uint32) bool { return slices.Contains(f.mislabelled, enum) })
+	// The versions of columns that were lost may have been given out again, and then would not show a rewrite.
+	if f.lost != nil && (slices.Contains(f.lost.Tables, id) || slices.Contains(f.lost.Altered, id) && !atMostWider(f.stamp.Rows[id], rows)) {
+		return true
+	}
+	return slices.ContainsFunc(rows.Spelled, func(enum uint32) bool { return slices.Contains(f.mislabelled, enum) })
 }

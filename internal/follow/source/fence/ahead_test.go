@@ -55,6 +55,26 @@ func TestACopyIsSparedOnlyIfTheStreamReachedWhatSparedIt(t *testing.T) {
 	}
 }
 
+func TestANewColumnThatOutlastsACrashNeedsNoCopy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.exec("ALTER TABLE notes ADD c int")
+	r.findings()
+	stored := r.account.catalog.Clone()
+	r.failOver(stored, 0)
+	if got := r.findings(); got != "notes" {
+		t.Errorf("found %q", got)
+	}
+	// As if the column had been lost, and one with computed values had been added under the same transaction ID.
+	r.exec("ALTER TABLE notes ALTER c TYPE int USING id")
+	id := stored.TableNamed("public", "notes").ID
+	stored.Stamp.Rows[id].Columns = r.truth().Stamp.Rows[id].Columns
+	r.failOver(stored, 0)
+	if got := r.findings(); got != "notes +notes" {
+		t.Errorf("after a rewrite, found %q", got)
+	}
+}
+
 func TestAnEarlierReleasesDescriptionAndLabelsAreNotTrusted(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
