@@ -10,3 +10,6 @@ was rewritten by choice, though it fitted in memory. The 32,144 MiB in the warni
 **Cost.** Its rows stay in memory for the history's length. Two rewrites that cannot be avoided still shorten the history, which is [known-19](bug-cluster-4.md).
 
 **Test.** `TestLargeCommitsThatFitInMemoryLeaveTheHistoryWhole`. `TestRewritesInARowLeaveFewCopiesOnDisk` now has a smaller bound, so that each of its commits still rewrites.
+
+**The tester's run, repeated once,** had no unexcused reset. It still failed: after all five nodes were killed, 11 clients needed 57 s to be current. Everything shared three cores,
+so that may be [slow recovery](bug-slow-recovery.md), but the rows that now pass through memory may add to it.
