@@ -18,6 +18,7 @@ It also checks that nothing which can fail stands before a policy. A query whose
 
 - Another test of the same columns and constants passes for the one that is needed.
 - A hazard that lowering rebuilds, as for one branch of a union, is not followed. Nor is an operator's own failure on a bare column.
+- Of over 24 conditions before a hazard, or marks in a condition, only the first and last 12 are followed. A long `CASE` would otherwise cost its square.
 - It does not know what a seal protects. `TestWhatIsWithheldDecidesNoRowsOrErrors` holds that.
 - A subquery in `FROM` that reads no other item has no join written before its own conditions. PostgreSQL runs it by itself too.
 

@@ -95,3 +95,11 @@ func TestADeniedBodyFailsThoughNothingReadsItsValue(t *testing.T) {
 	}
 	testkit.KnownBug(t, "known-27", wrong)
 }
+
+func TestAFailingConstantComesBeforeADenial(t *testing.T) {
+	var wrong error
+	if got := outcome(sqltest.Open(t, deniedSchema), "SELECT 1 / 0 FROM vault"); got != "22012" {
+		wrong = errors.New("PostgreSQL gives 22012, and Fanlight " + got)
+	}
+	testkit.KnownBug(t, "known-28", wrong)
+}

@@ -123,7 +123,7 @@ func (b *Binder) sortKey(o operand) *builtin.Func {
 }
 
 // refuseConflictInCall refuses to sort or group by what may take the collation of a function's body,
-// as it does if PostgreSQL expands the call.
+// as it does if PostgreSQL expands the call, or that of its domain.
 func (b *Binder) refuseConflictInCall(o operand) {
 	refuseIf(b.conflictInCall && !o.hasCollation(), "sorting or grouping by a function's result, where its arguments differ in collation,")
 }

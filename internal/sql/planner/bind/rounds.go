@@ -113,16 +113,16 @@ func (in *interpreter) overQuery(st parse.Parts, protected bool) rounds {
 		in.checks = append(in.checks, in.amidRows(q, list), list)
 	}
 	r := rounds{over: logical.Elements, args: []expr{list}, items: logical.NewVars(len(q.columns)), packed: true, any: exists(q.Rel), rows: q, start: takesItem}
-	assign := func(value func(i int) expr) {
+	assign := func(found expr, value func(i int) expr) {
 		values := make([]operand, len(q.columns))
 		for i, c := range q.columns {
 			values[i] = c.exported().as(value(i))
 		}
-		in.setRow(targetsOf(st.Items), q.columns, values, nil)
+		in.setRow(targetsOf(st.Items), q.columns, values, found)
 	}
 	// Without a row, the variables are set to NULL. With one, nothing sees that they were.
 	earlier := in.takeChecks()
-	assign(func(int) expr { return logical.Null })
+	assign(logical.False, func(int) expr { return logical.Null })
 	if nulls := slices.DeleteFunc(in.takeChecks(), failsNever); len(nulls) > 0 {
 		earlier = append(earlier, logical.If(r.any, logical.Null, logical.Force(nulls...)))
 	}
@@ -133,7 +133,7 @@ func (in *interpreter) overQuery(st parse.Parts, protected bool) rounds {
 			in.replace(number, c.as(nullRow(c.shape)))
 		}
 	}
-	in.checks, r.take = earlier, func() { assign(func(i int) expr { return r.items[i] }) }
+	in.checks, r.take = earlier, func() { assign(nil, func(i int) expr { return r.items[i] }) }
 	return r
 }
 

@@ -79,17 +79,11 @@ type hazardSearch struct {
 
 func (h *hazardSearch) counts(e Expr) bool {
 	for v := range Summarize(e).Reads {
-		if v.Withheld && (h.reached == nil || h.reached[v]) {
+		if h.expr(v) {
 			return true
 		}
 	}
 	return false
-}
-
-func (h *hazardSearch) note(e Expr, fails bool) {
-	if fails && h.counts(e) {
-		h.found = append(h.found, e)
-	}
 }
 
 func (h *hazardSearch) reach(vars ...*Var) {
@@ -98,26 +92,32 @@ func (h *hazardSearch) reach(vars ...*Var) {
 	}
 }
 
-func (h *hazardSearch) expr(e Expr) {
-	Replace(e, func(e Expr) Expr {
-		switch e := e.(type) {
-		case *plan.Caught, *plan.TrueOrFails:
-		case *Let:
-			if h.expr(e.Value); h.counts(e.Value) {
-				h.reach(e.Var)
-			}
-			h.expr(e.Body)
-		case *Subquery:
-			if h.reached == nil || h.counts(e) {
-				h.rel(e.Rel)
-				h.expr(e.Result)
-			}
-		default:
-			h.note(e, failsOnOperands(e))
-			return nil
+// expr also reports whether e reads a column that counts. It visits each part once, since no budget pays for it.
+func (h *hazardSearch) expr(e Expr) (counts bool) {
+	switch e := e.(type) {
+	case *Var:
+		return e.Withheld && (h.reached == nil || h.reached[e])
+	case *plan.Caught, *plan.TrueOrFails:
+		return h.counts(e)
+	case *Let:
+		if counts = h.expr(e.Value); counts {
+			h.reach(e.Var)
 		}
-		return e
-	})
+		return h.expr(e.Body) || counts
+	case *Subquery:
+		if counts = h.counts(e); counts || h.reached == nil {
+			h.rel(e.Rel)
+			h.expr(e.Result)
+		}
+		return counts
+	}
+	for _, operand := range Operands(e) {
+		counts = h.expr(operand) || counts
+	}
+	if counts && failsOnOperands(e) {
+		h.found = append(h.found, e)
+	}
+	return counts
 }
 
 func failsOnOperands(e Expr) bool {
@@ -136,7 +136,8 @@ func (h *hazardSearch) rel(r Rel) {
 	parts{rel: h.rel, expr: func(Expr) {}}.visit(r)
 	fails := FailsItself(withoutOverflows(r))
 	parts{rel: func(Rel) {}, expr: func(e Expr) {
-		h.note(e, fails)
-		h.expr(e)
+		if h.expr(e) && fails {
+			h.found = append(h.found, e)
+		}
 	}}.visit(r)
 }

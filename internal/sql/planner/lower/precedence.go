@@ -44,6 +44,7 @@ func marksOf(conditions ...expr) (marks []mark) {
 type precedence struct {
 	*Lowerer
 	hazards map[expr]bool
+	marks   map[expr][]mark
 	// ahead has the conditions of the joins in hand that come before a hazard.
 	ahead map[expr][]expr
 	// needs has the marks that come before a hazard wherever it stands.
@@ -55,7 +56,7 @@ type precedence struct {
 // needsOf gives the marks that a plan must have tested before each hazard of a query.
 func (l *Lowerer) needsOf(q *logical.Query) map[expr]map[mark]bool {
 	whole := &logical.Subquery{Rel: q.Rel, Result: logical.Force(slices.Concat(q.Outputs, logical.Keys(q.Order))...)}
-	p := precedence{l, map[expr]bool{}, map[expr][]expr{}, map[expr]map[mark]bool{}, logical.Set{}, logical.Set{}}
+	p := precedence{l, map[expr]bool{}, map[expr][]mark{}, map[expr][]expr{}, map[expr]map[mark]bool{}, logical.Set{}, logical.Set{}}
 	for _, e := range logical.Hazards(whole) {
 		if _, isColumn := e.(*logical.Var); !isColumn {
 			p.hazards[e] = true
@@ -78,7 +79,7 @@ func (l *Lowerer) needsOf(q *logical.Query) map[expr]map[mark]bool {
 func (p *precedence) expr(e expr, guards []expr) {
 	logical.Replace(e, func(e expr) expr {
 		if p.hazards[e] {
-			p.require(e, marksOf(logical.Each(slices.Concat(guards, p.ahead[e]), logical.Truth)...))
+			p.require(e, slices.Concat(logical.Each(slices.Concat(ends(guards), ends(p.ahead[e])), p.marksOf)...))
 		}
 		switch e := e.(type) {
 		case *plan.Caught, *plan.TrueOrFails:
@@ -100,8 +101,28 @@ func (p *precedence) expr(e expr, guards []expr) {
 	})
 }
 
+// maxFollowed bounds the conditions that are followed for one hazard, and the marks for one condition.
+const maxFollowed = 24
+
+// ends cuts the middle out of a list that is longer.
+func ends[T any](list []T) []T {
+	if len(list) <= maxFollowed {
+		return list
+	}
+	return slices.Concat(list[:maxFollowed/2], list[len(list)-maxFollowed/2:])
+}
+
+func (p *precedence) marksOf(condition expr) []mark {
+	marks, known := p.marks[condition]
+	if !known {
+		marks = ends(marksOf(logical.Truth(condition)))
+		p.marks[condition] = marks
+	}
+	return marks
+}
+
 func (p *precedence) require(hazard expr, marks []mark) {
-	p.budget.Spend(len(marks) / 64)
+	p.budget.Spend(len(marks) / 4)
 	elsewhere, common := p.needs[hazard], map[mark]bool{}
 	for _, m := range marks {
 		if elsewhere == nil || elsewhere[m] {

@@ -1,0 +1,19 @@
+# Fresh seeds of the differential tests still gave differences
+
+**Found by** `TestAgainstPostgreSQL` and `TestCatalogsAgainstPostgreSQL`, with 200 fresh seeds of 30 steps each on PostgreSQL 18 (from 1200000) and on 15 (from 1500000).
+That was 194,480 queries. Seven seeds differed, all of the second test. None gave other rows where both answered.
+
+| seed | PostgreSQL | Fanlight | cause | now |
+|---|---|---|---|---|
+| 1200162 | `23514` | `22004` | A `FOR` without rows sets its variable to NULL. We skipped the domain's check if the column had that domain. | Fixed. |
+| 1200095 | rows | `42804` | A returned field under a nondeterministic collation counted as another type. | Refused by name. |
+| 1200151 | rows | `42P22` | Grouping by a function's domain, where its arguments' collations conflict. | Refused by name. |
+| 1200022 | `23514` | `0A000` | An array of a domain over an array. | A refusal, which the generator does not expect there. |
+| 1200051 | `22003` | `42501` | PostgreSQL folds constants before it checks privileges. | **Open.** |
+| 1500007 | `23514` | `22003` | Two elements of an array fail. PostgreSQL converts and checks each in turn. | **Open.** |
+| 1500025 | `22P02` | rows | PostgreSQL computes an argument that the function does not read. | **Open.** |
+
+A denial comes first on purpose: the binder has expanded what is denied, so a constant's error [could quote it](bug-sql-10.md). A parameter that cannot be read also comes after it, since a plan is made without parameters.
+No fix was tried for the last two. The manual allows both.
+
+**Test.** `domain-results.sql` and `icu.sql` in `TestAnswersOnPostgres`. `TestAFailingConstantComesBeforeADenial` is expected to fail.
