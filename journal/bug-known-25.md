@@ -28,7 +28,7 @@ A check in a statement of its own leaves a gap, and one in the `WHERE` comes aft
 does not notice a restore in one transaction, and a revocation does not stop a transaction that is open.
 
 **What remains.** While a restore that is not one transaction has made the schema and not yet a function, the holder can make that very function. No call can tell the two apart, nor can the restore.
-If an event trigger needs a schema that others can write, a namesake that is committed there during the setup is called, as it would be by the owner's own migrations.
+If an event trigger needs a schema that others can write, or the printed script is run, a namesake that is committed there during the setup is called, as it would be by the owner's own migrations.
 
 **Tests.** `TestAnotherRolesTriggerIsDroppedUnfired`, `TestAnotherRolesObjectInTheSchemaIsRefusedByName`, `TestNoOverloadWinsACall`, `TestAnotherRolesFunctionOnTheEventTriggersPathIsNotCalled`.
 `TestANodeCallsNoFunctionThatTookTheNameOfOneOfItsOwn` is expected to fail.

@@ -18,12 +18,12 @@ A former partition is known also if its parent has grown or gone. After a restor
 | columns that fit a left-out parent's by place | a table with grants on its columns |
 
 **Fixed next, by dead rows.** After those the live catalogs are the same as after the innocent migration. But the slot keeps the old rows, and an index scan counts their entries.
-So a rewritten new table stays out if a name under its pattern has just vanished from its schema, and likewise for a schema's name. A new table that has lost a parent stays out if a left-out parent has lost a child.
-Only the gaps between live names are scanned, since a grant on a new left-out table leaves a dead row too. A known table that was dropped explains its own names, and a live one those that extend its name, as a dropped index's does.
+So a rewritten new table stays out if a pattern's name has just vanished from its schema, and likewise for a schema's name. A new table that has lost a parent stays out if a left-out parent has lost a child.
+Only a name that a pattern spells out counts, since [counting all under a `*` refused everyday tables](bug-refix-dropped-name-leaves-out-others.md).
 
-That costs a table that is made and given an owner within about half a minute after a left-out one's drop or rename, in a later migration: it stays out.
+That costs a table without a usual key that is made and given an owner, or a new tenant, while the slot still keeps the rows of that very name's drop: it stays out.
 
-**Open.** Nothing keeps dead rows before nodes have a slot. A pattern that begins with `*` covers every name, and each rewrite of a table loses one. An open migration's new names look like vanished ones, and
+**Open.** Nothing keeps dead rows before nodes have a slot. Names under a `*` go every day. An open migration's new names look like vanished ones, and
 a first migration that makes the left-out table would lose its other tables for good, so no name counts beside an exclusive lock.
 Counting commands was considered, but `CREATE TABLE` itself uses a number of them that leaves no trace.
 

@@ -179,7 +179,7 @@ func TestALeftOutNameWhoseTracesAreErasedIsNoticed(t *testing.T) {
 	)
 	for _, c := range []struct{ pattern, before, migration, open, want string }{
 		{pattern: "public.cards", migration: renamed, want: "a"},
-		{pattern: "*.card*", before: "CREATE TABLE card (); CREATE TABLE cardz ()", migration: renamed, want: "a card cardz"},
+		{pattern: "*.cards", migration: renamed, want: "a"},
 		{pattern: "vault.*", migration: "CREATE SCHEMA vault; CREATE TABLE vault.a (); ALTER SCHEMA vault RENAME TO s; GRANT USAGE ON SCHEMA s TO anon", want: "s.a"},
 		{pattern: "public.logs", before: parents, migration: detached + "ALTER TABLE old ATTACH PARTITION a DEFAULT", want: "a logs"},
 		{pattern: "public.logs", before: parents, migration: detached + "ALTER TABLE a RENAME n TO m", want: "a logs"},
@@ -188,6 +188,10 @@ func TestALeftOutNameWhoseTracesAreErasedIsNoticed(t *testing.T) {
 		{pattern: "public.card*", migration: owned + "CREATE TABLE cards (id serial PRIMARY KEY); ALTER TABLE cards ALTER id TYPE int8, OWNER TO anon", want: "cards"},
 		{pattern: "public.card*", before: "CREATE TABLE cards (id int PRIMARY KEY)", migration: owned + "DROP TABLE cards"},
 		{pattern: "public.card*", before: "CREATE TABLE cards (id int PRIMARY KEY, year int UNIQUE)", migration: owned + "ALTER TABLE cards DROP year", want: "cards"},
+		{pattern: "public.card*", before: "CREATE TABLE cards ()", migration: "DROP TABLE cards;" + keepOptions + ";" + owned},
+		{pattern: "public.cards", before: parents + "; CREATE TABLE cards (); CREATE TABLE b ()", migration: "DROP TABLE cards;" + keepOptions + `;
+			CREATE TABLE a PARTITION OF logs DEFAULT; ALTER TABLE a OWNER TO anon; CREATE TABLE next (); DROP TABLE b; ALTER TABLE next RENAME TO b;
+			CREATE TABLE c (id int PRIMARY KEY); ALTER TABLE c OWNER TO anon`},
 		{pattern: "public.*_secret", migration: owned + "ALTER TABLE a ALTER id TYPE int8"},
 		{pattern: "public.cards", migration: owned, open: "CREATE TABLE cards ()"},
 		{pattern: "vault.*", migration: "CREATE SCHEMA s; CREATE TABLE s.a (); CREATE SCHEMA vault; GRANT USAGE ON SCHEMA s, vault TO anon"},

@@ -15,7 +15,7 @@ func TestAnotherRolesFunctionOnTheEventTriggersPathIsNotCalled(t *testing.T) {
 	for when, c := range map[string]struct{ before, trigger string }{
 		"before the setup": {before: namesake, trigger: "NULL"},
 		"during it":        {trigger: "IF tg_tag = 'CREATE SCHEMA' THEN " + namesake + "; END IF"},
-		"never":            {before: "CREATE TABLE ddl_log ()", trigger: "INSERT INTO ddl_log DEFAULT VALUES"},
+		"never":            {before: "CREATE TABLE ddl_log (); CREATE FUNCTION round(float8, int) RETURNS int RETURN 1", trigger: "INSERT INTO ddl_log DEFAULT VALUES"},
 	} {
 		t.Run(when, func(t *testing.T) {
 			db, app := server.NewOwnedDatabase(t)

@@ -3,8 +3,10 @@ package setup
 import (
 	"embed"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 //go:embed sql
@@ -71,8 +73,25 @@ SET LOCAL standard_conforming_strings = on;
 SET LOCAL lock_timeout = '250ms';
 
 DO $$
-` + concatenate("spare-triggers") + "$$;\n\n" + concatenate("trusted-path")
+` + concatenate("spare-triggers") + "$$;\n\n" + listCalls() + concatenate("trusted-path")
 }
+
+var call = regexp.MustCompile(`([\w.]+)\(`)
+
+// listCalls tells trusted-path.sql the names that the SQL calls without a schema.
+var listCalls = sync.OnceValue(func() string {
+	var names []string
+	entries, _ := files.ReadDir("sql") // It is embedded.
+	for _, entry := range entries {
+		for _, match := range call.FindAllStringSubmatch(concatenate(strings.TrimSuffix(entry.Name(), ".sql")), -1) {
+			if !strings.Contains(match[1], ".") {
+				names = append(names, match[1])
+			}
+		}
+	}
+	slices.Sort(names)
+	return "SET LOCAL fanlight.calls = '" + strings.Join(slices.Compact(names), " ") + "';\n\n"
+})
 
 // concatenate joins files, and replaces each line "-- include NAME" with that file, and EDITION with its value.
 func concatenate(names ...string) string {

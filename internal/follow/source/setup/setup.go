@@ -131,7 +131,10 @@ func run(ctx context.Context, conn *pgx.Conn, script string) error {
 // execute runs a script. An event trigger of the application's may miss a name in a schema that other roles can write,
 // and only then does that schema stay on the search path.
 func execute(ctx context.Context, conn *pgx.Conn, script string) ([]*pgconn.Result, error) {
-	results, err := conn.PgConn().Exec(ctx, script).ReadAll()
+	if IsStandIn(conn.PgConn()) {
+		return conn.PgConn().Exec(ctx, script).ReadAll()
+	}
+	results, err := conn.PgConn().Exec(ctx, "SET fanlight.shared_path = off;"+script).ReadAll()
 	if slices.Contains([]string{stateNoTable, stateNoFunction, stateNoObject}, sqlState(err)) {
 		return conn.PgConn().Exec(ctx, "ROLLBACK; SET fanlight.shared_path = on;"+script).ReadAll()
 	}

@@ -14,32 +14,28 @@ BEGIN
   RETURN unseen > 0;
 END $$;
 
--- Whether a schema, or a relation in one, has lately had a name that none has now, and that a pattern for LIKE is or begins with.
--- One that adds an underscore and more to a live name does not count, since indexes and sequences have those.
--- An open migration's new names look the same, so beside one the answer is no. Each statement here has a snapshot of its own.
+-- Whether a schema, or a relation in one, has lately had the name that a pattern for LIKE spells out, and none has it now. One with a wildcard
+-- never counts, since names under it go every day. An open migration's new name looks the same, so beside one the answer is no.
 CREATE OR REPLACE FUNCTION fanlight.name_vanished(schema oid, shape text) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
-  first name := replace(split_part(shape, '%', 1), chr(92), '');
-  last name := concat(first, CASE WHEN strpos(shape, '%') > 0 THEN chr(1114111) END);
+  name text := replace(shape, chr(92), '');
   index regclass := CASE WHEN schema IS NULL THEN 'pg_namespace_nspname_index'::regclass ELSE 'pg_class_relname_nsp_index' END;
-  names text := CASE WHEN schema IS NULL THEN 'SELECT nspname FROM pg_namespace' ELSE format('SELECT relname FROM pg_class WHERE relnamespace = %L', schema) END;
-  within text := format('(%s) n (name) WHERE name BETWEEN %L AND %L', names, first, last);
-  vanished boolean := first <> '';
+  scan text := CASE WHEN schema IS NULL THEN format('pg_namespace WHERE nspname = %L', name) ELSE format('pg_class WHERE relname = %L AND relnamespace = %L', name, schema) END;
+  vanished boolean;
 BEGIN
-  FOR pass IN 1..2 LOOP
-    EXIT WHEN NOT vanished;
-    EXECUTE format('SELECT bool_or(fanlight.meets_unseen_rows($1, concat($2, '' AND name > '' || quote_literal(before), '' AND name < '' || quote_literal(name))))
-      FROM (SELECT name, max(concat(name, ''`'') COLLATE "C") OVER (ORDER BY name ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
-        FROM (SELECT name FROM %s UNION ALL SELECT NULL) live) gaps (name, before)', within)
-    INTO vanished USING index, within;
-    vanished := vanished AND (pass = 2 OR NOT EXISTS (SELECT FROM pg_locks WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
-      AND pid IS DISTINCT FROM pg_backend_pid() AND database = (SELECT oid FROM pg_database WHERE datname = current_database())));
-  END LOOP;
+  IF strpos(shape, '%') > 0 OR NOT fanlight.meets_unseen_rows(index, scan) THEN
+    RETURN false;
+  ELSIF EXISTS (SELECT FROM pg_locks WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
+    AND pid IS DISTINCT FROM pg_backend_pid() AND database = (SELECT oid FROM pg_database WHERE datname = current_database())) THEN
+    RETURN false;
+  END IF;
+  EXECUTE format('SELECT count(*) = 0 FROM %s', scan) INTO vanished; -- Its new snapshot has a migration that has just ended.
   RETURN vanished;
 END $$;
 
 -- The new tables that may have borne a name which has vanished, whatever has erased their other traces: those that were written
--- again, or whose new schema was. Known names that have gone explain it too.
+-- again, or whose new schema was. Known names that have gone explain it too. A partition, a table whose key bears
+-- its name and one that takes a known table's place are left to their other traces.
 CREATE OR REPLACE FUNCTION fanlight.bearers(census jsonb, shape text) RETURNS SETOF oid LANGUAGE plpgsql STABLE STRICT SET enable_nestloop = on AS $$
 DECLARE
   schema_shape text := split_part(shape, '.', 1);
@@ -47,7 +43,9 @@ DECLARE
   rewritten oid[];
   in_rewritten oid[];
 BEGIN
-  SELECT array_agg(id) FILTER (WHERE fanlight.command(t.xmin, t.cmin) <> birth),
+  SELECT array_agg(id) FILTER (WHERE fanlight.command(t.xmin, t.cmin) <> birth AND NOT relispartition
+      AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = id AND conname = concat(relname, '_pkey')::name)
+      AND concat(relnamespace, '.', relname) NOT IN (SELECT value FROM jsonb_each_text(nullif(census -> 'tables', 'null')))),
     array_agg(id) FILTER (WHERE fanlight.command(n.xmin, n.cmin) > birth AND NOT census -> 'schemas' ? concat(n.oid) AND relname LIKE name_shape)
   INTO rewritten, in_rewritten
   FROM fanlight.new_tables(census) JOIN pg_class c ON c.oid = id JOIN pg_type t ON t.oid = reltype JOIN pg_namespace n ON n.oid = relnamespace;
