@@ -59,6 +59,7 @@ var (
 		{"", "d.org IN (SELECT org FROM members WHERE who = me())"},
 		{"", "NOT EXISTS (SELECT FROM blocks b WHERE b.org = d.org AND who = me())"},
 		{"", "is_member(d.org)"},
+		{"", "is_member(d.owner::int)"},
 		{"", "(d.owner = me() OR is_member(d.org))"},
 		{"", "is_admin()"},
 		{"", "auth.jwt() ->> 'admin' = 'yes'"},
@@ -179,6 +180,7 @@ func TestAViewsJoinKeyOrFunctionFailsOnNoHiddenRow(t *testing.T) {
 	for i, body := range []string{
 		"SELECT d.id, k.id x FROM docs d LEFT JOIN blocks b ON b.org = d.org AND b.who = me() LEFT JOIN kinds k ON k.id = d.val::int WHERE b.org IS NULL",
 		"SELECT d.id, x FROM docs d CROSS JOIN admins a, generate_series(1, d.val::int) x WHERE a.who = me()",
+		"SELECT d.id, k.id x FROM docs d JOIN kinds k ON k.id = val::int WHERE is_member(owner::int)",
 		"SELECT id, x FROM docs, jsonb_to_record(jsonb_build_object('x', val)) r (x int) WHERE is_member(org)",
 		"SELECT id, x FROM docs, number(val) x WHERE is_member(org)",
 	} {

@@ -32,9 +32,10 @@ func (s *scope) join(r *logical.Select, want request) stream {
 
 	rows, placed, applied := unit(), logical.Set{}, 0
 	applyPostponed := func(count int) {
-		for ; applied < count; applied++ {
-			rows = s.filter(rows, g.postponed[applied:applied+1])
+		for _, e := range droppingFirst(g.postponed[applied:count]) {
+			rows = s.filter(rows, []expr{e})
 		}
+		applied = count
 	}
 	for i, st := range steps {
 		if st.hazardous {

@@ -164,3 +164,10 @@ func (g *graph) due(placed logical.Set) (count int) {
 	}
 	return count
 }
+
+// droppingFirst orders some postponed conditions. One without a subquery has dropped its rows
+// meanwhile, and has only its errors left. So it goes last, unless it may test the user's rights.
+func droppingFirst(postponed []expr) []expr {
+	first, last := partition(postponed, func(e expr) bool { sum := logical.Summarize(e); return sum.Subquery || sum.Explicit })
+	return append(first, last...)
+}
