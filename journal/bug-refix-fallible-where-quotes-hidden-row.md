@@ -10,4 +10,5 @@
 
 **Test.** `TestAViewsJoinKeyOrFunctionFailsOnNoHiddenRow`, and one more way of hiding in `TestNoPlanFailsOnARowThatAViewHides`.
 
-**Limit.** An `ON` that itself holds a subquery or a `RAISE` keeps its written place, before such a `WHERE`. [The check of plans](plan-audit.md) knows only the written order, so it did not see this.
+**Open.** An `ON` that itself holds a subquery or a `RAISE` keeps its written place, before such a `WHERE`. [The check of plans](plan-audit.md) knows only the written order, so it did not see this.
+`TestASubqueryInAJoinWaitsForAWhereThatCanFail` shows it. To try: put the conditions on one table first, as PostgreSQL does. That must not move a cast ahead of a join that hides by a subquery.

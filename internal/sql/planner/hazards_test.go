@@ -203,6 +203,14 @@ func TestNoLimitMovesACheckAheadOfItsGuard(t *testing.T) {
 	}
 }
 
+func TestASubqueryInAJoinWaitsForAWhereThatCanFail(t *testing.T) {
+	db := sqltest.Open(t, hazardSchema, `
+		CREATE VIEW v AS SELECT d.id FROM docs d JOIN kinds k ON k.id IN (SELECT id FROM orgs WHERE id = val::int) WHERE is_member(owner::int);
+		GRANT SELECT ON v TO authenticated`)
+	_, err := db.Query("authenticated", `{"sub": "1"}`, "TABLE v")
+	testkit.KnownBug(t, "refix-fallible-where-quotes-hidden-row", err)
+}
+
 // A cast that waits for the joins still fails on a row that passes them.
 func TestEachPlanFailsOnARowThatAViewShows(t *testing.T) {
 	t.Parallel()
