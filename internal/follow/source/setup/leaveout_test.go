@@ -216,14 +216,21 @@ func TestALeftOutNameWhoseTracesAreErasedIsNoticed(t *testing.T) {
 
 func TestARenameThatANewOwnerHidesIsNoticed(t *testing.T) {
 	t.Parallel()
-	db := pgtest.Start(t).URL()
-	install(t, db, Options{LeaveOut: []string{"public.*cards"}})
-	pgtest.Exec(t, db, "CREATE TABLE cards (id int); ALTER TABLE cards RENAME TO a; ALTER TABLE a OWNER TO anon")
-	var published error
-	if leftOut(t, db) != "a" {
-		published = errors.New("a table that was made under a matching name is not left out")
+	server := pgtest.Start(t, "autovacuum=off") // Its snapshot would keep dead rows as a slot does.
+	for _, c := range []struct{ open, pattern, before string }{
+		{open: "before nodes have a slot", pattern: "public.cards"},
+		{open: "under a wildcard", pattern: "public.card*", before: "SELECT pg_create_logical_replication_slot('nodes', 'pgoutput')"},
+	} {
+		db := server.NewDatabase(t)
+		install(t, db, Options{LeaveOut: []string{c.pattern}})
+		pgtest.Exec(t, db, c.before)
+		pgtest.Exec(t, db, "CREATE TABLE cards (id int); ALTER TABLE cards RENAME TO a; ALTER TABLE a OWNER TO anon")
+		var published error
+		if leftOut(t, db) != "a" {
+			published = errors.New("a table that was made under a matching name is not left out " + c.open)
+		}
+		testkit.KnownBug(t, "known-7", published)
 	}
-	testkit.KnownBug(t, "known-7", published)
 }
 
 func TestARestoreForgetsNoTableThatIsLeftOut(t *testing.T) {
