@@ -12,4 +12,4 @@ was rewritten by choice, though it fitted in memory. The 32,144 MiB in the warni
 **Test.** `TestLargeCommitsThatFitInMemoryLeaveTheHistoryWhole`. `TestRewritesInARowLeaveFewCopiesOnDisk` now has a smaller bound, so that each of its commits still rewrites.
 
 **The tester's run, repeated once,** had no unexcused reset. It still failed: after all five nodes were killed, 11 clients needed 57 s to be current. Everything shared three cores,
-so that may be [slow recovery](bug-slow-recovery.md), but the rows that now pass through memory may add to it.
+so that may be [slow recovery](bug-slow-recovery.md), but the rows that now pass through memory may add to it. With three nodes, the same seed held every promise.
