@@ -8,7 +8,7 @@
 
 **Fix.** Nothing is kept unless `Results.owned` says that the rows are the latest token's, as for saving them. That replaces two of the events.
 
-**Cost.** Where each refresh changes a claim, a query that changes within its round trip has no previous rows.
+**Cost.** Where each refresh changes a claim, a query that changes within its round trip has no previous rows. With the other fixes to whose rows are shown, the bundle passed 19.6 kB, and its test's bound is now 20.
 
 **Wrong turns.** At first nothing told the hooks when the rows were owned again, which a tester of the fixes saw.
 

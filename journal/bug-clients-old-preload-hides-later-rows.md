@@ -6,7 +6,7 @@
 
 **Cause.** The hooks of a preload go over together, and that wait had no end.
 
-**Fix.** It ends 2 s after the first answer, and at once if that answer is stale.
+**Fix.** It ends 2 s after the first answer.
 
 **Cost.** A hook that is slower than that goes back to `loading`.
 

@@ -14,7 +14,7 @@ import { clearTimer, setTimer } from "./time.js";
 
 export type { Preloaded };
 
-/** How long a hook that has live rows shows the preloaded ones, for the sake of the other hooks. */
+/** How long a hook that has its answer shows the preloaded ones, for the sake of the other hooks. */
 const waitForOthersMs = 2000;
 
 /** Takes the hooks of one preload to their live rows together, and for good. */
@@ -27,10 +27,10 @@ class Handover {
 
   readonly watch = (changed: () => void) => this.#listeners.add(changed);
 
-  /** A hook with an answer waits at most `waitMs` for the others. Returns a function that takes it out again. */
-  join(client: Client, answered: boolean, waitMs: number): () => void {
+  /** Returns a function that takes the hook out again. */
+  join(client: Client, answered: boolean): () => void {
     const hook = { answered };
-    const limit = answered ? setTimer(this.#finish, waitMs) : undefined;
+    const limit = answered ? setTimer(this.#finish, waitForOthersMs) : undefined;
     this.client ??= client;
     this.#hooks.add(hook);
     this.#judge();
@@ -116,7 +116,6 @@ export function usePreloadedQuery<Q extends Query>(
   const key = over ? "" : compile(query, client.results.options, true).key;
   // biome-ignore lint/correctness/useExhaustiveDependencies: the key stands for the query
   const early = useMemo(() => (key ? preloadedResult(query, preloaded, client) : undefined), [key, preloaded, client]);
-  const waitMs = live.state === "stale" ? 0 : waitForOthersMs;
-  useEffect(() => handover.join(client, answered, waitMs), [handover, client, answered, waitMs]);
+  useEffect(() => handover.join(client, answered), [handover, client, answered]);
   return (early && live.state !== "error" ? early : live) as Result<RowOf<Q>>;
 }

@@ -167,8 +167,11 @@ test("saved rows replace preloaded ones only if they are later", async (t) => {
     const { page, render } = mount(t, world.client({ token, storage }));
     const from = await fetched(t, token, list("open"), { history, position });
     render(["open", "never saved"].map((status) => <List key={status} status={status} from={from} />));
-    await world.pass(100);
+    await world.pass(2100);
     assert.equal(page.textContent, `${want}loading[]`);
+    render(<List status="open" from={{ ...from }} />);
+    await world.pass(100);
+    assert.equal(page.textContent, want);
   }
 });
 
