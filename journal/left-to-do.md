@@ -4,41 +4,32 @@
 
 ## Not built
 
-- The catalog's design: one table of all of PostgreSQL's catalogs, a doubt that narrows only by proof, and its generated test. Fixes of needless resets wait for that test.
-- A check of each finished plan, that nothing which may fail has moved ahead of its guard.
-- One account for all of a node's memory (known-44).
-- A test of upgrades from ea833c5 and b3c56ee2 by the changelog's steps, with options and old clients.
 - Tests that are expected to fail, for the README's bugs that neither `testkit.KnownBug` nor `e2e/open` names. The scripts in `e2e/open` should become Go tests.
-- No fix was tried for known-27, known-29, known-36, known-37, known-38 and known-40, nor for known-41 beyond `SKIP LOCKED`.
-  For known-36, no sample finds an added stop word, so the files must be read, which takes a superuser's setup. For known-37, a refusal would close pgvector on every ARM server.
+- No fix was built for known-29, known-40 and what is left of known-41, nor for most of the harm to the database and the resets that are still listed. Their files have what was weighed.
+- The upgrade test does not assert that nobody is reset.
 
 ## Not run
 
-- 200 fresh seeds of the differential tests (known-28), and the recorder on the fixed code.
+- The recorder with all its faults at its default load, on idle cores, and on the code since the catalog's new design. Earlier runs had a subset each, and their violations were matched to bugs by symptom.
+- A reading of the manual against the code, by someone who wrote neither.
 - `pg_upgrade` from 15 to 18, which failed on the test machine without Fanlight too.
-- A search for the fix that [doubled the p99](../docs/performance.md#on-postgresql-18). It rose most beside the 40,000-row transaction, so the fence's wait for possible migrations is the first suspect.
-- Most of the catalog's new tests, against the code from before their fixes. Their checks from outside failed there.
-- A second tester's trial of the fixes to restores, silent connections, switchovers, keys, the Go client and the stand-in, and of the `refix` fixes.
+- A search for the fix that [raised the p99](../docs/performance.md#on-postgresql-18). It rose most beside the 40,000-row transaction, so the fence's wait for possible migrations is the first suspect.
+- A tester's trial of the catalog's narrower doubts at takeovers and failovers, of the options' way through restores, of slow links, of `gateway/giveway.go`, and of the `refix` fixes.
 
 ## Leads that nobody has shown
 
-- If the address moves to a promoted server that refuses the login, the old one's rows were still live after 25 s. Seen twice.
+- Once, after a failover that lost `ALTER ROLE … BYPASSRLS`, the right result had not come after 30 s. It could be a stall or a leak. Over 130 more tries were clean.
+- On saturated cores, the recorder's seed 910272 had a result 2.47 s old without a mark, and a slot that stood for 4 s.
 - Results go stale after 9 s if new connections fail while existing ones work.
-- A looping set function under `LEFT JOIN LATERAL` gives `XX000`.
-- One `VACUUM FULL` of a table, and one empty partition, each caused a copy under the recorder. About 150 tries did not repeat the first.
-- Error `53200` in PostgreSQL's sender, or dropping the empty second publication before PostgreSQL 18, may start a new history.
-- Damage to a node's log before its checkpoint may discard a usable copy. A clash of keys on disk retries a huge commit in memory.
-- In the TypeScript client, a worker that gets `53000` may start afresh, and a saved error failed a new subscription once.
+- Bulk updates took a node of 256 MiB to 401. One of 512 MiB refused 20 of 25 results of 1 MB beside them.
+- Sorting a wide table without a key by an expression got `54000` on a node of 1 GiB.
+- Three queries of views and definer's functions were 6 to 9 times as slow after the check of plans, in single runs.
+- `Engine.Lag` counts a scope of visitors as one user.
+- A climb with no counter may go on past its goal. Under a `LIMIT`, a window may compute the result's columns for spare rows. `DISTINCT ON` in a definer's function may choose by a hidden key.
+- In the TypeScript client, a worker that gets `53000` may start afresh, and a saved error failed a new subscription once. It sends `-0` as `0`, and replaces a lone surrogate.
+- With no node ready, HAProxy's example may keep choosing a paused one.
 
 ## Work that is only in the history
 
 The commit "Keep the work that followed b3c56ee2 and never landed" has features and speed work that nobody tested from outside. None of it is in the tree,
 except the fixes that were brought over one by one. Its `journal/bug-rare-errors.md` has differences in bit strings and `RANGE` offsets that were not tried here.
-
-Three fixes came too late for a full run, and are not in the tree either:
-
-| commit | has |
-|---|---|
-| 4da0f929 | A join's key that can fail waits for the joins before it. It may cover part of refix-cast-in-join-key-quotes-hidden-row. The planner's tests pass. |
-| a4fa290b | A test that is expected to fail, for what is left of query-definer-order-ranks-hidden-value. |
-| 6828e0f5 | Fixes for refix-remounted-hook-loses-guess and refix-settled-swap-repeats-row, which were not run. |
