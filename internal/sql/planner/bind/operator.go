@@ -52,7 +52,7 @@ func (s *scope) operation(e *pg.A_Expr) operand {
 
 // operator applies an operator to two operands, or a prefix one to one.
 func (s *scope) operator(name string, args ...operand) operand {
-	if _, compares := comparisons[name]; compares && s.options.Function != nil {
+	if _, compares := comparisons[name]; compares && s.options.Function != nil && !slices.ContainsFunc(args, isPlainText) {
 		args = logical.Each(args, s.asOID)
 	}
 	chosen := s.chooseOperator(name, s.identities(args)...)

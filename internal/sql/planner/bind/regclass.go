@@ -42,6 +42,9 @@ func asPlainText(o operand) operand {
 	return o.as(&plan.Call{Func: &plain, Args: lookup.Args})
 }
 
+// isPlainText is also true of a regclass that has passed through a column, which then compares by its name.
+func isPlainText(o operand) bool { return o.typ == textType && asWritten(o).expr == o.expr }
+
 // asOID gives the oid of a regclass. Any other operand stays.
 func (s *scope) asOID(o operand) operand {
 	if name := asWritten(o); name.expr != o.expr {

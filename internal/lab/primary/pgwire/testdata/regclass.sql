@@ -16,3 +16,5 @@ SELECT nextval('t_id_seq'::regclass), setval('public.t_id_seq'::regclass, 7)
 => SELECT 1 (1|7)
 SELECT relkind FROM pg_class WHERE oid::regclass::text = 't'
 => SELECT 1 (r)
+SELECT r = 'public.t'::regclass, CASE 't'::regclass WHEN 't'::regclass THEN 1 END FROM (SELECT 't'::regclass AS r) x
+=> SELECT 1 (t|1)
