@@ -535,7 +535,13 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [clients-typed-json-parameter-finds-other-rows](bug-clients-typed-json-parameter-finds-other-rows.md): A generated function took an array for JSON, and found other rows
 - [clients-withdrawn-key-locks-clients-out](bug-clients-withdrawn-key-locks-clients-out.md): After a key was withdrawn, its users never asked for new tokens
 - [clients-write-reported-lost-too-soon](bug-clients-write-reported-lost-too-soon.md): A write to a new primary could be reported as lost
+- [core-heir-by-two-paths-doubles-rows](bug-core-heir-by-two-paths-doubles-rows.md): A table that inherits by two paths gave each row twice
+- [core-history-cut-at-small-load](bug-core-history-cut-at-small-load.md): A few large transactions cut the history of a node with memory to spare
+- [core-left-joined-loop-panics](bug-core-left-joined-loop-panics.md): A looping set function under `LEFT JOIN LATERAL` gave `XX000`
+- [core-locked-empty-partition-resets](bug-core-locked-empty-partition-resets.md): A new empty partition resets its parent's readers if it is locked (open)
 - [core-long-name-in-function-refused](bug-core-long-name-in-function-refused.md): A table that a function names with over 63 bytes is not published
+- [core-lookup-by-id-quotes-hidden-row](bug-core-lookup-by-id-quotes-hidden-row.md): A function of one row in a view's `FROM` ran before its `WHERE`
+- [crash-after-new-column-copies](bug-crash-after-new-column-copies.md): A crash just after a new column had its table copied
 - [design-function-column-shows-in-error](bug-design-function-column-shows-in-error.md): An error revealed what a definer's result masks
 - [design-generated-column-shows-in-error](bug-design-generated-column-shows-in-error.md): An error revealed the column behind a generated one
 - [disk-batched-load-passes-memory](bug-disk-batched-load-passes-memory.md): A load in small transactions ended the node
@@ -591,6 +597,8 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [known-24](bug-known-24.md): A reload that is undone can have failed a query unseen
 - [known-25](bug-known-25.md): Another role's trigger runs as the superuser who reruns the setup
 - [known-26](bug-known-26.md): Withdrawn keys were trusted for as long as the key server failed
+- [known-28](bug-known-28.md): Fresh seeds of the differential tests still gave differences
+- [known-29](bug-known-29.md): Hidden rows decide some verdicts on limits
 - [known-30](bug-known-30.md): An error quoted a view's constant
 - [known-31](bug-known-31.md): One tenant's preload showed under another's token
 - [known-32](bug-known-32.md): A restore publishes tables that were left out
@@ -598,10 +606,13 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [known-34](bug-known-34.md): An insert of a cold row's key went unnoticed
 - [known-35](bug-known-35.md): The stand-in took damage to its last commit for a torn write
 - [known-36](bug-known-36.md): Edits to the server's word lists went unseen
+- [known-37](bug-known-37.md): Vector distances had the digits of one build of pgvector
+- [known-38](bug-known-38.md): A library that tells no release, or a later one, was taken on trust
 - [known-39](bug-known-39.md): A query that loaded during a write counted it twice
 - [known-42](bug-known-42.md): Deleted rows stayed on the nodes' disks with no bound
 - [known-43](bug-known-43.md): One large transaction, or a first grant, ended every node
 - [known-44](bug-known-44.md): Nothing bounded the sum of a node's memory
+- [known-45](bug-known-45.md): Over cold rows, no run at 20,000 commits a second had caught up
 - [known-46](bug-known-46.md): A row of many MiB took many times that in a save or a merge
 - [known-47](bug-known-47.md): A long transfer of a checkpoint started again without end
 - [known-48](bug-known-48.md): A busy new table without a key leaves its readers stale
@@ -611,12 +622,16 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [known-52](bug-known-52.md): A damaged image counted as a copy until it was read
 - [known-53](bug-known-53.md): An edited built-in stops the reader, and `status` does not say why
 - [known-54](bug-known-54.md): Late nodes passed `/readyz` after a migration
+- [known-55](bug-known-55.md): A hot row, or a new tenant, holds up others
 - [known-56](bug-known-56.md): One visitor held up 63 others
 - [known-57](bug-known-57.md): Under load, a failover takes longer than the manual said
 - [known-58](bug-known-58.md): A parallel dump under another name can fail behind the reader
 - [known-59](bug-known-59.md): A new history starts although no disk was lost (open)
 - [known-60](bug-known-60.md): A failover just after the primary's restart copies all tables
 - [known-61](bug-known-61.md): A slow shutdown needs `fanlight follow`
+- [known-62](bug-known-62.md): A harmless change just before a restart or a failover resets its table's readers (open)
+- [known-63](bug-known-63.md): Empty partitions that are made in quick succession reset their parent's readers (open)
+- [known-64](bug-known-64.md): Another schema's function or type resets the users of its name (open)
 - [known-65](bug-known-65.md): A slow key server delayed a new key by a failed fetch
 - [known-66](bug-known-66.md): An effect could loop on an inline `mapWith`
 - [listed-name-moves](bug-listed-name-moves.md): A listed standby's name moves to a promoted server
@@ -658,7 +673,6 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [outside-reused-transaction-id-hides-migration](bug-outside-reused-transaction-id-hides-migration.md): A transaction ID that was used again hid a migration
 - [outside-sending-checkpoint-takes-all-files](bug-outside-sending-checkpoint-takes-all-files.md): Sending a checkpoint took all open files
 - [outside-stalled-key-connection](bug-outside-stalled-key-connection.md): One silent connection kept a withdrawn key trusted
-- [padded-loop-row](bug-padded-loop-row.md): A looping set function under `LEFT JOIN LATERAL` gave `XX000`
 - [pool-merged-step-of-another-position](bug-pool-merged-step-of-another-position.md): A merging client got the step of another position
 - [pool-old-route-meets-new-type](bug-pool-old-route-meets-new-type.md): A change of a column's type ended the node
 - [pool-visitor-with-steady-cost-stalls-strangers](bug-pool-visitor-with-steady-cost-stalls-strangers.md): One visitor's steady cost made others 10 s late
@@ -687,25 +701,38 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [record-takeover-after-large-commit](bug-record-takeover-after-large-commit.md): A takeover after a large transaction takes 8 s
 - [record-takeover-after-late-log](bug-record-takeover-after-late-log.md): A takeover after a late log takes 6 s
 - [record-work-mem-in-outage](bug-record-work-mem-in-outage.md): A harmless change during an outage or a takeover reset subscribers
+- [refix-audit-resets-everyone](bug-refix-audit-resets-everyone.md): The periodic comparison reset everyone for a temporary table
 - [refix-bulk-update-rewrites-table](bug-refix-bulk-update-rewrites-table.md): An update of 40,000 rows rewrote a table of 1.5 million
 - [refix-cast-in-join-key-quotes-hidden-row](bug-refix-cast-in-join-key-quotes-hidden-row.md): A view's cast in a join's key quoted a hidden row
 - [refix-closed-streams-hold-quota](bug-refix-closed-streams-hold-quota.md): Closed streams went on counting as connections
 - [refix-closing-tab-restores-revoked-row](bug-refix-closing-tab-restores-revoked-row.md): A disconnected tab's last save brought a revoked row back
 - [refix-concurrent-index-starves-copy](bug-refix-concurrent-index-starves-copy.md): Concurrent index builds keep a table from being copied
 - [refix-definer-loop-keeps-masked-rows](bug-refix-definer-loop-keeps-masked-rows.md): A definer's loop kept a masked value on show
+- [refix-deleted-conf-file-goes-unseen](bug-refix-deleted-conf-file-goes-unseen.md): A setting in a file that was deleted again went unseen
+- [refix-dropped-name-leaves-out-others](bug-refix-dropped-name-leaves-out-others.md): A drop under a pattern leaves the next unrelated table out
+- [refix-event-trigger-fails-setup](bug-refix-event-trigger-fails-setup.md): An owner's setup fails beside an ordinary event trigger
+- [refix-failing-store-ends-process](bug-refix-failing-store-ends-process.md): A store that threw at once ended a Node.js process
+- [refix-fallible-where-quotes-hidden-row](bug-refix-fallible-where-quotes-hidden-row.md): A join's key quoted a hidden row if the hiding `WHERE` could fail too
 - [refix-guess-crosses-tenants](bug-refix-guess-crosses-tenants.md): A guess passed to the next tenant after an outage
 - [refix-index-budget-refuses-join](bug-refix-index-budget-refuses-join.md): A narrow table's fifth automatic index was refused
 - [refix-large-result-erases-offline-screens](bug-refix-large-result-erases-offline-screens.md): One large result erased all closed queries
 - [refix-list-comments](bug-refix-list-comments.md): Prose passed for a query that was commented out
+- [refix-new-key-refused-for-good](bug-refix-new-key-refused-for-good.md): A backdated token of a new key was refused for good
 - [refix-new-tables-taken-for-left-out](bug-refix-new-tables-taken-for-left-out.md): Everyday new tables are taken for left-out ones
 - [refix-old-preload-hides-converted-rows](bug-refix-old-preload-hides-converted-rows.md): An old preload hid later rows that a hook had converted
 - [refix-open-migration-resets-everyone](bug-refix-open-migration-resets-everyone.md): An open migration reset everyone
 - [refix-partitions-times-list-kill-node](bug-refix-partitions-times-list-kill-node.md): A list of keys over many partitions ended the node
 - [refix-refresh-hides-guess](bug-refix-refresh-hides-guess.md): A write just after a refresh showed no patch
+- [refix-refresh-turns-keep-previous-off](bug-refix-refresh-turns-keep-previous-off.md): A refresh with another claim turned `keepPrevious` off
+- [refix-regclass-as-text-fails](bug-refix-regclass-as-text-fails.md): `regclass::text` compared by the oid on the stand-in
 - [refix-remounted-hook-loses-guess](bug-refix-remounted-hook-loses-guess.md): A hook that mounted during a write lacked its patch
 - [refix-rewrites-multiply-disk](bug-refix-rewrites-multiply-disk.md): Each rewrite left a copy of its table on the disk
+- [refix-saved-rows-blank-preloaded-page](bug-refix-saved-rows-blank-preloaded-page.md): One hook's saved rows sent a preload's other hooks to `loading`
 - [refix-settled-swap-repeats-row](bug-refix-settled-swap-repeats-row.md): A settled patch that sorts repeated a row
+- [refix-slow-commit-resets-bystanders](bug-refix-slow-commit-resets-bystanders.md): A harmless migration with a slow COMMIT reset bystanders
 - [refix-sort-passes-refuse-query](bug-refix-sort-passes-refuse-query.md): A sort with a long list of keys was refused
+- [refix-stall-gives-up-sound-stream](bug-refix-stall-gives-up-sound-stream.md): The reader gives up a sound stream while a synchronous standby is down
+- [refix-upgrade-resets-named-queries](bug-refix-upgrade-resets-named-queries.md): An upgrade reset the subscribers of named queries
 - [refix-views-and-definers-lose-probes](bug-refix-views-and-definers-lose-probes.md): The seals cost everyday queries their probes
 - [refix-watch-holds-standby-shutdown](bug-refix-watch-holds-standby-shutdown.md): The reader keeps a listed standby from a smart shutdown
 - [report-closed-tab-keeps-revoked-rows](bug-report-closed-tab-keeps-revoked-rows.md): A revoked row that a closed tab saved stayed on the device
