@@ -64,8 +64,8 @@ func (r *recopier) failureOf(j *job) (state string, cause error) {
 	if j.refusals >= reportAfter {
 		return sqlState(j.refusal), j.refusal
 	}
-	if count, span := r.source.setbacks.of(j.table.ID); count >= starvedAfter && span >= r.source.starvedFor {
-		return stateInUse, fmt.Errorf("its copy has had to start again %d times in %v", count, span.Round(time.Second))
+	if count, lost := r.source.setbacks.of(j.table.ID); count >= starvedAfter && lost >= r.source.starvedFor {
+		return stateInUse, fmt.Errorf("its copy has had to start again %d times, and has lost %v of work", count, lost.Round(time.Second))
 	}
 	return "", nil
 }

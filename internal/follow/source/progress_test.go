@@ -17,6 +17,7 @@ import (
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -111,6 +112,24 @@ func TestQueriesFailWhileRewritesKeepATableFromBeingCopied(t *testing.T) {
 	m.verify()
 	wantEqual(t, "the failure after the copy", m.table("keyed").CopyFailure, "")
 	eventually(t, "the setbacks to be forgotten", func() bool { count, _ := m.source.setbacks.of(id); return count == 0 })
+}
+
+func TestTheTimeBehindALongLockEndsNoQuery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, j := newRecopier(&Source{starvedFor: starvedFor}, nil), &job{table: &catalog.Table{ID: 1}}
+		failureAfter := func(copies int, each time.Duration) string {
+			for range copies {
+				time.Sleep(each)
+				r.source.setbacks.note(j.table.ID, each)
+			}
+			state, _ := r.failureOf(j)
+			return state
+		}
+		wantEqual(t, "the failure after quick statements", failureAfter(starvedAfter, time.Second), "")
+		time.Sleep(2 * starvedFor)
+		wantEqual(t, "the failure after a long lock", failureAfter(3, time.Second), "")
+		wantEqual(t, "the failure after long copies", failureAfter(2, starvedFor/2), stateInUse)
+	})
 }
 
 func TestTheSlotKeepsItsMarkThroughARestartOfThePrimary(t *testing.T) {

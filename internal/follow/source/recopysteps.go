@@ -79,7 +79,7 @@ func (r *recopier) copyLarge(ctx context.Context, table *catalog.Table) (err err
 	var begun bool
 	defer func() {
 		if begun && err != nil && !lasting(err) {
-			r.source.setbacks.note(table.ID)
+			r.source.setbacks.note(table.ID, time.Since(started))
 		}
 	}()
 	begins := func(context.Context, *pgconn.PgConn) { begun = true }

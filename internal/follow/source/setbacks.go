@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// A table is named to the operator after namedAfter setbacks. Its queries fail after starvedAfter, which have gone on for starvedFor.
+	// A table is named to the operator after namedAfter setbacks. Its queries fail after starvedAfter, once the lost copies have run for starvedFor.
+	// The time between those does not count: one migration may hold the table for as long as it needs.
 	namedAfter, starvedAfter = 3, 10
 	starvedFor               = 2 * time.Minute
 	// forgetSetbacks is for a node that was not the reader when the copy ended.
@@ -22,11 +23,13 @@ type setbacks struct {
 }
 
 type setback struct {
-	count       int
-	first, last time.Time
+	count int
+	lost  time.Duration
+	last  time.Time
 }
 
-func (s *setbacks) note(table catalog.TableID) {
+// note counts a copy that was lost, and how long it had run.
+func (s *setbacks) note(table catalog.TableID, ran time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.tables == nil {
@@ -34,9 +37,9 @@ func (s *setbacks) note(table catalog.TableID) {
 	}
 	before, now := s.tables[table], time.Now()
 	if now.Sub(before.last) > forgetSetbacks {
-		before = setback{first: now}
+		before = setback{}
 	}
-	s.tables[table] = setback{before.count + 1, before.first, now}
+	s.tables[table] = setback{before.count + 1, before.lost + ran, now}
 }
 
 // keepMarked forgets the tables that need no copy.
@@ -50,10 +53,10 @@ func (s *setbacks) keepMarked(cat *catalog.Catalog) {
 	}
 }
 
-// of gives a table's count, and the time from the first to the last.
-func (s *setbacks) of(table catalog.TableID) (count int, span time.Duration) {
+// of gives a table's count, and how long its lost copies had run.
+func (s *setbacks) of(table catalog.TableID) (count int, lost time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	found := s.tables[table]
-	return found.count, found.last.Sub(found.first)
+	return found.count, found.lost
 }

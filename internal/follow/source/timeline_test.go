@@ -30,9 +30,9 @@ func newPair(t *testing.T) pair {
 }
 
 // newStrangers gives two servers that share no disk, as after a move by a dump. Both are on timeline 1.
-func newStrangers(t *testing.T) pair {
+func newStrangers(t *testing.T, settings ...string) pair {
 	t.Parallel()
-	p := pair{first: pgtest.Start(t), second: pgtest.Start(t)}
+	p := pair{first: pgtest.Start(t, settings...), second: pgtest.Start(t, settings...)}
 	for _, server := range []*pgtest.Server{p.first, p.second} {
 		p.mirror = prepare(t, server.URL(), notes)
 		p.source.Close()

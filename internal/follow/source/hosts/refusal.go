@@ -21,13 +21,15 @@ const holdLogin = 500 * time.Millisecond
 
 const (
 	// A process has a transaction while it waits for a password, and neither a role nor a database.
-	askLoggingIn = `SET search_path = pg_catalog;
-		SELECT pid FROM pg_locks WHERE locktype = 'virtualxid'
+	loggingInSQL = `SELECT pid FROM pg_locks WHERE locktype = 'virtualxid'
 		EXCEPT SELECT pid FROM pg_stat_activity WHERE usesysid IS NOT NULL OR datid IS NOT NULL`
+	askLoggingIn = "SET search_path = pg_catalog; " + loggingInSQL
 	// The application's sessions come and go, so a server counts as full when it is near a limit on those.
+	// One that is still logging in has its place under max_connections already.
 	askFull = `SET search_path = pg_catalog;
 		SELECT 'full' FROM pg_stat_activity WHERE usesysid IS NOT NULL AND datid IS NOT NULL
-		HAVING count(*) * 4 / 3 >= (SELECT sum(setting::int * CASE name WHEN 'max_connections' THEN 1 ELSE -1 END) FROM pg_settings
+		HAVING (count(*) + (SELECT count(*) FROM (` + loggingInSQL + `) logins)) * 4 / 3
+				>= (SELECT sum(setting::int * CASE name WHEN 'max_connections' THEN 1 ELSE -1 END) FROM pg_settings
 				WHERE name IN ('max_connections', 'superuser_reserved_connections', 'reserved_connections'))
 			OR count(*) FILTER (WHERE datname = current_database()) * 4 / 3 >= (SELECT nullif(datconnlimit, -1) FROM pg_database WHERE datname = current_database())
 			OR count(*) FILTER (WHERE usename = session_user AND pid NOT IN (SELECT pid FROM pg_stat_replication))

@@ -1,0 +1,59 @@
+package source
+
+import (
+	"errors"
+	"net"
+	"strconv"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+)
+
+// beginLogin takes one of a server's places until the test ends, with a process that waits for a password.
+func beginLogin(t *testing.T, host string) {
+	eventually(t, "a request for a password", func() bool {
+		socket := must(net.Dial("tcp", host))(t)
+		t.Cleanup(func() { socket.Close() })
+		client := pgproto3.NewFrontend(socket, socket)
+		client.Send(&pgproto3.StartupMessage{
+			ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: map[string]string{"user": "fanlight_postgres", "database": "postgres"},
+		})
+		check(t, client.Flush())
+		_, asked := must(client.Receive())(t).(*pgproto3.AuthenticationSASL)
+		return asked
+	})
+}
+
+func TestAServerThatIsFullOfLoginsOwnsItsRefusal(t *testing.T) {
+	const places = 20
+	p := newStrangers(t, "max_connections="+strconv.Itoa(places), "authentication_timeout=600")
+	p.first.Restart(t) // That ends all sessions.
+	p.second.Restart(t)
+	name, move := movingName(t, p.host(p.first))
+	url := withHosts(t, p.engineURL, name)
+	list, conn := open(t, Config{URL: url}).conns.Hosts, pgtest.Connect(t, url)
+	owns := func(server *pgtest.Server) bool {
+		move(p.host(server))
+		_, refusal := list.LogIn(t.Context(), name)
+		wantEqual(t, "the refusal", sqlState(refusal), "53300")
+		return list.Owns(t.Context(), func(use func(*pgconn.PgConn) error) error { return use(conn.PgConn()) }, "", refusal)
+	}
+	for range places {
+		beginLogin(t, p.host(p.second))
+	}
+	wantEqual(t, "whether a server with room owns another's refusal", owns(p.second), false)
+	for range places - 1 {
+		beginLogin(t, p.host(p.first))
+	}
+	wantEqual(t, "whether a full server owns its refusal", owns(p.first), true)
+
+	var wrong error
+	if owns(p.second) {
+		wrong = errors.New("a full server owns the refusal of another at the same address")
+	}
+	testkit.KnownBug(t, "address-moves-between-full-servers", wrong)
+}
