@@ -478,6 +478,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 
 These are in the order of their ids. One that starts with `refix` was found by trying to break another's fix. [What is left to do](left-to-do.md) has the unfinished work and the leads.
 
+- [address-moves-between-full-servers](bug-address-moves-between-full-servers.md): An address that moves from a nearly full server to a full one goes unseen
 - [app-database-vacuum-full-resets](bug-app-database-vacuum-full-resets.md): VACUUM FULL of the database reset readers
 - [app-owner-search-path-refuses-all](bug-app-owner-search-path-refuses-all.md): `setup` and `check` pass, and nodes refuse every query
 - [app-standin-custom-settings](bug-app-standin-custom-settings.md): The stand-in dropped SET FROM CURRENT, and forgot custom settings
@@ -703,6 +704,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [record-work-mem-in-outage](bug-record-work-mem-in-outage.md): A harmless change during an outage or a takeover reset subscribers
 - [refix-audit-resets-everyone](bug-refix-audit-resets-everyone.md): The periodic comparison reset everyone for a temporary table
 - [refix-bulk-update-rewrites-table](bug-refix-bulk-update-rewrites-table.md): An update of 40,000 rows rewrote a table of 1.5 million
+- [refix-busy-server-taken-for-another](bug-refix-busy-server-taken-for-another.md): A server that is full of short sessions is taken for another
 - [refix-cast-in-join-key-quotes-hidden-row](bug-refix-cast-in-join-key-quotes-hidden-row.md): A view's cast in a join's key quoted a hidden row
 - [refix-closed-streams-hold-quota](bug-refix-closed-streams-hold-quota.md): Closed streams went on counting as connections
 - [refix-closing-tab-restores-revoked-row](bug-refix-closing-tab-restores-revoked-row.md): A disconnected tab's last save brought a revoked row back
@@ -717,6 +719,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [refix-index-budget-refuses-join](bug-refix-index-budget-refuses-join.md): A narrow table's fifth automatic index was refused
 - [refix-large-result-erases-offline-screens](bug-refix-large-result-erases-offline-screens.md): One large result erased all closed queries
 - [refix-list-comments](bug-refix-list-comments.md): Prose passed for a query that was commented out
+- [refix-long-migration-ends-subscriptions](bug-refix-long-migration-ends-subscriptions.md): One long migration ends all subscriptions of its table
 - [refix-new-key-refused-for-good](bug-refix-new-key-refused-for-good.md): A backdated token of a new key was refused for good
 - [refix-new-tables-taken-for-left-out](bug-refix-new-tables-taken-for-left-out.md): Everyday new tables are taken for left-out ones
 - [refix-old-preload-hides-converted-rows](bug-refix-old-preload-hides-converted-rows.md): An old preload hid later rows that a hook had converted
@@ -732,6 +735,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [refix-slow-commit-resets-bystanders](bug-refix-slow-commit-resets-bystanders.md): A harmless migration with a slow COMMIT reset bystanders
 - [refix-sort-passes-refuse-query](bug-refix-sort-passes-refuse-query.md): A sort with a long list of keys was refused
 - [refix-stall-gives-up-sound-stream](bug-refix-stall-gives-up-sound-stream.md): The reader gives up a sound stream while a synchronous standby is down
+- [refix-stall-resets-policies](bug-refix-stall-resets-policies.md): A synchronous standby that is down resets the readers of tables with row security
 - [refix-upgrade-resets-named-queries](bug-refix-upgrade-resets-named-queries.md): An upgrade reset the subscribers of named queries
 - [refix-views-and-definers-lose-probes](bug-refix-views-and-definers-lose-probes.md): The seals cost everyday queries their probes
 - [refix-watch-holds-standby-shutdown](bug-refix-watch-holds-standby-shutdown.md): The reader keeps a listed standby from a smart shutdown
