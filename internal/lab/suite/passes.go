@@ -21,8 +21,6 @@ type pass struct {
 	flags map[string][]string
 	// postgres names a variable with the directory of other server programs than the usual.
 	postgres string
-	// last puts its jobs behind all others.
-	last bool
 }
 
 // selection picks tests by two patterns. The first must match the package's whole path.
@@ -55,7 +53,7 @@ var suites = map[string][]*pass{
 	}},
 	"full": {{
 		name: "race", build: build{race: true, tags: "invariants"},
-		tests: []selection{all(".*")}, except: []selection{all("e2e/open")},
+		tests: []selection{all(".*")},
 		flags: map[string][]string{"internal/live/window": {"-seeds=2"}},
 	}, {
 		// Windows start no goroutines, and the race detector makes their seeds six times as slow.
@@ -89,10 +87,6 @@ var suites = map[string][]*pass{
 		name:  "planted",
 		tests: []selection{pick("internal/follow/cluster/simulation", "Planted")},
 		flags: map[string][]string{"internal/follow/cluster/simulation": {"-planted"}},
-	}, {
-		// The checks of open bugs are expected to fail.
-		name: "open", last: true,
-		tests: []selection{all("e2e/open")},
 	}},
 }
 

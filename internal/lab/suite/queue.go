@@ -11,10 +11,7 @@ import (
 // that need every core: later, each would leave cores idle while it waited for the others to end.
 func orderQueue(jobs []*job, cores int) {
 	urgency := func(j *job) float64 {
-		switch {
-		case j.binary != nil && j.binary.pass.last:
-			return math.Inf(-1)
-		case j.room.cores >= cores:
+		if j.room.cores >= cores {
 			return math.Inf(1)
 		}
 		return j.seconds

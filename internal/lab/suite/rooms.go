@@ -29,7 +29,6 @@ var needs = []need{
 	{selection: pick("e2e/faults", "Holds?NoLog|CutOffOneWay"), room: room{3, 2}, alone: true},
 	{selection: pick("internal/follow/source", "LinkIsTooSlow"), room: room{2, 1}, alone: true},
 	{selection: pick("internal/serve/gateway", "LateOutput"), room: room{2, 4}, alone: true},
-	{selection: all("e2e/open"), room: room{2, 1}, parts: []string{"^[ab]", "^catalog-[a-n]", "^c", "^d", "^[e-l]", "^[m-q]", "^record-[a-d]", "^record-[e-r]", "^record"}},
 
 	// These keep real time, and a starved node rightly turns stale.
 	{selection: all("e2e/faults"), room: room{3, 2}},
