@@ -54,8 +54,7 @@ func TestAnEditedPublicationGivesNoWrongAnswer(t *testing.T) {
 				events := s.view(eventsQuery)
 				script := []string{test.edit, test.write, secret}
 				if manner != "kept" {
-					// A node may have mended the publication first.
-					script = slices.Insert(script, 2, "DO $$ BEGIN "+test.undo+"; EXCEPTION WHEN duplicate_object OR undefined_object THEN END $$")
+					script = slices.Insert(script, 2, unlessMended(test.undo))
 				}
 				separator := "; COMMIT; BEGIN;"
 				if manner == "undone in the same transaction" {
@@ -73,6 +72,13 @@ func TestAnEditedPublicationGivesNoWrongAnswer(t *testing.T) {
 			})
 		}
 	}
+}
+
+// unlessMended lets a statement fail because a node has made the same repair, earlier or at the same moment.
+// PostgreSQL takes no lock to set a publication's options or its name.
+func unlessMended(statement string) string {
+	return "DO $$ BEGIN " + statement + `; EXCEPTION WHEN duplicate_object OR undefined_object OR unique_violation THEN
+		WHEN internal_error THEN IF SQLERRM <> 'tuple concurrently updated' THEN RAISE; END IF; END $$`
 }
 
 func (s *site) expectEvents(events *view) {
