@@ -55,18 +55,14 @@ func TestASlotIsNotLeftOnAFormerPrimary(t *testing.T) {
 }
 
 func TestAFormerPrimarysSlotIsToldFromACopyByItsPosition(t *testing.T) {
-	p := newPair(t)
-	s := p.follower()
-	p.read(s)
-	p.first.Stop(t)
-	_ = p.streamEnd()
+	p, s := readUntilShutdown(t)
 	p.second.Promote(t)
 	p.wantAt(s, p.second)
 	p.first.WriteFile(t, "data/standby.signal", nil)
 	p.first.WriteFile(t, "data/postgresql.auto.conf", []byte("primary_conninfo = '"+p.second.URL()+"'\n"))
 	p.first.Restart(t)
 	p.ownerURL, p.generation = p.second.URL(), 0 // The new slot has the same name, as after a failover that kept it.
-	p.awaitStandby()
+	p.first.AwaitStream(t, p.second)
 	p.read(s)
 	p.ownerURL = p.first.URL()
 	eventually(t, "the former primary to lose its slot", func() bool { return p.ask("SELECT count(*) FROM pg_replication_slots") == "0" })

@@ -100,6 +100,16 @@ func (p pair) streamEnd() (err error) {
 	return err
 }
 
+// readUntilShutdown gives a pair whose primary has stopped cleanly, and the node that was reading it.
+func readUntilShutdown(t *testing.T) (pair, *Source) {
+	p := newPair(t)
+	s := p.follower()
+	p.read(s)
+	p.first.Stop(t)
+	_ = p.streamEnd()
+	return p, s
+}
+
 // wantUndecided fails if the node follows any server before it offers the command for each of those hosts.
 func wantUndecided(t *testing.T, s *Source, hosts ...string) {
 	t.Helper()
@@ -156,11 +166,7 @@ func TestWithFencingAFailoverNeedsNoCommand(t *testing.T) {
 }
 
 func TestASwitchoverNeedsNoCommand(t *testing.T) {
-	p := newPair(t)
-	s := p.follower()
-	p.read(s)
-	p.first.Stop(t)
-	_ = p.streamEnd()
+	p, s := readUntilShutdown(t)
 	p.second.Promote(t)
 	p.wantAt(p.restarted(s), p.second)
 	p.wantAt(s, p.second)
@@ -170,11 +176,7 @@ func TestASwitchoverNeedsNoCommand(t *testing.T) {
 }
 
 func TestTheReaderOfADrillNoticesThatThePrimaryIsBack(t *testing.T) {
-	p := newPair(t)
-	s := p.follower()
-	p.read(s)
-	p.first.Stop(t)
-	_ = p.streamEnd()
+	p, s := readUntilShutdown(t)
 	p.second.Promote(t)
 	p.wantAt(s, p.second)
 	p.ownerURL = p.second.URL()
@@ -195,21 +197,15 @@ func (p pair) wantPromptEnd() {
 func TestASwitchoverWhileNoStreamIsOpenNeedsNoCommand(t *testing.T) {
 	p := newPair(t)
 	s := p.follower()
-	p.awaitStandby()
 	p.first.Stop(t)
 	p.second.Promote(t)
 	p.wantAt(p.restarted(s), p.second)
-}
-
-func (p pair) awaitStandby() {
-	eventually(p.t, "the standby to get the log", func() bool { return p.ask("SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming'") == "1" })
 }
 
 func TestAnEarlierShutdownIsNoSwitchover(t *testing.T) {
 	p := newPair(t)
 	s := p.follower()
 	peer := p.restarted(s)
-	p.awaitStandby()
 	p.first.Stop(t)
 	p.second.Stop(t)
 	p.first.Restart(t)
@@ -268,11 +264,7 @@ func TestAStandbyThatLacksTheEndOfTheLogIsNoSuccessor(t *testing.T) {
 }
 
 func TestARestartTakesBackTheEndOfTheStream(t *testing.T) {
-	p := newPair(t)
-	s := p.follower()
-	p.read(s)
-	p.first.Stop(t)
-	_ = p.streamEnd()
+	p, s := readUntilShutdown(t)
 	p.first.Restart(t)
 	p.wantAt(s, p.first)
 	p.first.Crash(t)

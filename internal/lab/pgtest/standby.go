@@ -18,6 +18,21 @@ func (s *Server) NewStandby(t testing.TB) *Server {
 func (s *Server) Follow(t testing.TB, primary *Server) {
 	t.Helper()
 	testkit.Check(t, s.server.CopyFrom(t.Context(), primary.server))
+	s.AwaitStream(t, primary)
+}
+
+// AwaitStream returns when the primary sends its log to the standby that started last. That takes logins
+// sooner, and until then would miss even a clean shutdown.
+func (s *Server) AwaitStream(t testing.TB, primary *Server) {
+	t.Helper()
+	started, err := s.server.Ask(t.Context(), "SELECT extract(epoch FROM pg_postmaster_start_time())")
+	testkit.Check(t, err)
+	testkit.Eventually(t, "the standby to get the log", func() bool {
+		sender, err := primary.server.Ask(t.Context(), `SELECT pid FROM pg_stat_replication JOIN pg_stat_activity USING (pid, backend_start)
+			WHERE datid IS NULL AND pg_stat_replication.state = 'streaming' AND extract(epoch FROM backend_start) > `+started)
+		testkit.Check(t, err)
+		return sender != ""
+	})
 }
 
 // CopySlotsOf restarts a standby, or a primary that was stopped cleanly, as a standby that keeps copies of the
