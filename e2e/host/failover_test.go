@@ -2,13 +2,11 @@ package host
 
 import (
 	"net/url"
-	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/lab/local"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
@@ -42,11 +40,7 @@ func (s *site) awaitAdvice(server *pgtest.Server) {
 	command := "fanlight follow " + s.hostOf(server)
 	eventually(s.t, "the advice "+command, func() bool {
 		report := s.fanlight("status", "--admin", s.cluster.Nodes[0].Admin)
-		logged := slices.ContainsFunc(s.cluster.Nodes, func(node *local.Node) bool {
-			log, err := os.ReadFile(node.Log)
-			return err == nil && strings.Contains(string(log), command)
-		})
-		return logged && strings.Contains(report, command) && strings.Count(report, "is not up to date") == len(s.cluster.Nodes)
+		return s.hasLogged(command) && strings.Contains(report, command) && strings.Count(report, "is not up to date") == len(s.cluster.Nodes)
 	})
 }
 

@@ -140,6 +140,19 @@ func (s *site) interrupt(manner string) (resume func()) {
 	}
 }
 
+// hasLogged reports whether any node has.
+func (s *site) hasLogged(message string) bool {
+	return slices.ContainsFunc(s.cluster.Nodes, func(node *local.Node) bool {
+		log, err := os.ReadFile(node.Log)
+		return err == nil && strings.Contains(string(log), message)
+	})
+}
+
+func (s *site) awaitLog(message string) {
+	s.t.Helper()
+	eventually(s.t, "a node to log: "+message, func() bool { return s.hasLogged(message) })
+}
+
 func (s *site) close() {
 	const tailBytes = 4000
 	for _, node := range s.cluster.Nodes {

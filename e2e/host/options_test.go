@@ -2,7 +2,6 @@ package host
 
 import (
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 )
@@ -65,11 +64,7 @@ func TestADumpOfTheLastReleaseTakesBackNoOption(t *testing.T) {
 	// As psql does by default, this goes on after the errors that the newer objects cause.
 	script := s.server.Run(t, "pg_restore", "--clean", "--if-exists", "--file=-", dump)
 	s.server.Run(t, "psql", "--no-psqlrc", "--file", s.server.WriteFile(t, "script", script), s.owner)
-	eventually(t, "the reader to ask for a setup", func() bool {
-		log, err := os.ReadFile(s.cluster.Nodes[0].Log)
-		check(t, err)
-		return strings.Contains(string(log), "an earlier release has replaced parts of the schema")
-	})
+	s.awaitLog("an earlier release has replaced parts of the schema")
 	s.fanlight("setup", "--db", s.owner, "--setting", "app.tenant=sub")
 	s.sql("CREATE TABLE later (id int PRIMARY KEY)")
 	s.view("SELECT * FROM later")
@@ -86,21 +81,12 @@ func TestAnUpgradeInTheWrongOrderStopsAndChangesNothing(t *testing.T) {
 	s.start(1, "--leave-out", "public.cards")
 	s.stopNodes()
 
-	node := s.cluster.Nodes[0]
-	early := exec.CommandContext(bounded(t), current, node.Command[1:]...)
-	for name, value := range node.Env {
-		early.Env = append(early.Env, name+"="+value)
-	}
-	if output, err := early.CombinedOutput(); err == nil || !strings.Contains(string(output), "run this release's fanlight setup") {
-		t.Fatalf("a new node before the new setup gave %v:\n%s", err, output)
-	}
+	s.wantNodeToStop(current, "run this release's fanlight setup")
 	s.startNodes() // The directory is still the earlier release's.
 
 	s.binary = current
 	s.fanlight("setup", "--db", s.owner)
-	if exec.CommandContext(bounded(t), earlier, "setup", "--db", s.owner).Run() == nil {
-		t.Error("the earlier release's setup ran after this one's")
-	}
+	s.wantSetupToFail(earlier)
 	s.sql("CREATE TABLE later (id int PRIMARY KEY)")
 	s.view("SELECT * FROM later")
 	if s.sql(inAny+"'cards'") != "0" {

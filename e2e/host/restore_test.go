@@ -1,7 +1,6 @@
 package host
 
 import (
-	"os"
 	"regexp"
 	"strings"
 	"testing"
@@ -86,11 +85,7 @@ func TestANodeOutlastsASchemaThatNeedsTheSetup(t *testing.T) {
 		_, err := s.try(s.admin, "SELECT pg_terminate_backend(active_pid, 1000), pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
 		return err == nil
 	})
-	eventually(t, "a copy to fail", func() bool {
-		log, err := os.ReadFile(s.cluster.Nodes[0].Log)
-		check(t, err)
-		return strings.Contains(string(log), "copying the tables failed")
-	})
+	s.awaitLog("copying the tables failed")
 	s.fanlight("setup", "--db", s.owner)
 	s.sql("INSERT INTO audit VALUES ('later')")
 	s.view("SELECT * FROM audit")

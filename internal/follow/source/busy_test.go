@@ -151,10 +151,8 @@ func TestALongFirstCopyKeepsItsSnapshot(t *testing.T) {
 func TestACopyGivesWayToAnIndexThatIsBuiltConcurrently(t *testing.T) {
 	t.Parallel()
 	m := prepare(t, pgtest.Start(t).URL(), notes+"; CREATE TABLE long AS SELECT repeat('slowly ', 1000000)")
-	m.source.Close()
-	network := newLossyNetwork(t, hostOf(t, m.engineURL))
+	network := m.useLossyNetwork()
 	network.trickles.Store(true)
-	m.source = open(t, Config{URL: withHosts(t, m.engineURL, network.host), Roles: []string{"postgres"}})
 	buildBeside := func(read func()) {
 		network.at.Store(new("slowly slowly"))
 		var reading sync.WaitGroup

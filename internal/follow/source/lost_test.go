@@ -45,6 +45,14 @@ func newLossyNetwork(t *testing.T, target string) *lossyNetwork {
 	return n
 }
 
+// useLossyNetwork replaces the mirror's source with one behind such a network.
+func (m *mirror) useLossyNetwork() *lossyNetwork {
+	m.source.Close()
+	network := newLossyNetwork(m.t, hostOf(m.t, m.engineURL))
+	m.source = open(m.t, Config{URL: withHosts(m.t, m.engineURL, network.host), Roles: []string{"postgres"}})
+	return network
+}
+
 func (n *lossyNetwork) pass(ctx context.Context, to io.WriteCloser, from io.Reader, lost *atomic.Bool) {
 	defer to.Close()
 	for buffer := make([]byte, 1<<20); ; {
@@ -74,10 +82,8 @@ func TestTheReaderGoesOnWhicheverConnectionIsLost(t *testing.T) {
 		t.Run(duty, func(t *testing.T) {
 			t.Parallel()
 			m := prepare(t, pgtest.Start(t).URL(), notes)
-			m.source.Close()
-			network := newLossyNetwork(t, hostOf(t, m.engineURL))
+			network := m.useLossyNetwork()
 			network.at.Store(&text)
-			m.source = open(t, Config{URL: withHosts(t, m.engineURL, network.host), Roles: []string{"postgres"}})
 			ctx, cancel := context.WithTimeout(t.Context(), patience)
 			defer cancel()
 			// This is what a member does: it starts again whatever fails.
@@ -130,9 +136,7 @@ func TestTheSetupGivesUpAConnectionThatIsLost(t *testing.T) {
 func TestASenderThatSeemsBusyAndSendsNothingIsGivenUp(t *testing.T) {
 	t.Parallel()
 	m := prepare(t, pgtest.Start(t).URL(), notes)
-	m.source.Close()
-	network := newLossyNetwork(t, hostOf(t, m.engineURL))
-	m.source = open(t, Config{URL: withHosts(t, m.engineURL, network.host), Roles: []string{"postgres"}})
+	network := m.useLossyNetwork()
 	connect.AfterLogin(m.source.conns.Replication, "SET wal_sender_timeout = 0;", "")
 	m.source.senderLimit = silenceLimit // So it comes before the sender is twice seen to be idle.
 	m.copy()

@@ -20,12 +20,7 @@ const asPlanter = "GRANT ALL ON fanlight.control TO planter; GRANT ALL ON SCHEMA
 func TestAnotherRolesTriggerIsDroppedUnfired(t *testing.T) {
 	t.Parallel()
 	m := prepare(t, pgtest.Start(t).URL(), planter)
-	beat := func() bool {
-		m.source.denial.since = m.source.denial.since.Add(-grantsSettle)
-		m.beat.Number++
-		_, err := m.source.Heartbeat(t.Context(), m.beat)
-		return err == nil
-	}
+	beat := func() bool { return m.beatOnceGrantsSettle() == nil }
 	for _, plant := range []string{
 		"CREATE TRIGGER note BEFORE INSERT OR UPDATE OR DELETE ON fanlight.control EXECUTE FUNCTION own.fire()",
 		"CREATE OR REPLACE TRIGGER guard BEFORE INSERT OR UPDATE ON fanlight.control WHEN (nextval('own.calls') > 0) EXECUTE FUNCTION suppress_redundant_updates_trigger()",

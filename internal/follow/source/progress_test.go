@@ -25,10 +25,8 @@ import (
 func TestAStreamEndsWhenItsCommitsDoNotPass(t *testing.T) {
 	t.Parallel()
 	m := prepare(t, pgtest.Start(t).URL(), notes)
-	m.source.Close()
-	network := newLossyNetwork(t, hostOf(t, m.engineURL))
+	network := m.useLossyNetwork()
 	network.trickles.Store(true)
-	m.source = open(t, Config{URL: withHosts(t, m.engineURL, network.host), Roles: []string{"postgres"}})
 	m.copy()
 	m.exec("CREATE VIEW trickling AS SELECT '" + strings.Repeat("slowly ", 1000) + "'; UPDATE notes SET id = id + 1")
 	network.at.Store(new("slowly slowly"))

@@ -72,23 +72,25 @@ func TestThePublisherWaitsOnlyForSessionsThatMayBeRestoring(t *testing.T) {
 	eventually(t, "the publications to be made", func() bool { return publications() == "2" })
 }
 
+// beatOnceGrantsSettle is a heartbeat as if a restore had had its time to go on.
+func (m *mirror) beatOnceGrantsSettle() error {
+	m.source.denial.since = m.source.denial.since.Add(-grantsSettle)
+	m.beat.Number++
+	_, err := m.source.Heartbeat(m.t.Context(), m.beat)
+	return err
+}
+
 func TestANodeLeavesTheGrantsToARestoreThatHasStalled(t *testing.T) {
 	t.Parallel()
 	m := prepare(t, pgtest.Start(t).URL(), "CREATE TABLE notes (id int PRIMARY KEY)")
 	m.exec("REVOKE UPDATE ON fanlight.control FROM fanlight_postgres")
 	restore := pgtest.Connect(t, m.ownerURL)
 	must(restore.Exec(t.Context(), "ALTER PUBLICATION fanlight ADD TABLE ONLY public.notes;"))(t)
-	beat := func() error {
-		m.source.denial.since = m.source.denial.since.Add(-grantsSettle)
-		m.beat.Number++
-		_, err := m.source.Heartbeat(t.Context(), m.beat)
-		return err
-	}
 	for range 3 {
-		wantError(t, beat(), errAwaitingGrants)
+		wantError(t, m.beatOnceGrantsSettle(), errAwaitingGrants)
 	}
 	check(t, restore.Close(t.Context()))
-	eventually(t, "the node to give itself the privilege", func() bool { return beat() == nil })
+	eventually(t, "the node to give itself the privilege", func() bool { return m.beatOnceGrantsSettle() == nil })
 }
 
 func TestANodeLeavesTheGuardToARestore(t *testing.T) {

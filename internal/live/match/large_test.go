@@ -9,6 +9,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -17,14 +18,14 @@ func TestOldCommitsShareALargeValue(t *testing.T) {
 	const commits = 1000
 	body := value.Text(strings.Repeat("x", 256<<10))
 	version := func(n lsn.Position) value.Row { return value.NewRow(value.Int(int64(n)), body) }
-	log, before := NewLog(Mark{}, time.Hour), liveMiB()
+	log, before := NewLog(Mark{}, time.Hour), testkit.LiveMiB()
 	log.Slabs = func(_ catalog.TableID, row value.Row) (string, int) { return string(row), 0 }
 	for n, old := lsn.Position(1), version(0); n <= commits; n++ {
 		change := entry.Change{Old: old, New: version(n)}
 		log.Append([]entry.Commit{{Position: n, Changes: []entry.TableChange{{Change: change}}}})
 		old = change.New
 	}
-	if grown := liveMiB() - before; grown > 128 {
+	if grown := testkit.LiveMiB() - before; grown > 128 {
 		t.Errorf("the log takes %d MiB", grown)
 	}
 	for n := lsn.Position(0); n < commits; {
@@ -40,13 +41,6 @@ func TestOldCommitsShareALargeValue(t *testing.T) {
 	}
 }
 
-func liveMiB() int64 {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return int64(stats.HeapAlloc >> 20)
-}
-
 func TestLargeValuesAreSharedInCommitsOfAnyKind(t *testing.T) {
 	body := value.Text(strings.Repeat("x", 256<<10))
 	version := func(n int) value.Row { return value.NewRow(value.Int(int64(n)), body) }
@@ -59,7 +53,7 @@ func TestLargeValuesAreSharedInCommitsOfAnyKind(t *testing.T) {
 		"few":        {commits: 12, largeRows: 80},
 	} {
 		t.Run(name, func(t *testing.T) {
-			log, before := NewLog(Mark{}, time.Hour), liveMiB()
+			log, before := NewLog(Mark{}, time.Hour), testkit.LiveMiB()
 			log.Slabs = func(_ catalog.TableID, row value.Row) (string, int) { return string(row), 0 }
 			current, catalogs := slices.Repeat([]value.Row{version(0)}, test.largeRows), make([]*catalog.Catalog, 1+test.commits)
 			for n := 1; n <= test.commits; n++ {
@@ -73,7 +67,7 @@ func TestLargeValuesAreSharedInCommitsOfAnyKind(t *testing.T) {
 				}
 				log.Append([]entry.Commit{{Position: lsn.Position(n), Catalog: catalogs[n], Changes: changes, Reshaped: test.reshaped}})
 			}
-			if grown := liveMiB() - before; grown > 128 {
+			if grown := testkit.LiveMiB() - before; grown > 128 {
 				t.Errorf("the log takes %d MiB", grown)
 			}
 			for n := 0; n < test.commits; {
@@ -90,7 +84,7 @@ func TestLargeValuesAreSharedInCommitsOfAnyKind(t *testing.T) {
 
 func TestALogThatIsCutShortLetsGoOfItsRows(t *testing.T) {
 	for _, listed := range []bool{true, false} {
-		log, before := NewLog(Mark{}, time.Hour), liveMiB()
+		log, before := NewLog(Mark{}, time.Hour), testkit.LiveMiB()
 		log.Slabs = func(_ catalog.TableID, row value.Row) (string, int) { return string(row), 0 }
 		const commits, kept = 200, 2 * freshSegments
 		var oldest lsn.Position
@@ -102,7 +96,7 @@ func TestALogThatIsCutShortLetsGoOfItsRows(t *testing.T) {
 			}
 			oldest = log.Append([]entry.Commit{c})
 		}
-		if grown := liveMiB() - before; grown > 30 || oldest != commits-kept {
+		if grown := testkit.LiveMiB() - before; grown > 30 || oldest != commits-kept {
 			t.Errorf("with changes that are listed (%v), the log takes %d MiB and starts at %d", listed, grown, oldest)
 		}
 		runtime.KeepAlive(log)

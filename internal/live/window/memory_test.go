@@ -2,13 +2,13 @@ package window
 
 import (
 	"fmt"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 func addJobs(from, to int) string {
@@ -151,13 +151,6 @@ func TestLargeStartsDoNotAllRunAtOnce(t *testing.T) {
 }
 
 func TestTheCountOfBytesIsNearTheHeap(t *testing.T) {
-	heap := func() int64 {
-		var stats runtime.MemStats
-		runtime.GC() // What earlier tests left in pools outlasts one collection.
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return int64(stats.HeapAlloc)
-	}
 	for _, sql := range []string{
 		topOf("", 10), `SELECT * FROM jobs`, growing, `SELECT id, count(*), min(score) FROM jobs GROUP BY id`,
 		`SELECT a.id, b.score FROM jobs a JOIN jobs b ON b.id = a.score + 1`,
@@ -173,7 +166,7 @@ func TestTheCountOfBytesIsNearTheHeap(t *testing.T) {
 		var before int64
 		for u := range 200 {
 			if u == 1 {
-				before = heap() - h.config.Memory.Used(memory.Windows)
+				before = testkit.LiveBytes() - h.config.Memory.Used(memory.Windows)
 			}
 			h.sets[user(u+1)] = h.router.newSet(h.config)
 			if spec.Args, err = spec.Query.Bind(nil, "authenticated", user(u+1).Claims, nil); err == nil {
@@ -183,7 +176,7 @@ func TestTheCountOfBytesIsNearTheHeap(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		used := heap() - before
+		used := testkit.LiveBytes() - before
 		if counted := h.config.Memory.Used(memory.Windows); counted < used/2 || counted > used*2 {
 			t.Errorf("%s: counted %d bytes of %d", sql, counted, used)
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/base/vfs"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -79,10 +80,10 @@ func TestALongListOfKeysOverManyPartitionsTakesLittleMemory(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	read, before := int64(0), liveMiB()
+	read, before := int64(0), testkit.LiveMiB()
 	err = s.PinHead().Snapshot().Read(&access.Request{Table: jobs, Ranges: withViews(keys), Order: []value.Order{{Column: 0}}}, func(row value.Row) bool {
-		if read == 0 && liveMiB()-before > 8 {
-			t.Errorf("the read takes %d MiB", liveMiB()-before)
+		if read == 0 && testkit.LiveMiB()-before > 8 {
+			t.Errorf("the read takes %d MiB", testkit.LiveMiB()-before)
 		}
 		read++
 		return row.Value(0).Int() == read-1

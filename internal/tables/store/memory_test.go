@@ -10,6 +10,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -50,17 +51,10 @@ func documentStore(t *testing.T, tables int, options Options) *Store {
 	return s
 }
 
-func liveMiB() int64 {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return int64(stats.HeapAlloc >> 20)
-}
-
 func TestVersionsShareALargeValue(t *testing.T) {
 	s := documentStore(t, 1, Options{Retain: time.Hour})
 	bodies := []value.Value{value.Text(strings.Repeat("a", 256<<10)), value.Text(strings.Repeat("b", 256<<10))}
-	first, before := commitOps(t, s, insert(document(1, 0, bodies[0]))).Position, liveMiB()
+	first, before := commitOps(t, s, insert(document(1, 0, bodies[0]))).Position, testkit.LiveMiB()
 	for views := 1; views < 400; views++ {
 		body := value.Unchanged
 		if views%100 < 2 { // Some updates repeat the value, and some change it.
@@ -68,7 +62,7 @@ func TestVersionsShareALargeValue(t *testing.T) {
 		}
 		commitOps(t, s, update(document(1, views, body)))
 	}
-	if grown := liveMiB() - before; grown > 20 {
+	if grown := testkit.LiveMiB() - before; grown > 20 {
 		t.Errorf("the versions take %d MiB", grown)
 	}
 	pin, err := s.Pin(first)
@@ -114,7 +108,7 @@ func TestAShortHistoryIsTimedFromItsFirstCommit(t *testing.T) {
 func TestAMigrationKeepsNoCopyOfWhatItLeftAlone(t *testing.T) {
 	const tables = 500
 	s := documentStore(t, tables, Options{Retain: time.Hour, ShareCatalogs: true})
-	before := liveMiB()
+	before := testkit.LiveMiB()
 	for n := range 100 {
 		c := documents(tables)
 		c.Tables[n].RowSecurity = true
@@ -124,7 +118,7 @@ func TestAMigrationKeepsNoCopyOfWhatItLeftAlone(t *testing.T) {
 			t.Fatalf("catalog %d has changed", n)
 		}
 	}
-	if grown := liveMiB() - before; grown > 10 {
+	if grown := testkit.LiveMiB() - before; grown > 10 {
 		t.Errorf("the catalogs take %d MiB", grown)
 	}
 	runtime.KeepAlive(s)

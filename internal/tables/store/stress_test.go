@@ -16,6 +16,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -250,18 +251,10 @@ func TestStress(t *testing.T) {
 	}
 }
 
-func liveHeapBytes() int {
-	runtime.GC()
-	runtime.GC() // The second empties the pools.
-	var stats runtime.MemStats
-	runtime.ReadMemStats(&stats)
-	return int(stats.HeapAlloc)
-}
-
 // Slabs shrink with the rows. Indexes, slots and versions keep their peak, and use it again.
 func TestMemoryStaysFlat(t *testing.T) {
 	const rows = 40_000
-	empty, s, random := liveHeapBytes(), seeded(t, rows, time.Millisecond), rand.New(rand.NewPCG(1, 2))
+	empty, s, random := testkit.LiveBytes(), seeded(t, rows, time.Millisecond), rand.New(rand.NewPCG(1, 2))
 	s.wasteBytes = 0
 	first, next := 0, rows // The rows that exist.
 	measure := func(what string, rounds, updates, inserts, deletes int) int {
@@ -281,7 +274,7 @@ func TestMemoryStaysFlat(t *testing.T) {
 		for range 4 * roundOps { // Heartbeats let the horizon pass the last of them.
 			commit(t, s)
 		}
-		held := liveHeapBytes() - empty
+		held := int(testkit.LiveBytes() - empty)
 		t.Logf("%s: %d rows of %d KiB hold %d KiB", what, s.Stats().Rows, s.Stats().RowBytes>>10, held>>10)
 		return held
 	}

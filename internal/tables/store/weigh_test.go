@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -52,10 +53,10 @@ func TestAReadHoldsLittleOfWhatItPasses(t *testing.T) {
 			var grown int64
 			test.request.Table = jobs
 			test.request.Holding = func(bytes int) error { told += bytes; mostTold = max(mostTold, told); return nil }
-			before := liveMiB()
+			before := testkit.LiveMiB()
 			err := s.PinHead().Snapshot().Read(&test.request, func(value.Row) bool {
 				if read++; read%(rows/4-1) == 1 {
-					grown = max(grown, liveMiB()-before)
+					grown = max(grown, testkit.LiveMiB()-before)
 				}
 				return true
 			})
@@ -83,11 +84,11 @@ func TestTheCountIsWithinTheBudgetAndNearTheHeap(t *testing.T) {
 			for _, table := range c.Tables[1:] {
 				table.Indexes = nil
 			}
-			saved, before := emptyImage(t), liveMiB()
+			saved, before := emptyImage(t), testkit.LiveMiB()
 			check := func(when string, s *Store) {
 				t.Helper()
 				stats := s.Stats()
-				if heap := liveMiB() - before; stats.MemoryBytes > budget || heap > int64(2*budget+shape.tables*tableBytes)>>20 || stats.Rows != int64(shape.rows) {
+				if heap := testkit.LiveMiB() - before; stats.MemoryBytes > budget || heap > int64(2*budget+shape.tables*tableBytes)>>20 || stats.Rows != int64(shape.rows) {
 					t.Errorf("%s the heap has grown by %d MiB, for %+v", when, heap, stats)
 				}
 				runtime.KeepAlive(s)
@@ -125,12 +126,12 @@ func TestAnOpenTransactionBringsLittleIntoMemory(t *testing.T) {
 	}
 	for _, s := range []*Store{cold, load(t, *cold.disk.image.Load(), Options{})} {
 		s.commitBytes = 4 << 20
-		parts, before := packed(&entry.Entry{Ops: ops}, 10).Parts, liveMiB()
+		parts, before := packed(&entry.Entry{Ops: ops}, 10).Parts, testkit.LiveMiB()
 		for part := range slices.Chunk(parts, 1) {
 			s.FetchParts(part)
 			s.Stage(part)
 		}
-		if grown := liveMiB() - before; grown > 24 {
+		if grown := testkit.LiveMiB() - before; grown > 24 {
 			t.Errorf("it takes %d MiB", grown)
 		}
 		runtime.KeepAlive(s)

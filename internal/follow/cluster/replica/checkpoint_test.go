@@ -152,13 +152,7 @@ func TestADirectoryOfTheStreamFormatKeepsItsRowsAndItsLog(t *testing.T) {
 	earlier := withLog(t)
 	testkit.Check(t, removeImagesBut(earlier, ""))
 	testkit.Check(t, changelog.WriteFile(earlier, labelName, func(file io.Writer) error { _, err := file.Write(streamCheckpoint(t, 7)); return err }))
-	open := func(disk vfs.Dir) (*Replica, error) { return Open(disk, smallLog) }
-	cutEverywhere(t, earlier, open, func(disk vfs.Dir) {
-		r, err := open(disk)
-		testkit.Check(t, err)
-		defer r.Close()
-		checkRows(t, r, 4)
-	})
+	wantUpgraded(t, earlier)
 }
 
 func TestAPeersCheckpointReplacesAllOrNothing(t *testing.T) {
@@ -226,6 +220,11 @@ func TestADirectoryOfFormat3KeepsItsRowsAndIsRelabelled(t *testing.T) {
 	l, err := readLabel(earlier)
 	l.Format = 3
 	testkit.Check(t, errors.Join(err, changelog.WriteFile(earlier, labelName, l.write)))
+	wantUpgraded(t, earlier)
+}
+
+// wantUpgraded opens what withLog wrote, in an earlier format, with a power cut at each step.
+func wantUpgraded(t *testing.T, earlier *vfs.Memory) {
 	open := func(disk vfs.Dir) (*Replica, error) { return Open(disk, smallLog) }
 	cutEverywhere(t, earlier, open, func(disk vfs.Dir) {
 		r, err := open(disk)
