@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"net"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -29,6 +30,8 @@ const (
 // over one record at a time.
 type pacedConn struct {
 	*nonblock.Conn
+	// reading is needed because pgconn drains a failed connection while its background reader may still be at it.
+	reading sync.Mutex
 	timer   *nonblock.Timer
 	buffer  *bufio.Reader
 	limiter *rate.Limiter
@@ -101,6 +104,8 @@ func (c *pacedConn) Close() error {
 }
 
 func (c *pacedConn) Read(p []byte) (int, error) {
+	c.reading.Lock()
+	defer c.reading.Unlock()
 	if c.buffer.Buffered() > 0 {
 		return c.buffer.Read(p)
 	}
