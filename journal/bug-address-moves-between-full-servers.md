@@ -1,12 +1,15 @@
 # An address that moves from a nearly full server to a full one goes unseen
 
-**Open. Found** by reading, as what [the fix for a moved address](bug-operator-moved-address-refuses-login.md) left.
+**Found** by reading, as what [the fix for a moved address](bug-operator-moved-address-refuses-login.md) left.
 
-**How it shows.** An IP address or a proxy moves to a new primary that has no process to spare. The old one runs on, at three quarters or more of a limit on connections. Its results stay live until either has room, with rows that the new one has revoked.
+**How it showed.** An IP address or a proxy moved to a new primary that had no process to spare. The old one ran on, at three quarters or more of a limit on connections. Its results stayed live until either had room, with rows that the new one had revoked.
 
-**Cause.** A server with no process to spare gives `53300` before it asks for a password, and does not say which it is. The reader takes that for its own server's refusal if that server is nearly full and the name still has its IP address.
+**Cause.** A server with no process to spare gives `53300` before it asks for a password, and does not say which it is. The reader guessed that it was its own server if that was nearly full.
 
-**Considered.** Ending the stream at each such refusal would close the gap, but a full database is an everyday thing, and nodes then rarely win a login. A count that was only too low [left everyone stale](bug-refix-busy-server-taken-for-another.md) for 30 s and more.
-Wanting the server to be quite full would do the same, since sessions come and go between the refusal and the count.
+**Fix.** The guess is gone. WAL senders have processes of their own, outside `max_connections`. So the reader logs in for replication, and asks that session which server it is on. If that is refused too, 40 times in 2 s, the refusal counts as another server's, and results go stale.
 
-**Test.** The end of `TestAServerThatIsFullOfLoginsOwnsItsRefusal`, as a known bug.
+**Wrong guess.** The first author saw only two ways: to end the stream at each such refusal, though [a full database is an everyday thing](bug-refix-busy-server-taken-for-another.md), or to count sessions better.
+
+**Cost.** One short replication connection every 2 s while the server is full, in place of the ordinary one. Results go stale if it has no sender to spare either, or if the nodes' password is changed while it is full.
+
+**Test.** `TestAServerThatIsFullOfLoginsOwnsItsRefusal`.

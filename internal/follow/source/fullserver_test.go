@@ -1,7 +1,6 @@
 package source
 
 import (
-	"errors"
 	"net"
 	"strconv"
 	"testing"
@@ -10,17 +9,16 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // beginLogin takes one of a server's places until the test ends, with a process that waits for a password.
-func beginLogin(t *testing.T, host string) {
+func beginLogin(t *testing.T, host, replication string) {
 	eventually(t, "a request for a password", func() bool {
 		socket := must(net.Dial("tcp", host))(t)
 		t.Cleanup(func() { socket.Close() })
 		client := pgproto3.NewFrontend(socket, socket)
 		client.Send(&pgproto3.StartupMessage{
-			ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: map[string]string{"user": "fanlight_postgres", "database": "postgres"},
+			ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: map[string]string{"user": "fanlight_postgres", "database": "postgres", "replication": replication},
 		})
 		check(t, client.Flush())
 		_, asked := must(client.Receive())(t).(*pgproto3.AuthenticationSASL)
@@ -29,8 +27,8 @@ func beginLogin(t *testing.T, host string) {
 }
 
 func TestAServerThatIsFullOfLoginsOwnsItsRefusal(t *testing.T) {
-	const places = 20
-	p := newStrangers(t, "max_connections="+strconv.Itoa(places), "authentication_timeout=600")
+	const places, senders = 20, 10
+	p := newStrangers(t, "max_connections="+strconv.Itoa(places), "max_wal_senders="+strconv.Itoa(senders), "authentication_timeout=600")
 	p.first.Restart(t) // That ends all sessions.
 	p.second.Restart(t)
 	name, move := movingName(t, p.host(p.first))
@@ -43,17 +41,16 @@ func TestAServerThatIsFullOfLoginsOwnsItsRefusal(t *testing.T) {
 		return list.Owns(t.Context(), func(use func(*pgconn.PgConn) error) error { return use(conn.PgConn()) }, "", refusal)
 	}
 	for range places {
-		beginLogin(t, p.host(p.second))
+		beginLogin(t, p.host(p.second), "off")
 	}
 	wantEqual(t, "whether a server with room owns another's refusal", owns(p.second), false)
 	for range places - 1 {
-		beginLogin(t, p.host(p.first))
+		beginLogin(t, p.host(p.first), "off")
 	}
 	wantEqual(t, "whether a full server owns its refusal", owns(p.first), true)
-
-	var wrong error
-	if owns(p.second) {
-		wrong = errors.New("a full server owns the refusal of another at the same address")
+	wantEqual(t, "whether it owns another's", owns(p.second), false)
+	for range senders {
+		beginLogin(t, p.host(p.first), "database")
 	}
-	testkit.KnownBug(t, "address-moves-between-full-servers", wrong)
+	wantEqual(t, "whether a server that can show nothing owns a refusal", owns(p.first), false)
 }

@@ -11,30 +11,22 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/choice"
 )
 
 // A server that refuses a login does not say which it is. It may be the one that a session is on, as after a change
 // of the password, or another that the host's name has moved to. Only that session's server can tell.
 
-// holdLogin is longer than another client takes to give its password.
-const holdLogin = 500 * time.Millisecond
-
 const (
-	// A process has a transaction while it waits for a password, and neither a role nor a database.
-	loggingInSQL = `SELECT pid FROM pg_locks WHERE locktype = 'virtualxid'
-		EXCEPT SELECT pid FROM pg_stat_activity WHERE usesysid IS NOT NULL OR datid IS NOT NULL`
-	askLoggingIn = "SET search_path = pg_catalog; " + loggingInSQL
-	// The application's sessions come and go, so a server counts as full when it is near a limit on those.
-	// One that is still logging in has its place under max_connections already.
-	askFull = `SET search_path = pg_catalog;
-		SELECT 'full' FROM pg_stat_activity WHERE usesysid IS NOT NULL AND datid IS NOT NULL
-		HAVING (count(*) + (SELECT count(*) FROM (` + loggingInSQL + `) logins)) * 4 / 3
-				>= (SELECT sum(setting::int * CASE name WHEN 'max_connections' THEN 1 ELSE -1 END) FROM pg_settings
-				WHERE name IN ('max_connections', 'superuser_reserved_connections', 'reserved_connections'))
-			OR count(*) FILTER (WHERE datname = current_database()) * 4 / 3 >= (SELECT nullif(datconnlimit, -1) FROM pg_database WHERE datname = current_database())
-			OR count(*) FILTER (WHERE usename = session_user AND pid NOT IN (SELECT pid FROM pg_stat_replication))
-				>= (SELECT nullif(rolconnlimit, -1) FROM pg_roles WHERE rolname = session_user)`
+	// holdLogin is longer than another client takes to give its password.
+	holdLogin = 500 * time.Millisecond
+	// A server that is flooded with logins turns some away before it has read them. So it gets several.
+	senderTries, senderPause = 40, 50 * time.Millisecond
 )
+
+// A process has a transaction while it waits for a password, and neither a role nor a database.
+const askLoggingIn = `SET search_path = pg_catalog; SELECT pid FROM pg_locks WHERE locktype = 'virtualxid'
+	EXCEPT SELECT pid FROM pg_stat_activity WHERE usesysid IS NOT NULL OR datid IS NOT NULL`
 
 var errNoPasswordAsked = errors.New("the server asks for no password")
 
@@ -46,22 +38,31 @@ func (l *List) Owns(ctx context.Context, session Session, host string, refusal e
 	if !l.Several() {
 		host = l.rule.Hosts[0]
 	}
-	login := l.logins[host]
-	if asked, seen := seesLogin(ctx, session, login.Copy()); asked {
+	if asked, seen := seesLogin(ctx, session, l.logins[host].Copy()); asked {
 		return seen
 	}
-	return sqlState(refusal) == stateTooManyConnections && isFull(ctx, session, login)
+	return sqlState(refusal) == stateTooManyConnections && l.sendsFrom(ctx, session, host)
 }
 
-func isFull(ctx context.Context, session Session, login *pgconn.Config) bool {
-	var at net.Addr
-	var full []string
+// sendsFrom reports whether a login for replication at a host reaches a session's server. One that has no process
+// to spare for an ordinary login still has those for its senders.
+func (l *List) sendsFrom(ctx context.Context, session Session, host string) bool {
+	server := choice.Server{Host: host}
 	err := session(func(conn *pgconn.PgConn) (err error) {
-		at = conn.Conn().RemoteAddr()
-		full, err = askColumn(ctx, conn, askFull)
+		server.Run, err = Identify(ctx, conn)
 		return err
 	})
-	return err == nil && len(full) > 0 && listensAt(ctx, login, at)
+	for try := 0; err == nil && try < senderTries; try++ {
+		conn, refusal := l.logInToReplicate(ctx, server)
+		if refusal == nil {
+			conn.Close(ctx)
+		}
+		if sqlState(refusal) != stateTooManyConnections {
+			return refusal == nil
+		}
+		err = wait.Sleep(ctx, senderPause)
+	}
+	return false
 }
 
 // seesLogin begins a login and withholds the password. It reports whether one was asked for, and whether the session's
