@@ -180,6 +180,13 @@ func TestALeftOutNameWhoseTracesAreErasedIsNoticed(t *testing.T) {
 	for _, c := range []struct{ pattern, before, migration, open, want string }{
 		{pattern: "public.cards", migration: renamed, want: "a"},
 		{pattern: "*.cards", migration: renamed, want: "a"},
+		{pattern: "public.card*", migration: renamed, want: "a"},
+		{pattern: "public.cards", migration: renamed, open: "CREATE TABLE other ()", want: "a"},
+		{pattern: "public.cards", migration: renamed + "; ALTER TABLE a ADD PRIMARY KEY (id)", want: "a"},
+		{pattern: "public.cards", before: "CREATE TABLE p (id int) PARTITION BY LIST (id)", migration: renamed + "; ALTER TABLE p ATTACH PARTITION a DEFAULT", want: "a"},
+		{pattern: "public.cards", before: "CREATE SCHEMA s", want: "s.a",
+			migration: "CREATE TABLE cards (id int); ALTER TABLE cards RENAME TO a; ALTER TABLE a ADD PRIMARY KEY (id); ALTER TABLE a SET SCHEMA s"},
+		{pattern: "vault*.*", migration: "CREATE SCHEMA vault; CREATE TABLE vault.a (); ALTER SCHEMA vault RENAME TO s; GRANT USAGE ON SCHEMA s TO anon", want: "s.a"},
 		{pattern: "vault.*", migration: "CREATE SCHEMA vault; CREATE TABLE vault.a (); ALTER SCHEMA vault RENAME TO s; GRANT USAGE ON SCHEMA s TO anon", want: "s.a"},
 		{pattern: "public.logs", before: parents, migration: detached + "ALTER TABLE old ATTACH PARTITION a DEFAULT", want: "a logs"},
 		{pattern: "public.logs", before: parents, migration: detached + "ALTER TABLE a RENAME n TO m", want: "a logs"},
@@ -193,6 +200,10 @@ func TestALeftOutNameWhoseTracesAreErasedIsNoticed(t *testing.T) {
 			CREATE TABLE a PARTITION OF logs DEFAULT; ALTER TABLE a OWNER TO anon; CREATE TABLE next (); DROP TABLE b; ALTER TABLE next RENAME TO b;
 			CREATE TABLE c (id int PRIMARY KEY); ALTER TABLE c OWNER TO anon`},
 		{pattern: "public.*_secret", migration: owned + "ALTER TABLE a ALTER id TYPE int8"},
+		// These fill pages, so that a new owner gives their rows new entries in the indexes too.
+		{pattern: "vault*.*_secret", migration: `DO $$ BEGIN FOR n IN 1..150 LOOP EXECUTE format(
+			'CREATE SCHEMA vault%1$s; CREATE TABLE vault%1$s.a (); CREATE SCHEMA s%1$s; CREATE TABLE s%1$s.a_secret ()', n); END LOOP;
+			FOR n IN 1..150 LOOP EXECUTE format('ALTER TABLE vault%1$s.a OWNER TO anon; GRANT USAGE ON SCHEMA s%1$s TO anon', n); END LOOP; END $$`},
 		{pattern: "public.cards", migration: owned, open: "CREATE TABLE cards ()"},
 		{pattern: "vault.*", migration: "CREATE SCHEMA s; CREATE TABLE s.a (); CREATE SCHEMA vault; GRANT USAGE ON SCHEMA s, vault TO anon"},
 	} {
@@ -214,23 +225,16 @@ func TestALeftOutNameWhoseTracesAreErasedIsNoticed(t *testing.T) {
 	}
 }
 
-func TestARenameThatANewOwnerHidesIsNoticed(t *testing.T) {
+func TestARenameThatANewOwnerHidesIsNoticedWithoutASlot(t *testing.T) {
 	t.Parallel()
-	server := pgtest.Start(t, "autovacuum=off") // Its snapshot would keep dead rows as a slot does.
-	for _, c := range []struct{ open, pattern, before string }{
-		{open: "before nodes have a slot", pattern: "public.cards"},
-		{open: "under a wildcard", pattern: "public.card*", before: "SELECT pg_create_logical_replication_slot('nodes', 'pgoutput')"},
-	} {
-		db := server.NewDatabase(t)
-		install(t, db, Options{LeaveOut: []string{c.pattern}})
-		pgtest.Exec(t, db, c.before)
-		pgtest.Exec(t, db, "CREATE TABLE cards (id int); ALTER TABLE cards RENAME TO a; ALTER TABLE a OWNER TO anon")
-		var published error
-		if leftOut(t, db) != "a" {
-			published = errors.New("a table that was made under a matching name is not left out " + c.open)
-		}
-		testkit.KnownBug(t, "known-7", published)
+	db := pgtest.Start(t, "autovacuum=off").NewDatabase(t) // Its snapshot would keep dead rows as a slot does.
+	install(t, db, Options{LeaveOut: []string{"public.cards"}})
+	pgtest.Exec(t, db, "CREATE TABLE cards (id int); ALTER TABLE cards RENAME TO a; ALTER TABLE a OWNER TO anon")
+	var published error
+	if leftOut(t, db) != "a" {
+		published = errors.New("a table that was made under a matching name is not left out")
 	}
+	testkit.KnownBug(t, "known-7", published)
 }
 
 func TestARestoreForgetsNoTableThatIsLeftOut(t *testing.T) {

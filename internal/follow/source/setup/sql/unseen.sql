@@ -52,15 +52,15 @@ END $$;
 -- schema was written later, by no grant or new owner. A rename writes the table's type again, and its key keeps the first name.
 --
 -- A new owner writes the type too, and is too common to be taken for a rename. A move is taken for none if no command came between
--- it and the birth, or if the key bears the table's name. A table that takes a known one's name is wanted as that one was, and is
--- suspected only of its key's.
+-- it and the birth, or if the key bears the table's name. Behind all of those, the rows that a slot keeps still show a rename.
+-- A table that takes a known one's name is wanted as that one was, and is suspected only of its key's.
 CREATE OR REPLACE FUNCTION fanlight.former_names(census jsonb) RETURNS TABLE (id oid, schema text, name text)
 LANGUAGE plpgsql STABLE STRICT SET enable_nestloop = on AS $$
 DECLARE
   seen jsonb := nullif(census -> 'tables', 'null');
 BEGIN
   RETURN QUERY WITH traces AS MATERIALIZED (
-    SELECT u.id, birth, relnamespace, relname,
+    SELECT u.id, birth, relnamespace, relname, reltype,
       concat(relnamespace, '.', relname) IN (SELECT value FROM jsonb_each_text(seen)) AS replaces,
       (SELECT fanlight.command(t.xmin, t.cmin) FROM pg_type t WHERE t.oid = reltype) AS typed,
       (SELECT fanlight.command(d.xmin, d.cmin) FROM pg_depend d
@@ -73,13 +73,16 @@ BEGIN
   ), schemas (number, name, written) AS (
     SELECT concat(oid), concat(nspname) COLLATE "C", NULL::int8 FROM pg_namespace UNION SELECT *, NULL FROM jsonb_each_text(census -> 'schemas')
     UNION SELECT concat(oid), NULL, fanlight.command(xmin, cmin) FROM pg_namespace n
-    WHERE nspname !~ '^pg_' AND NOT census -> 'schemas' ? concat(oid) AND nspacl IS NULL
-      AND NOT EXISTS (SELECT FROM pg_shdepend d WHERE classid = n.tableoid AND objid = n.oid AND d.xmin = n.xmin AND d.cmin = n.cmin))
+    WHERE CASE WHEN nspname ~ '^pg_' OR census -> 'schemas' ? concat(oid) THEN false
+      WHEN nspacl IS NULL AND NOT EXISTS (SELECT FROM pg_shdepend d WHERE classid = n.tableoid AND objid = n.oid AND d.xmin = n.xmin AND d.cmin = n.cmin) THEN true
+      ELSE fanlight.was_renamed('pg_namespace'::text, oid, 'pg_namespace_nspname_index'::regclass, format('nspname = %L', nspname)) END)
   SELECT t.id, s.name, n.name FROM traces t
   JOIN schemas s ON (placed <> birth AND NOT replaces OR number = concat(relnamespace)) AND (written IS NULL OR written > birth), LATERAL (
     SELECT concat(relname) UNION SELECT first_name WHERE first_name IS NOT NULL AND (typed <> birth OR census ? 'restored')
-    UNION SELECT NULL WHERE typed <> birth AND NOT replaces AND typed IS DISTINCT FROM owned
-      AND (typed = placed AND (typed = birth + 1 OR first_name = relname)) IS NOT TRUE) n (name);
+    UNION SELECT NULL WHERE CASE WHEN (typed <> birth AND NOT replaces) IS NOT TRUE THEN false
+      WHEN (typed = owned OR typed = placed AND (typed = birth + 1 OR first_name = relname)) IS NOT TRUE THEN true
+      ELSE fanlight.was_renamed('pg_type'::text, reltype, 'pg_type_typname_nsp_index'::regclass,
+        format(CASE WHEN placed = birth THEN 'typname = %L AND typnamespace = %L' ELSE 'typname = %L' END, relname, relnamespace)) END) n (name);
 END $$;
 
 -- The parents that such tables may have had. Leaving a parent writes the rows of all inherited columns again.

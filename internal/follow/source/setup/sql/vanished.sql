@@ -1,8 +1,8 @@
 -- Names and parents that are gone. While the slot keeps a catalog's old rows, its indexes still list them, and a session's
 -- own statistics count those entries.
 
--- Whether a scan through an index meets rows that cannot be seen. The first of two scans clears those that no slot keeps.
-CREATE OR REPLACE FUNCTION fanlight.meets_unseen_rows(index regclass, scan text) RETURNS boolean LANGUAGE plpgsql
+-- How many rows a scan through an index meets that cannot be seen. The first of two scans clears those that no slot keeps.
+CREATE OR REPLACE FUNCTION fanlight.unseen_rows(index regclass, scan text) RETURNS int8 LANGUAGE plpgsql
 SET enable_seqscan = off SET enable_bitmapscan = off SET enable_indexscan = on SET max_parallel_workers_per_gather = 0 AS $$
 DECLARE
   unseen int8;
@@ -11,7 +11,22 @@ BEGIN
     EXECUTE format('SELECT -pg_stat_get_xact_tuples_returned($1) - (SELECT count(*) FROM %s) + pg_stat_get_xact_tuples_returned($1)', scan) INTO unseen USING index;
     EXIT WHEN unseen <= 0;
   END LOOP;
-  RETURN unseen > 0;
+  RETURN unseen;
+END $$;
+
+-- Whether a catalog's row has lately had another name. A new version gets an entry in each index or in none, so its OID then has more
+-- old entries than its name has. Each is counted twice, since rows come and are cleared meanwhile.
+CREATE OR REPLACE FUNCTION fanlight.was_renamed(catalog text, id oid, by_name regclass, has_name text) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  versions int8;
+  named int8 := 0;
+BEGIN
+  FOR pass IN 1..2 LOOP
+    versions := least(versions, fanlight.unseen_rows(to_regclass(concat(catalog, '_oid_index')), format('%s WHERE oid = %L', catalog, id)));
+    EXIT WHEN versions <= named;
+    named := greatest(named, fanlight.unseen_rows(by_name, format('%s WHERE %s', catalog, has_name)));
+  END LOOP;
+  RETURN versions > named;
 END $$;
 
 -- Whether a schema, or a relation in one, has lately had the name that a pattern for LIKE spells out, and none has it now. One with a wildcard
@@ -23,7 +38,7 @@ DECLARE
   scan text := CASE WHEN schema IS NULL THEN format('pg_namespace WHERE nspname = %L', name) ELSE format('pg_class WHERE relname = %L AND relnamespace = %L', name, schema) END;
   vanished boolean;
 BEGIN
-  IF strpos(shape, '%') > 0 OR NOT fanlight.meets_unseen_rows(index, scan) THEN
+  IF strpos(shape, '%') > 0 OR fanlight.unseen_rows(index, scan) <= 0 THEN
     RETURN false;
   ELSIF EXISTS (SELECT FROM pg_locks WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
     AND pid IS DISTINCT FROM pg_backend_pid() AND database = (SELECT oid FROM pg_database WHERE datname = current_database())) THEN
@@ -71,10 +86,10 @@ END $$;
 CREATE OR REPLACE FUNCTION fanlight.vanished_links(census jsonb) RETURNS TABLE (child oid, parent oid) LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
   orphans oid[] := ARRAY(SELECT id FROM fanlight.new_tables(census)
-    WHERE fanlight.meets_unseen_rows('pg_inherits_relid_seqno_index'::regclass, format('pg_inherits WHERE inhrelid = %L', id)));
+    WHERE fanlight.unseen_rows('pg_inherits_relid_seqno_index'::regclass, format('pg_inherits WHERE inhrelid = %L', id)) > 0);
 BEGIN
   IF cardinality(orphans) > 0 THEN
     RETURN QUERY WITH parents AS MATERIALIZED (SELECT oid FROM pg_class WHERE oid >= 16384 AND (relkind = 'p' OR relkind = 'r' AND relhassubclass))
-    SELECT unnest(orphans), oid FROM parents WHERE fanlight.meets_unseen_rows('pg_inherits_parent_index'::regclass, format('pg_inherits WHERE inhparent = %L', oid));
+    SELECT unnest(orphans), oid FROM parents WHERE fanlight.unseen_rows('pg_inherits_parent_index'::regclass, format('pg_inherits WHERE inhparent = %L', oid)) > 0;
   END IF;
 END $$;
