@@ -8,13 +8,17 @@
 | another database's dump | The highest number won. | A record names its database. That one's own holds, and the other only adds to what is left out. |
 | `--clean --create` | Nothing in the database outlasts it. | Nodes keep the record in a file, and tell it to each other. The reader puts it back before it publishes or copies. |
 | the same, and all nodes lose their disks | Nobody had the record. | The comment on the nodes' role has it too. The reader and the setup take the later of the two. |
+| the same, and nodes have no role | Nothing had the comment. | The record is the login's own `search_path` for `template0`, where nobody can log in. |
 
 **An option that was dropped.** Publishing nothing until a setup has run would fail to the plain setup that the guide advises after a restore.
 So each list notes when a setup last changed it, and only a change in the restored database, or a setup from nothing, overrules the nodes.
 
 **Cost.** One empty publication for each detach that the reader sees, and its name stays left out. A node's directory that is used for another, restored database brings its patterns along.
 
-**What remains.** On another server, with empty nodes, everything is byte for byte as if the later setup had never run, so no fix is possible. An owner's login without a role for the nodes
-may write nothing that outlasts its database: a comment on itself takes the admin option, and a custom setting a superuser.
+**Wrong guess.** I first held the last case to be impossible, since a comment on oneself takes the admin option, and a custom setting a superuser. But any role may give itself a built-in setting, for any database.
 
-**Tests.** `TestARestoreForgetsNoTableThatIsLeftOut`, `TestOptionsComeBackFromANodeUnlessASetupHasChangedThem`, `TestAnyNodeBringsBackTheOptionsOfADatabaseThatIsMadeAnew`, `TestOptionsComeBackFromTheServerIfNoNodeRemembersThem`, whose case without the comment is expected to fail.
+**What remains.** On another server, with empty nodes, no fix is possible. Take two histories that share the dump, and differ only in whether a later setup left out a table. The new server and the nodes get the same bytes in both, so they do the same.
+To publish nothing until a setup has run there would not help: the guide's plain setup would follow, and it knows no more.
+One login's databases share the setting. Of two that change their options in the same moment, one can lose its newest copy.
+
+**Tests.** `TestARestoreForgetsNoTableThatIsLeftOut`, `TestOptionsComeBackFromANodeUnlessASetupHasChangedThem`, `TestAnyNodeBringsBackTheOptionsOfADatabaseThatIsMadeAnew`, `TestOptionsComeBackFromTheServerIfNoNodeRemembersThem`, whose case without the comment is expected to fail, and `TestOptionsComeBackFromTheServerIfNodesHaveNoRole`.

@@ -52,7 +52,7 @@ func forgetRecords(t *testing.T, db string) {
 	t.Helper()
 	pgtest.Exec(t, db, `SELECT fanlight.run('DROP PUBLICATION fanlight_options_' || number) FROM fanlight.records WHERE lasting;
 		SELECT fanlight.run(format('COMMENT ON ROLE %I IS NULL', engine)) FROM unnest(fanlight.option('engine')) engine;
-		DROP FUNCTION fanlight.option_record`)
+		ALTER ROLE CURRENT_USER IN DATABASE template0 RESET ALL; DROP FUNCTION fanlight.option_record`)
 }
 
 func wantClaims(t *testing.T, db, when string, want map[string]string) {

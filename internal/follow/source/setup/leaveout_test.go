@@ -339,3 +339,34 @@ func TestOptionsComeBackFromTheServerIfNoNodeRemembersThem(t *testing.T) {
 	}
 	testkit.KnownBug(t, "known-32", published)
 }
+
+func TestOptionsComeBackFromTheServerIfNodesHaveNoRole(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	db, owner := server.NewOwnedDatabase(t)
+	_, other := server.NewOwnedDatabase(t)
+	pgtest.Exec(t, owner, "CREATE TABLE secrets (); CREATE TABLE logs ()")
+	install(t, owner, olderLists)
+	dump := server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", db))
+	if install(t, owner, newerLists) != owner {
+		t.Fatal("nodes have a role")
+	}
+	install(t, other, Options{LeaveOut: []string{"public.logs", `"it's, ""é\".*`}})
+	for who, recall := range map[string]func(){
+		"a node with an empty disk": func() { pgtest.Exec(t, owner, "SELECT fanlight.recall_options(NULL, false)") },
+		"a plain setup":             func() { install(t, owner, Options{}) },
+	} {
+		pgtest.Exec(t, server.URL(), "DROP DATABASE test1 WITH (FORCE)")
+		server.Run(t, "pg_restore", "--create", "--dbname="+server.URL(), dump)
+		recall()
+		wantNewerLists(t, db, "after "+who)
+	}
+	testkit.Check(t, Undo(t.Context(), owner))
+	if got := textOf(t, other, "SELECT concat(fanlight.options_on_login() = fanlight.options_to_remember())"); got != "t" {
+		t.Error("the other database has lost its copy")
+	}
+	testkit.Check(t, Undo(t.Context(), other))
+	if got := textOf(t, db, "SELECT concat(array_agg(setconfig)) FROM pg_db_role_setting"); got != "" {
+		t.Errorf("undoing both setups has left %s", got)
+	}
+}

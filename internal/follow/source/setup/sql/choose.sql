@@ -93,7 +93,7 @@ BEGIN
       concat('fanlight_options_', chosen -> 'number'), chosen, ''));
   END IF;
   PERFORM fanlight.set_option('record', ARRAY[concat(chosen - 'tables')]), fanlight.set_option('tables', noted);
-  PERFORM fanlight.copy_options_to_engine();
+  PERFORM fanlight.copy_options_to_engine(), fanlight.copy_options_to_login();
 END $$;
 
 -- The present record, for one who will store the next. The lock keeps a node from storing old lists over a setup's. Only VACUUM waits for it.

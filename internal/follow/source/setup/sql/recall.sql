@@ -31,6 +31,25 @@ BEGIN
 EXCEPTION WHEN insufficient_privilege THEN NULL;
 END $$;
 
+-- Where nodes have no role, the setup's login has the copy.
+CREATE OR REPLACE FUNCTION fanlight.options_on_login() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN fanlight.read_record(jsonb_in(textout((
+-- include read-login-copy
+  ))) ->> concat(current_database()));
+EXCEPTION WHEN data_exception THEN
+  RETURN NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION fanlight.copy_options_to_login() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  due jsonb := fanlight.options_to_remember();
+BEGIN
+  IF due IS NOT NULL AND (cardinality(fanlight.kept('engine'::text)) = 0 AND due -> 'lists' <> '{}' OR fanlight.options_on_login() IS NOT NULL) THEN
+-- include write-login-copy
+  END IF;
+END $$;
+
 -- A record with each list of settings that a setup gave later in another. An earlier release noted no times, and among its lists the other's count.
 -- No setting may be both mapped and fixed, so one that would be stays in the later list.
 CREATE OR REPLACE FUNCTION fanlight.with_later_settings(kept jsonb, other jsonb) RETURNS jsonb LANGUAGE plpgsql IMMUTABLE AS $$
@@ -51,14 +70,14 @@ BEGIN
     WHERE split_part(item, '=', 1) = split_part(later, '=', 1))), kept);
 END $$;
 
--- Brings back what the database has lost of a node's record, or for NULL of that copy, and reports whether there was any.
+-- Brings back what the database has lost of a node's record, or for NULL of the server's copy, and reports whether there was any.
 -- A table stays out unless a setup has since changed that list in this very database.
 -- Settings do not come back to a database that stems from another first setup.
 CREATE OR REPLACE FUNCTION fanlight.recall_options(told jsonb, only_look boolean) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET jit = off AS $$
 DECLARE
   origin text[] := fanlight.kept('origin'::text);
-  remembered jsonb := coalesce(told, fanlight.read_record(fanlight.comment_on_engine()));
+  remembered jsonb := coalesce(told, fanlight.options_on_login(), fanlight.read_record(fanlight.comment_on_engine()));
   present jsonb;
   due jsonb;
 BEGIN

@@ -4,6 +4,7 @@ DECLARE
   engines text[];
   engine name;
   copied boolean;
+  due jsonb;
   builtin regprocedure;
   records text := (SELECT string_agg(pubname, ', ') FROM pg_publication WHERE pubname ~ '^fanlight_options_[0-9]{1,18}$' AND pg_has_role(pubowner, 'USAGE'));
   acting text := current_setting('role');
@@ -13,6 +14,7 @@ DECLARE
 -- include own-slot
   );
 BEGIN
+-- include write-login-copy
   IF unrecorded THEN
     engines := ARRAY(SELECT rolname FROM pg_roles WHERE rolname = ('fanlight_' || current_database())::name AND rolname NOT IN (session_user, current_user)
       AND rolcanlogin AND rolreplication AND rolbypassrls AND NOT rolsuper AND (pg_has_role(oid, 'pg_read_all_data', 'USAGE') OR rolconnlimit = 6));
