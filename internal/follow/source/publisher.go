@@ -24,7 +24,7 @@ const (
 	restoreGrace = time.Second
 	// trappedFor is how long an index build may keep updates failing, before all tables pay for ending that.
 	trappedFor = 250 * time.Millisecond
-	// settleFor is how long a table must have been left alone before it is altered. See settled.
+	// settleFor is how long a table or a publication must have been left alone before it is altered. See settled.
 	settleFor = time.Second
 	// publishBatch bounds the tables that one transaction locks.
 	publishBatch = 128
@@ -60,6 +60,9 @@ type publisher struct {
 	// seen has when each version of a table that is to be altered was first seen. It is nil before a first copy,
 	// which is no reaction to a migration.
 	seen map[string]time.Time
+	// edit names the versions of publications whose options are wrong, and editedAt is when those were first seen.
+	edit     string
+	editedAt time.Time
 }
 
 // run makes a pass whenever the catalog changes, until ctx ends.
@@ -171,7 +174,7 @@ func (p *publisher) pass(ctx context.Context) (done bool, err error) {
 		err = errors.Join(err, settleErr, p.each(ctx, "identify", unheld(identify), 1), p.each(ctx, "add_tables", add, publishBatch))
 	}
 	p.stuck = slices.Concat(drop, add, rekey)
-	return err == nil && len(p.stuck) == 0 && p.missingSince.IsZero(), err
+	return err == nil && len(p.stuck) == 0 && p.missingSince.IsZero() && p.edit == "", err
 }
 
 // claimSlots has the database note how this cluster's slots are named, so that they are known after a rename.
@@ -261,11 +264,30 @@ func (p *publisher) closeSchema(ctx context.Context) {
 	}
 }
 
+// beingEdited reports whether only the publications' options are wrong, and their editor may still be at work.
+// Setting those takes no lock, and fails if another does so at the same moment.
+func (p *publisher) beingEdited(ctx context.Context) (bool, error) {
+	if p.seen == nil {
+		return false, nil
+	}
+	var edit string
+	err := p.pool.QueryRow(ctx, `SELECT concat(array_agg(version ORDER BY id)) FROM fanlight.publications
+		WHERE (SELECT every(step = 5) FROM fanlight.repairs)`).Scan(&edit)
+	if edit != p.edit {
+		p.edit, p.editedAt = edit, time.Now()
+	}
+	return edit != "" && time.Since(p.editedAt) < settleFor, err
+}
+
 func (p *publisher) repair(ctx context.Context, restoring bool) error {
 	p.closeSchema(ctx)
+	if waits, err := p.beingEdited(ctx); waits || err != nil {
+		return err
+	}
 	mayCreate := !restoring && !p.missingSince.IsZero() && time.Since(p.missingSince) >= restoreGrace
-	rows, _ := p.pool.Query(ctx, "SELECT fanlight.repair($1::boolean)", mayCreate)
-	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	var statements []string
+	err := p.pool.QueryRow(ctx, "SELECT array_agg(ran), CASE WHEN count(*) > 0 THEN fanlight.give_way() END FROM fanlight.repair($1::boolean) ran",
+		mayCreate).Scan(&statements, nil)
 	if err != nil {
 		return err
 	}

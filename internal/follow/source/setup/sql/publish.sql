@@ -67,13 +67,13 @@ BEGIN
 EXCEPTION WHEN lock_not_available OR undefined_table OR invalid_schema_name THEN NULL;
 END $$;
 
--- Most grants take no lock. One that meets a change of its object waits, and fails unless that is rolled back.
+-- Most grants take no lock, nor do a publication's options. A statement that meets a change of its object waits, and fails unless that is rolled back.
 -- So a transaction that has made such a change ends with this, which fails it if another waits, and otherwise hastens its commit.
 CREATE OR REPLACE FUNCTION fanlight.give_way() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   SET LOCAL synchronous_commit = off;
   IF EXISTS (SELECT FROM pg_locks WHERE CASE WHEN locktype = 'transactionid' AND NOT granted THEN pg_backend_pid() = ANY (pg_blocking_pids(pid)) END) THEN
-    RAISE lock_not_available USING MESSAGE = 'privileges are being changed';
+    RAISE lock_not_available USING MESSAGE = 'another session is changing the same object';
   END IF;
 END $$;
 
