@@ -64,15 +64,31 @@ func TestABusyTableWithoutAKeyIsPublished(t *testing.T) {
 	testkit.KnownBug(t, "known-48", waits)
 }
 
-// A restore that has made the schema again, and not yet its functions, leaves this state to a node's open session.
-func TestANodeCallsNoFunctionThatTookTheNameOfOneOfItsOwn(t *testing.T) {
+// The node's transaction is past its last look for waiters.
+func TestAGrantInTheMomentOfTheNodesOwn(t *testing.T) {
 	t.Parallel()
-	m := prepare(t, pgtest.Start(t).URL(), planter)
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	node := pgtest.Connect(t, m.engineURL)
+	must(node.Exec(t.Context(), "BEGIN"))(t)
+	eventually(t, "the node's grants", func() (done bool) {
+		check(t, node.QueryRow(t.Context(), "SELECT fanlight.regain_access()").Scan(&done))
+		return done
+	})
+	outcome := m.waitingStatement("GRANT USAGE ON SCHEMA fanlight TO PUBLIC")
+	must(node.Exec(t.Context(), "COMMIT"))(t)
+	testkit.KnownBug(t, "known-58", <-outcome)
+}
+
+// The node's transaction has passed the check, and is then held up for most of a restore.
+func TestANodeThatIsHeldUpCallsNoFunctionOfAnothers(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), planter+"; RESET ROLE; ALTER DEFAULT PRIVILEGES GRANT ALL ON SCHEMAS TO planter")
 	session := must(m.source.pool.Acquire(t.Context()))(t)
 	defer session.Release()
-	must(session.Exec(t.Context(), "SET idle_session_timeout = 0"))(t)
-	m.exec("DROP FUNCTION fanlight.check_strangers;" + asPlanter + "CREATE FUNCTION fanlight.check_strangers() RETURNS int8 LANGUAGE sql RETURN nextval('own.calls')")
-	must(session.Exec(t.Context(), "SELECT fanlight.check_strangers()"))(t)
+	must(session.Exec(t.Context(), "BEGIN ISOLATION LEVEL READ COMMITTED; SET idle_in_transaction_session_timeout = 0"))(t)
+	m.exec(`DROP SCHEMA fanlight CASCADE; CREATE SCHEMA fanlight; SET ROLE planter;
+		CREATE FUNCTION fanlight.check_strangers() RETURNS int8 LANGUAGE sql RETURN nextval('own.calls')`)
+	must(session.Exec(t.Context(), "SELECT fanlight.check_strangers() FROM pg_am"))(t)
 	var ran error
 	if m.ask("SELECT concat(is_called) FROM own.calls") == "t" {
 		ran = errors.New("another role's function ran as the nodes' role")

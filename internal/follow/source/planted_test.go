@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
@@ -59,6 +61,34 @@ func TestAnotherRolesObjectInTheSchemaIsRefusedByName(t *testing.T) {
 			}
 		}
 		wantEqual(t, "whether the code ran, for "+name, m.ask("SELECT concat(is_called) FROM own.calls"), "f")
+	}
+}
+
+// A restore that has made the schema again, and not yet its functions, leaves this state to a node's open session.
+func TestANodeCallsNoFunctionThatTookTheNameOfOneOfItsOwn(t *testing.T) {
+	t.Parallel()
+	for grant, restore := range map[string]string{
+		"ALTER DEFAULT PRIVILEGES GRANT ALL ON SCHEMAS TO planter": "CREATE SCHEMA fanlight",
+		"GRANT CREATE ON DATABASE postgres TO PUBLIC":              "",
+	} {
+		m := prepare(t, pgtest.Start(t).URL(), planter+"; RESET ROLE;"+grant)
+		session := must(m.source.pool.Acquire(t.Context()))(t)
+		t.Cleanup(session.Release)
+		const call = "SELECT fanlight.check_strangers()"
+		must(session.Exec(t.Context(), "SET idle_session_timeout = 0;"+call))(t)
+		m.exec("DROP SCHEMA fanlight CASCADE;" + restore)
+		atLogin := open(t, Config{URL: m.engineURL}).pool.Ping(t.Context())
+		if restore == "" {
+			m.exec("SET ROLE planter; CREATE SCHEMA fanlight")
+		}
+		m.exec("SET ROLE planter; CREATE FUNCTION fanlight.check_strangers() RETURNS int8 LANGUAGE sql RETURN nextval('own.calls')")
+		_, alone := session.Exec(t.Context(), call)
+		var batch pgx.Batch
+		batch.Queue(call)
+		for _, err := range []error{atLogin, alone, session.SendBatch(t.Context(), &batch).Close()} {
+			wantEqual(t, "the refusal after "+grant, sqlState(err), statePrerequisiteUnmet)
+		}
+		wantEqual(t, "whether the function ran after "+grant, m.ask("SELECT concat(is_called) FROM own.calls"), "f")
 	}
 }
 

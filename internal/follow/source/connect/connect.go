@@ -131,6 +131,7 @@ func (c *Connections) configureLogins(pooled *pgx.ConnConfig, open prometheus.Ga
 		silent.passOver(config)
 	}
 	configure(login, c.Replication)
+	pooled.Tracer = schemaGuard{}
 
 	name := NodePrefix + c.config.ID
 	if c.config.Private {

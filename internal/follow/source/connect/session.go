@@ -63,7 +63,7 @@ func configure(pooled, replication *pgconn.Config) {
 		fmt.Fprintf(&set, "SET %s = '%s';", name, settings[name])
 	}
 	dburl.SetAtLogin(pooled, loginSettings)
-	AfterLogin(pooled, set.String(), yielding+";"+postgresSettings+";"+setup.LoginCheck())
+	afterLogin(pooled, set.String(), yielding+";"+postgresSettings, checkSchema)
 
 	all := maps.Clone(loginSettings)
 	maps.Copy(all, settings)
@@ -74,17 +74,28 @@ func configure(pooled, replication *pgconn.Config) {
 
 // AfterLogin has each login of a configuration run some statements, and more on PostgreSQL.
 func AfterLogin(config *pgconn.Config, sql, onPostgreSQL string) {
+	afterLogin(config, sql, onPostgreSQL, execute)
+}
+
+// afterLogin takes what runs them all on PostgreSQL.
+func afterLogin(config *pgconn.Config, sql, onPostgreSQL string, run func(context.Context, *pgconn.PgConn, string) error) {
 	before := config.AfterConnect
 	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
-		all := sql
-		if !setup.IsStandIn(conn) {
-			all += onPostgreSQL
-		}
-		if err := before(ctx, conn); err != nil || all == "" {
+		if err := before(ctx, conn); err != nil {
 			return err
 		}
-		return conn.Exec(ctx, all).Close()
+		if setup.IsStandIn(conn) {
+			return execute(ctx, conn, sql)
+		}
+		return run(ctx, conn, sql+onPostgreSQL)
 	}
+}
+
+func execute(ctx context.Context, conn *pgconn.PgConn, sql string) error {
+	if sql == "" {
+		return nil
+	}
+	return conn.Exec(ctx, sql).Close()
 }
 
 // OnPostgreSQL tells PostgreSQL from the stand-in.

@@ -49,6 +49,7 @@ func UncappedScript(accepted bool) string {
 }
 
 // LoginCheck is the SQL that fails a node's session if the schema could have it run another role's code.
+// Its second statement gives whether such a role could take a name there during a restore.
 func LoginCheck() string { return concatenate("check-login") }
 
 // IsOwnSlot is the SQL condition that slot_name is the name of a slot which this database's nodes made.
