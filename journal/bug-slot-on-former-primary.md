@@ -12,8 +12,9 @@ With [failover slots](failover-slots.md) the stream keeps its slot's name across
 
 **Cost.** One short connection to each of those servers every 10 s.
 
-**Why the rest stays.** Behind one name that moves, nodes have no address for the former primary. `pg_stat_replication` hides it from their login, has no port, and would have them send their password to a host that nobody listed. They cannot drop the slot beforehand, since a shutdown for a switchover looks like one for a restart. A temporary slot would make each takeover a new copy. `max_slot_wal_keep_size` ends the slot in time, and `docs/guide/postgres.md` has the statement that drops it.
+**Fixed next, where a name moves.** Each node remembers the last eight IP addresses at which it has met the primary, for a day. The reader visits those that its stream does not come from, and drops the slot on a standby of the same system.
+That was first turned down, since the address may have passed to a stranger. So that login takes SCRAM or no password at all, and checks the name's certificate as any other does. A refusal or another system ends the visits.
 
-Remembering the address that a name had was weighed too, and not built. That address may have passed to a stranger, who would get the nodes' logins, and it does nothing where the address itself moves.
+**Why the rest stays.** Behind a proxy or an IP address that moves, or once they have restarted, nodes have no address for the former primary. `pg_stat_replication` hides it from their login, has no port, and would have them send their password to a host that nobody listed. They cannot drop the slot beforehand, since a shutdown for a switchover looks like one for a restart. A temporary slot would make each takeover a new copy. `max_slot_wal_keep_size` ends the slot in time, and `docs/guide/postgres.md` has the statement that drops it.
 
-**Test.** `TestASlotIsNotLeftOnAFormerPrimary`, which also shows the open part.
+**Tests.** `TestASlotIsNotLeftOnAFormerPrimary`, which also shows the open part, and `TestASlotIsNotLeftOnAPrimaryThatItsNameHasLeft`.

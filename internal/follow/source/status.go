@@ -96,6 +96,7 @@ func (st *Stream) keepTables(ctx context.Context) {
 		st.repeat(ctx, "move the slot's restart point", markEvery, s.markRestartPoint)
 		st.repeat(ctx, "read the slot's cap", sweepEvery, s.checkCap)
 		st.repeat(ctx, "look at the URL's other servers", hosts.CheckEvery, st.tendOtherServers)
+		st.repeat(ctx, "look at a former primary", hosts.CheckEvery, st.tendFormerPrimaries)
 		st.running.Go(func() { st.watchOtherServers(ctx) })
 		st.running.Go(func() { st.stop(s.conns.WatchAddress(ctx)) })
 	}

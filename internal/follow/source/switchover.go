@@ -7,6 +7,9 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/choice"
@@ -73,13 +76,28 @@ func (st *Stream) tendOtherServers(ctx context.Context, generation uint64) error
 	}
 	var notes []string
 	for _, standby := range standbys {
-		note, hostErr := s.tendStandby(ctx, standby, st.server.Number, s.slotName(generation))
+		note, _, hostErr := s.tendStandby(ctx, standby, st.server.Number, s.slotName(generation))
 		if err = errors.Join(err, hostErr); note != "" {
 			notes = append(notes, note)
 		}
 	}
 	s.notes.post(listedStandbys, notes...)
 	return err
+}
+
+// tendFormerPrimaries drops those slots on the standbys that the URL's names have left.
+func (st *Stream) tendFormerPrimaries(ctx context.Context, generation uint64) error {
+	s := st.source
+	onPrimary := func(use func(*pgconn.PgConn) error) error {
+		return s.conns.With(ctx, func(conn *pgx.Conn) error { return use(conn.PgConn()) })
+	}
+	return s.conns.Hosts.TendFormer(ctx, st.conn.Conn.RemoteAddr(), onPrimary, func(standby, primary choice.Server) bool {
+		_, spared, err := s.tendStandby(ctx, standby, primary.Number, s.slotName(generation))
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("could not drop the slot on a former primary", "address", standby.Host, "error", err)
+		}
+		return err == nil && !spared
+	})
 }
 
 func (st *Stream) checkOtherServers(ctx context.Context) (standbys []choice.Server, err error) {
@@ -96,13 +114,13 @@ func (st *Stream) watchOtherServers(ctx context.Context) {
 	}
 }
 
-// tendStandby gives its failoverNote. The timeline is the primary's.
-func (s *Source) tendStandby(ctx context.Context, standby choice.Server, timeline uint64, slot string) (note string, err error) {
+// tendStandby gives its failoverNote, and whether it keeps a slot of the stream's name that is not PostgreSQL's copy. The timeline is the primary's.
+func (s *Source) tendStandby(ctx context.Context, standby choice.Server, timeline uint64, slot string) (note string, spared bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*connect.Timeout)
 	defer cancel()
 	conn, err := s.conns.Hosts.LogIn(ctx, standby.Host)
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
 	defer conn.Close(ctx)
 	drop := func(before lsn.Position) (spared bool, err error) {
@@ -115,18 +133,19 @@ func (s *Source) tendStandby(ctx context.Context, standby choice.Server, timelin
 		}
 		return len(results[len(results)-1].Rows) > 0, nil
 	}
-	spared, err := drop(0)
+	spared, err = drop(0)
 	if spared && timeline > 1 { // One that never reached this timeline is the former primary's own.
 		var start lsn.Position
 		if start, err = s.conns.Hosts.TimelineStart(ctx, standby, timeline); err == nil {
-			_, err = drop(start)
+			spared, err = drop(start)
 		}
 		if err != nil {
-			return standby.Host + " keeps log for the slot " + slot + ". Drop it there, unless your tool for failovers keeps it moving.", err
+			return standby.Host + " keeps log for the slot " + slot + ". Drop it there, unless your tool for failovers keeps it moving.", true, err
 		}
 	}
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
-	return s.failoverNote(ctx, conn, standby.Host, slot)
+	note, err = s.failoverNote(ctx, conn, standby.Host, slot)
+	return note, spared, err
 }

@@ -1,8 +1,10 @@
 package source
 
 import (
+	"context"
 	"errors"
 	"net/url"
+	"sync/atomic"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -37,7 +39,7 @@ func TestASlotIsNotLeftOnAFormerPrimary(t *testing.T) {
 	check(t, m.stream.tendOtherServers(t.Context(), 0))
 	var unlisted error
 	if slots(former) != kept {
-		unlisted = errors.New("a server that the URL does not list keeps its slot")
+		unlisted = errors.New("a server at an address that no node knows keeps its slot")
 	}
 	testkit.KnownBug(t, "slot-on-former-primary", unlisted)
 
@@ -54,18 +56,50 @@ func TestASlotIsNotLeftOnAFormerPrimary(t *testing.T) {
 	m.verify()
 }
 
+// bringBackAsStandby starts the first server, with its slots, as the second's.
+func (p pair) bringBackAsStandby() {
+	p.first.WriteFile(p.t, "data/standby.signal", nil)
+	p.first.WriteFile(p.t, "data/postgresql.auto.conf", []byte("primary_conninfo = '"+p.second.URL()+"'\n"))
+	p.first.Restart(p.t)
+	p.first.AwaitStream(p.t, p.second)
+}
+
 func TestAFormerPrimarysSlotIsToldFromACopyByItsPosition(t *testing.T) {
 	p, s := readUntilShutdown(t)
 	p.second.Promote(t)
 	p.wantAt(s, p.second)
-	p.first.WriteFile(t, "data/standby.signal", nil)
-	p.first.WriteFile(t, "data/postgresql.auto.conf", []byte("primary_conninfo = '"+p.second.URL()+"'\n"))
-	p.first.Restart(t)
+	p.bringBackAsStandby()
 	p.ownerURL, p.generation = p.second.URL(), 0 // The new slot has the same name, as after a failover that kept it.
-	p.first.AwaitStream(t, p.second)
 	p.read(s)
 	p.ownerURL = p.first.URL()
 	eventually(t, "the former primary to lose its slot", func() bool { return p.ask("SELECT count(*) FROM pg_replication_slots") == "0" })
+}
+
+func TestASlotIsNotLeftOnAPrimaryThatItsNameHasLeft(t *testing.T) {
+	p := newPair(t)
+	var address atomic.Value
+	address.Store(p.host(p.first))
+	s := open(t, Config{URL: withHosts(t, p.engineURL, "primary.invalid:5432"), Roles: []string{"postgres"},
+		lookup: func(context.Context, string) ([]string, error) { return []string{address.Load().(string)}, nil }})
+	p.read(s)
+	p.stream.Close()
+	s.StandDown()
+	p.first.Stop(t)
+	p.second.Promote(t)
+	address.Store(p.host(p.second))
+	p.first.WriteFile(t, "data/pg_hba.conf", []byte("host all all all password\n"))
+	p.bringBackAsStandby()
+	p.ownerURL = p.second.URL()
+	p.read(s)
+	p.ownerURL = p.first.URL()
+	slots := func() string {
+		check(t, p.stream.tendFormerPrimaries(t.Context(), p.generation))
+		return p.ask("SELECT count(*) FROM pg_replication_slots")
+	}
+	wantEqual(t, "the slots of a server that wants the password in the clear", slots(), "1")
+	p.first.WriteFile(t, "data/pg_hba.conf", []byte("host all all all scram-sha-256\n"))
+	p.first.Restart(t)
+	eventually(t, "the former primary to lose its slot", func() bool { return slots() == "0" })
 }
 
 func TestTheReaderLetsAListedStandbyShutDown(t *testing.T) {

@@ -65,6 +65,8 @@ func (c *Connections) vetLogins(config *pgconn.Config) {
 		}
 		if err != nil {
 			c.Hosts.Lost()
+		} else {
+			c.Hosts.Met(conn)
 		}
 		return err
 	}

@@ -67,7 +67,7 @@ func Identify(ctx context.Context, conn *pgconn.PgConn) (uint64, error) {
 
 // LogIn opens a session at one of the hosts, also if it is a standby. The caller closes it.
 func (l *List) LogIn(ctx context.Context, host string) (*pgconn.PgConn, error) {
-	return l.logIn(ctx, l.logins[host].Copy())
+	return l.logIn(ctx, l.loginAt(host))
 }
 
 // logIn leaves alone the password that other logins use, since another host may be behind or ahead in a change of it.
@@ -105,7 +105,7 @@ func (l *List) ask(ctx context.Context, host string, known lsn.Timeline) (choice
 // visit gives what a host is, and a session there unless it fails. The caller closes that.
 // It takes many round trips, and so ends only after longWait without a byte.
 func (l *List) visit(ctx context.Context, host string) (*pgconn.PgConn, choice.Server, error) {
-	config := l.logins[host].Copy()
+	config := l.loginAt(host)
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	silence, dial := time.AfterFunc(longWait, giveUp), config.DialFunc
@@ -124,9 +124,9 @@ func (l *List) visit(ctx context.Context, host string) (*pgconn.PgConn, choice.S
 		config.ConnectTimeout = max(config.ConnectTimeout, slowestVisit)
 	}
 	found := choice.Server{Host: host}
-	addresses := 1
+	addresses, lookup := 1, config.LookupFunc
 	config.LookupFunc = func(ctx context.Context, name string) ([]string, error) {
-		all, err := l.logins[host].LookupFunc(ctx, name)
+		all, err := lookup(ctx, name)
 		addresses = len(all)
 		return all, err
 	}

@@ -85,7 +85,7 @@ func (l *List) TimelineStart(ctx context.Context, server choice.Server, timeline
 
 // logInToReplicate is for what SQL would need the right to read files for.
 func (l *List) logInToReplicate(ctx context.Context, server choice.Server) (*pgconn.PgConn, error) {
-	config := l.logins[server.Host].Copy()
+	config := l.loginAt(server.Host)
 	config.RuntimeParams["replication"] = "database"
 	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		identity, err := Identify(ctx, conn)

@@ -72,6 +72,8 @@ type List struct {
 	// doubt is why the last survey chose none, if it takes an operator. News ends it.
 	doubt   error
 	doubtAt time.Time
+	// met has the newest last.
+	met []acquaintance
 }
 
 // New does not connect.
