@@ -137,7 +137,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [generated-drift](bug-generated-drift.md): A generated column had other values than those stored
 - [generated-refused](bug-generated-refused.md): An ordinary generated column was refused
 - [generated-scan](bug-generated-scan.md): A stalled node's comparison held up a migration
-- [index-beside-lock](bug-index-beside-lock.md): An index resets a table's readers if another table is locked
+- [known-15](bug-known-15.md): An index resets a table's readers if another table is locked
 - [index-waits-for-copy](bug-index-waits-for-copy.md): An index that is built concurrently waits for a copy
 - [late-origin](bug-late-origin.md): An origin's commit time was taken for the database's
 - [lost-column-default](bug-lost-column-default.md): Old rows could keep a default that the database had lost
