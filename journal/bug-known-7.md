@@ -23,8 +23,12 @@ Only a name that a pattern spells out counts, since [counting all under a `*` re
 
 That costs a table without a usual key that is made and given an owner, or a new tenant, while the slot still keeps the rows of that very name's drop: it stays out.
 
-**Open.** Nothing keeps dead rows before nodes have a slot. Names under a `*` go every day. An open migration's new names look like vanished ones, and
-a first migration that makes the left-out table would lose its other tables for good, so no name counts beside an exclusive lock.
-Counting commands was considered, but `CREATE TABLE` itself uses a number of them that leaves no trace.
+**Fixed last, by the table's own rows.** Asking which names had vanished was the wrong question, and failed under a `*` and beside any open migration. An update gives a row an entry in every index or in none.
+So a row whose OID has more old entries than its name was renamed, and no other was. That is now asked of each new table's type and each new schema, where a new owner, a grant or a move had excused it.
+It costs a table that is made, renamed and given an owner under a pattern with `*`: it stays out, as it did already without the owner.
 
-**Tests.** `TestATableThatNobodySawUnderItsLeftOutNameStaysOut`, `TestALeftOutNameWhoseTracesAreErasedIsNoticed`. `TestARenameThatANewOwnerHidesIsNoticed`, whose pattern now begins with `*`, is expected to fail.
+**Open.** Nothing keeps dead rows before nodes have a slot, and there no fix is possible. `CREATE TABLE cards; RENAME TO a; OWNER TO x` and `CREATE TABLE a; OWNER TO y; OWNER TO x` leave the same live rows, with the same command numbers.
+Refusing both was tried above. A slot from the setup on would keep the log of a database that no node may ever follow.
+With a slot, the old entries of another table that has just had the same name can hide a rename, and a table in a known one's place is wanted as that was. No scan can tell whose a dead entry is.
+
+**Tests.** `TestATableThatNobodySawUnderItsLeftOutNameStaysOut`, `TestALeftOutNameWhoseTracesAreErasedIsNoticed`. `TestARenameThatANewOwnerHidesIsNoticedWithoutASlot` is expected to fail.
