@@ -153,8 +153,9 @@ func (s *site) follow(name string, args ...string) (await func(rows string)) {
 	return func(rows string) {
 		s.t.Helper()
 		eventually(s.t, "watch to show "+rows, func() bool {
-			sent, _ := v.history()
-			return len(sent) > 0 && sent[len(sent)-1] == rows
+			v.mutex.Lock()
+			defer v.mutex.Unlock()
+			return len(v.sent) > 0 && v.sent[len(v.sent)-1] == rows
 		})
 	}
 }
