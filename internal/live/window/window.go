@@ -53,7 +53,7 @@ type Window struct {
 	choice    choice
 	nextDirty *Window
 	dirty     bool
-	// resultBytes is at least the size of the result's text.
+	// resultBytes is at least the countedSize of the result's rows.
 	resultBytes int
 	// heldBytes is what the window, and the cells that it was the first to need, count for.
 	heldBytes int
@@ -238,6 +238,18 @@ func (w *Window) checkRows(rows int) error {
 	return nil
 }
 
+// textPerByte is more than ordinary values grow by in print: bytes and UUIDs double, and timestamps treble.
+const textPerByte = 4
+
+// countedSize is a row's part of the limit on a result: its stored size, unless it prints as far more, or as less.
+func countedSize(row value.Row, columns []int) int {
+	stored, text := 0, row.TextSize(columns)
+	for _, column := range columns {
+		stored += len(row.Cell(column))
+	}
+	return min(max(stored, text/textPerByte), text)
+}
+
 // measure checks the result against the limits. It reads the rows only if they may be too large.
 func (w *Window) measure() error {
 	if err := w.checkRows(w.len()); err != nil {
@@ -249,7 +261,7 @@ func (w *Window) measure() error {
 	}
 	result := w.Result()
 	if w.resultBytes = result.Measure(value.Row.TextBound, limit); w.resultBytes > limit {
-		w.resultBytes = result.Measure(value.Row.TextSize, limit)
+		w.resultBytes = result.Measure(countedSize, limit)
 	}
 	if w.resultBytes > limit {
 		return oversized{sqlerr.New(sqlerr.ProgramLimitExceeded, "the result is larger than the limit of %d bytes", limit)}

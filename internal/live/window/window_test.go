@@ -209,6 +209,21 @@ func TestLimitsAreErrorsThatNameThem(t *testing.T) {
 	h.closeAll()
 }
 
+func TestAResultOfBytesIsNotMeasuredByItsHexDigits(t *testing.T) {
+	h := newBoard(t, 100)
+	h.config.ResultBytes = 10_000
+	for sql, fits := range map[string]bool{
+		`SELECT repeat('x', 90)::bytea FROM jobs`:  true,
+		`SELECT repeat('x', 110)::bytea FROM jobs`: false,
+		`SELECT 1e500 FROM jobs`:                   false,
+	} {
+		if r := h.try(user(1), sqlgen.Query{SQL: sql}); (r.err == nil) != fits {
+			t.Errorf("%s: got error %v", sql, r.err)
+		}
+	}
+	h.closeAll()
+}
+
 func TestAnUpdateToColumnsThatAJoinDoesNotReadReachesNobody(t *testing.T) {
 	h := newHarness(t, append(slices.Clone(boardSchema),
 		`CREATE TABLE kinds (id int PRIMARY KEY, name text, seen int)`, `GRANT SELECT ON kinds TO authenticated`,
