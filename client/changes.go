@@ -190,9 +190,9 @@ func (f *feed) send(changes *RowChanges) {
 		return
 	}
 	changes.saved, changes.Position, changes.Columns, changes.Rows = saved, saved.Position, saved.Columns, slices.Clone(f.rows)
-	f.sent = time.Now()
 	select {
 	case f.out <- changes:
 	case <-f.done:
 	}
+	f.sent = time.Now() // The wait for a slow loop is no idle time.
 }

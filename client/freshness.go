@@ -106,7 +106,9 @@ func (c *Client) markStaleness(now time.Time) time.Duration {
 		return left
 	}
 	c.mu.Lock()
-	c.stale = stale
+	if c.stale = stale; !stale {
+		c.doubtPositions()
+	}
 	for _, s := range c.subscriptions {
 		s.notify()
 	}

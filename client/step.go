@@ -23,7 +23,7 @@ func (c *Client) advance(record *protocol.Record) error {
 		c.applyItem(&record.Items[i], before)
 	}
 	if leaves {
-		c.leaveHistory()
+		c.doubtPositions()
 	}
 	c.mu.Unlock()
 

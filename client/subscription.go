@@ -115,7 +115,7 @@ func (s *Subscription) subscribe() {
 	c.lastID++
 	s.id, c.subscriptions[c.lastID] = c.lastID, s
 	request := &protocol.Request{Kind: protocol.RequestSubscribe, ID: s.id, SQL: s.query.SQL, Params: s.query.Params}
-	if s.history == 0 && c.leftHistory.IsZero() { // Another history may never reach After.
+	if s.history == 0 && c.interrupted.IsZero() { // A failover may have lost After.
 		request.Position = s.query.After
 	}
 	c.send(request)

@@ -12,8 +12,8 @@ import (
 // askAgainAfter is half the usual time between a cluster's heartbeats.
 const askAgainAfter = 50 * time.Millisecond
 
-// ErrLostPosition ends a wait for a position that went with an earlier history, as after a failover to a standby that was behind.
-var ErrLostPosition = &Error{Code: "08007", Message: "the database has a new history that lacks this position, so the write may be lost"}
+// ErrLostPosition ends a wait for a position that the database no longer has, as after a failover to a standby that was behind.
+var ErrLostPosition = &Error{Code: "08007", Message: "the database lacks this position, so a failover may have lost the write"}
 
 type waiter struct {
 	position Position
@@ -28,7 +28,7 @@ type waiter struct {
 //
 // It also waits for a heartbeat that began after the call, which the node brings forward. A position
 // alone proves nothing after a failover, when the client may still be in a history that has ended.
-// If a later history is still short of the position at such a heartbeat, it gives ErrLostPosition.
+// If a client that has been stale, or seen a new history, is still short of the position then, it gives ErrLostPosition.
 func (c *Client) WaitFor(ctx context.Context, position Position) error {
 	return c.wait(ctx, waiter{position: position, needsProof: true})
 }
@@ -102,15 +102,15 @@ func (c *Client) releaseWaiters() {
 
 func (c *Client) isFreshFor(w waiter) bool { return !w.needsProof || c.freshness.covers(w.called) }
 
-// hasLost needs a heartbeat of the new history, since that may be the one which took the write.
+// hasLost needs a heartbeat from after the interruption, since a new primary may be the one which took the write.
 func (c *Client) hasLost(w waiter) bool {
-	return !c.leftHistory.IsZero() && c.position < w.position && c.freshness.covers(w.called) && c.freshness.covers(c.leftHistory)
+	return !c.interrupted.IsZero() && c.position < w.position && c.freshness.covers(w.called) && c.freshness.covers(c.interrupted)
 }
 
-// leaveHistory asks again for what waits for a position that the new history may never reach. A first result
+// doubtPositions asks again for what waits for a position that a failover may have lost. A first result
 // holds every commit before its request all the same.
-func (c *Client) leaveHistory() {
-	c.leftHistory = time.Now()
+func (c *Client) doubtPositions() {
+	c.interrupted = time.Now()
 	for _, id := range slices.Sorted(maps.Keys(c.subscriptions)) {
 		s := c.subscriptions[id]
 		if s.history != 0 || s.query.After <= c.position {

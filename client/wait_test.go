@@ -50,13 +50,32 @@ func TestWaitForIncludesAResultThatWasLeftBehind(t *testing.T) {
 
 func TestNothingWaitsForAPositionThatANewHistoryLacks(t *testing.T) {
 	t.Parallel()
+	loseAPosition(t, true)
+}
+
+func TestNothingWaitsForAPositionThatAnOutageLost(t *testing.T) {
+	t.Parallel()
+	loseAPosition(t, false)
+}
+
+func loseAPosition(t *testing.T, newHistory bool) {
 	n := gt.Start(t)
 	c := start(t, client.Config{}, n)
 	c.Subscribe(client.Query{SQL: "q", After: 500})
 	session := n.Session()
 	gt.Expect[delivery.Subscription](session)
 	session.Sink.Flush(gt.History, 400, 0)
-	session.Sink.Flush(gt.History+1, 300, 0)
+	history := gt.History
+	if newHistory {
+		history++
+	} else {
+		c.expect(c.marks, "stale")
+		testkit.Eventually(t, "the client is live again", func() bool {
+			session.Sink.Flush(history, 400, 0)
+			return len(c.marks) > 0
+		})
+	}
+	session.Sink.Flush(history, 400, 0)
 	for asked := (delivery.Subscription{}); asked.ID == 0; {
 		if asked, _ = gt.Expect[any](session).(delivery.Subscription); asked.After != 0 {
 			t.Fatalf("it still asks for a result after %s", asked.After)
@@ -72,7 +91,7 @@ func TestNothingWaitsForAPositionThatANewHistoryLacks(t *testing.T) {
 	go func() { waited <- c.WaitFor(t.Context(), 500) }()
 	go func() { waited <- c.Reach(t.Context(), 500) }()
 	testkit.Eventually(t, "both waits end", func() bool {
-		session.Sink.Flush(gt.History+1, 300, 0)
+		session.Sink.Flush(history, 400, 0)
 		return len(waited) == 2
 	})
 	for range 2 {

@@ -82,8 +82,9 @@ func TestLimitsGoByWhatAQueryBecomes(t *testing.T) {
 		want   string
 	}{
 		"nested rows":         {sql: "SELECT " + strings.Repeat("ROW(", 21) + `body || '"'` + strings.Repeat(")", 21) + " FROM letters", want: "result is larger"},
-		"bytes":               {sql: "SELECT repeat('x', 600000)::bytea", want: "result is larger"},
-		"a numeric's zeros":   {sql: "SELECT round(id - id, 1000)" + strings.Repeat(", round(id - id, 1000)", 1100) + " FROM letters", want: "result is larger"},
+		"bytes":               {sql: "SELECT repeat('x', 1050000)::bytea", want: "result is larger"},
+		"bytes that fit":      {sql: "SELECT repeat('x', 1040000)::bytea", want: `x7878`},
+		"a numeric's zeros":   {sql: "SELECT round(id - id, 4000)" + strings.Repeat(", round(id - id, 4000)", 1100) + " FROM letters", want: "result is larger"},
 		"text that fits":      {sql: "SELECT repeat('x', 1040000)", want: `"rows":[["xxx`},
 		"short parameters":    {"SELECT " + strings.Join(swelling, ", "), slices.Repeat([]string{"[" + strings.Repeat("1e131000,", 110) + "1]"}, 8), "54000"},
 		"an answer's history": {sql: "SELECT 1", want: `","history":"`},

@@ -131,7 +131,7 @@ export class Client {
    *
    * It also waits for a heartbeat that began after the call, which the node brings forward. A position
    * alone proves nothing after a failover, when the client may still be in a history that has ended.
-   * If a later history is still short of the position at that heartbeat, it rejects with `08007`.
+   * If a client that has been stale, or seen a new history, is still short of the position then, it rejects with `08007`.
    */
   waitFor(position: Position, { signal }: { signal?: AbortSignal } = {}): Promise<void> {
     return new Promise((resolve, reject) => {
@@ -258,9 +258,9 @@ export class Client {
   private settle(): void {
     if (this.waiters.size === 0) return;
     const { results } = this;
-    const { freshness, leftHistory } = results;
-    // The new history may be the one that took the write, so it takes a heartbeat of that.
-    const mayHaveLost = leftHistory && freshness.covers(leftHistory);
+    const { freshness, interrupted } = results;
+    // A new primary may be the one that took the write, so it takes a heartbeat of that.
+    const mayHaveLost = interrupted && freshness.covers(interrupted);
     for (const { position, called, settle } of this.waiters) {
       if (mayHaveLost && position > results.place.position && freshness.covers(called)) settle(lostWriteError());
     }

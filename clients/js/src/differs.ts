@@ -71,6 +71,9 @@ function changed(before: unknown, made: unknown, after: unknown, seen: Map<unkno
   return old.some((member, i) => changed(member, members[i], again?.[i], seen, opaque));
 }
 
+/** Whether two values are known to hold the same. */
+export const alike = (one: unknown, other: unknown): boolean => !changed(one, other, one, new Map());
+
 export function differs(rows: readonly Values[], maker: Maker, former: Maker): boolean {
   return former.conversions.some(([oldSource, old], i) => {
     const [source, shaper] = maker.conversions[i]!;

@@ -26,7 +26,7 @@ export const overLimit = "54000";
 export const nodeFull = "53000";
 
 export const lostWriteError = (): FanlightError =>
-  new FanlightError("08007", "the database has a new history that lacks this position, so the write may be lost");
+  new FanlightError("08007", "the database lacks this position, so a failover may have lost the write");
 
 export const closedError = (): FanlightError => new FanlightError("08003", "the subscription or its client is closed");
 

@@ -1,6 +1,7 @@
 // Patches lie over results and never enter them, so no guessed row is hashed, saved or used to cut a list into pages.
 
 import type { Cell } from "./bytes.js";
+import { alike } from "./differs.js";
 import { asError } from "./errors.js";
 import { madeFrom, mayShow, type Origin, origins } from "./origin.js";
 import type { Position } from "./position.js";
@@ -49,28 +50,30 @@ export function unsettled(patches: readonly Patch[]): Patch[] {
 }
 
 type Rows = readonly unknown[];
+type Step = (rows: Rows) => Rows;
 
-const sameValues = (row: unknown, other: unknown): boolean =>
-  Object.entries(Object(row)).every(([key, value]) => Object.is(value, Object(other)[key]));
+const sameRows = (rows: Rows, others: Rows): boolean =>
+  rows.length === others.length && rows.every((row, i) => row === others[i] || alike(row, others[i]));
+
+function sameInAnyOrder(rows: Rows, others: Rows): boolean {
+  const left = new Set(others);
+  const take = (row: unknown) => {
+    for (const other of left) if (alike(row, other)) return left.delete(other);
+    return false;
+  };
+  return rows.length === others.length && rows.filter((row) => !left.delete(row)).every(take);
+}
 
 /**
- * Applies the patch of a write that the real rows hold already. It may only undo what earlier guesses did to that
- * write, since the real rows may have changed again. Unchanged rows are the same objects.
+ * How the patch of a write that the real rows hold already stands to the earlier guesses, which could hide that write.
+ * The real rows may have changed again, so it may be applied only if it overrides nothing but guessed values.
  */
-function mendGuesses(real: Rows, guessed: Rows, change: (rows: Rows) => Rows): Rows {
-  const patched = change(guessed);
-  const [isReal, was, stays] = [new Set(real), new Set(guessed), new Set(patched)];
-  const gone = guessed.filter((row) => !stays.has(row));
-  const come = patched.filter((row) => !was.has(row));
-  if (gone.every((row) => isReal.has(row))) {
-    const wasHidden = patched.length > guessed.length && change(real).length <= real.length;
-    return wasHidden || gone.length + come.length === 0 ? patched : guessed;
-  }
-  if (!gone.some((row) => isReal.has(row)) || (come.length > 0 && come.length !== gone.length)) return patched;
-  const again = change(real);
-  if (again.length === real.length && again.every((row, i) => sameValues(row, real[i]))) return patched;
-  // The patch may sort, so only a run on one row tells what becomes of that row.
-  return guessed.flatMap((row) => (isReal.has(row) || stays.has(row) ? [row] : change([row]).slice(0, 1)));
+function relate(real: Rows, shown: Rows, guess: Step, arrived: Step): "apart" | "overrides" | "conflicts" {
+  if (sameRows(arrived(shown), shown)) return "apart";
+  const guessed = guess(real);
+  const [over, under] = [arrived(guessed), guess(arrived(real))];
+  if (over.length <= guessed.length && sameRows(under, guessed)) return "overrides";
+  return sameInAnyOrder(over, under) ? "apart" : "conflicts";
 }
 
 /** @internal What one subscription or hook shows of its query's patches. */
@@ -129,12 +132,18 @@ export class Overlay {
       }
       if (!patches.includes(patch)) this.#before.delete(patch);
     }
+    let waiting: Step[] = [];
+    const guess: Step = (from) => waiting.reduce((rows, change) => change(rows), from);
     return patches.reduce((rows, patch) => {
       if (!patch.met.has(key)) patch.met.set(key, rows);
       const early = mayShow(patch.write.origin, patch.write.origin.claims, origins.get(real));
       if (!this.#before.has(patch)) this.#before.set(patch, early ? rows : patch.met.get(key)!);
       const change = (from: readonly unknown[]) => patch.change(from, this.#before.get(patch)!, params);
-      return patch.write.outcome ? mendGuesses(real, rows, change) : change(rows);
+      if (!patch.write.outcome) waiting.push(change);
+      const relation = patch.write.outcome && relate(real, rows, guess, change);
+      if (relation !== "conflicts") return relation === "apart" ? rows : change(rows);
+      waiting = [];
+      return real;
     }, real);
   }
 }

@@ -27,12 +27,13 @@ export class Results implements Registry {
   private owner: Claims = "";
   /** The last in which a node has served the client. That of restored rows may have ended long ago. */
   servedHistory = 0n;
-  /** When the client last went from one history to another. */
-  leftHistory: Moment | undefined;
+  /** When the client last turned live again or entered another history, as after a failover. */
+  interrupted: Moment | undefined;
   readonly pacer = new Pacer((request) => this.send(request));
   pending: Result<never> = loading;
   readonly freshness = new Freshness(
     () => {
+      if (!this.freshness.stale) this.doubtPositions();
       this.notifyAll();
       this.emit({ kind: this.freshness.stale ? "stale" : "live" });
     },
@@ -95,7 +96,7 @@ export class Results implements Registry {
     this.byID.delete(subscription.id);
     subscription.id = ++this.lastID;
     this.byID.set(subscription.id, subscription);
-    const after = this.leftHistory ? 0n : subscription.after;
+    const after = this.interrupted ? 0n : subscription.after;
     this.pacer.open(subscription.id, requests.subscribe(subscription.id, subscription.query, after));
   }
 
@@ -163,7 +164,7 @@ export class Results implements Registry {
     const replaces = items.some(({ kind, id }) => kind === "reset" && this.byID.get(id)?.history);
     const changes = items.flatMap((item) => this.byID.get(item.id)?.apply(item, before.position) ?? []);
     this.servedHistory = record.history;
-    if (before.history && record.history !== before.history) this.leaveHistory();
+    if (before.history && record.history !== before.history) this.doubtPositions();
     if (record.kind === "progress" && this.owner !== this.accepted) {
       this.owner = this.accepted;
       for (const { held } of this.all) if (held) held.origin.claims = this.owner;
@@ -196,9 +197,9 @@ export class Results implements Registry {
     if (held) held.cursor = cursor;
   }
 
-  /** The new history may never reach an `after`. A subscribe holds every commit before it all the same. */
-  private leaveHistory(): void {
-    this.leftHistory = now();
+  /** A failover may have lost an `after`. A subscribe holds every commit before it all the same. */
+  private doubtPositions(): void {
+    this.interrupted = now();
     for (const subscription of this.all.filter(({ after }) => after > this.place.position)) {
       this.remove(subscription);
       subscription.restart();

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { sql as expression } from "drizzle-orm";
 import { integer, pgTable, QueryBuilder } from "drizzle-orm/pg-core";
-import { type Client, type Mutation, sql } from "../src/index.js";
+import { type Client, type Mutation, type RowPatch, sql } from "../src/index.js";
 import { type Page, useLivePages, useLiveQuery } from "../src/react.js";
 import { end, fakeWorld, insert, move, reset, tokenOf } from "./fake.js";
 import { type Job, List, mount, twoLists } from "./page.js";
@@ -223,6 +223,46 @@ test("a settled patch that sorts repeats no row while an earlier write lasts", a
   await swap.done;
   await world.pass(40);
   assert.equal(app.page.textContent, "live[cd]live[]");
+});
+
+const ids = (rows: readonly Job[]) => rows.map(({ id }) => id).join();
+const retitle = (values: object) => (rows: readonly Job[]) =>
+  rows.map((job) => (job.id === 2n ? { ...job, ...values } : job));
+
+/** What shows behind a slow write, once a quick one has arrived and the rows have changed again. */
+async function afterOverlap(t: TestContext, slow: RowPatch<Job>, quick: RowPatch<Job>, ...results: string[][][]) {
+  const world = fakeWorld(t);
+  const client = world.client();
+  const jobs = client.subscribe(list("open"));
+  const node = await world.connect();
+  const next = () => node.step(reset(node.ids[0]!, ...results.shift()!));
+  next();
+  begin(client, ({ patch }) => patch(list("open"), slow));
+  const { answer, done } = begin(client, ({ patch }) => patch(list("open"), quick));
+  answer("0/2");
+  await world.pass(10);
+  next();
+  await done;
+  next();
+  return jobs.result.rows;
+}
+
+const [one, two, nine] = [
+  ["1", "a"],
+  ["2", "b"],
+  ["9", "new"],
+];
+
+test("a settled patch that keeps to a limit brings back no revoked row", async (t) => {
+  const remove: RowPatch<Job> = (rows) => rows.filter(({ id }) => id !== 2n);
+  const add: RowPatch<Job> = (rows) => (rows[0]?.id === 9n ? rows : [{ id: 9n, title: "new" }, ...rows].slice(0, 2));
+  assert.equal(ids(await afterOverlap(t, remove, add, [two, one], [nine, two], [two, one])), "2,1");
+});
+
+test("a settled patch hides no later change of a row that an earlier one guesses at", async (t) => {
+  const results = ["b", "first", "second"].map((title) => [["2", title]]);
+  const rows = await afterOverlap(t, retitle({ photo: "a.jpg" }), retitle({ title: "first" }), ...results);
+  assert.deepEqual(rows, [{ id: 2n, title: "second", photo: "a.jpg" }]);
 });
 
 test("a write amid a refresh shows at once, and until the node replaces the rows", async (t) => {

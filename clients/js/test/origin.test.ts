@@ -102,22 +102,27 @@ test("a write is not lost only because a new history has yet to catch up", async
   assert.equal(outcome, "reached");
 });
 
-test("a new history ends the waits for a position that it lacks", async (t) => {
-  const world = fakeWorld(t);
-  const client = world.client();
-  const list = client.subscribe(jobs);
-  const node = await world.connect();
-  node.step(reset(node.ids[0]!));
-  let code: unknown;
-  client
-    .mutate({ optimistic: ({ patch }) => patch(jobs, () => [{ id: 1n, title: "lost" }]), run: () => "0/99" })
-    .catch((error) => (code = error.code));
-  client.subscribe({ sql: "later" }, { after: "0/99" });
-  await world.pass(10);
-  node.restore();
-  node.step(reset(node.ids[0]!));
-  await world.pass(10);
-  assert.deepEqual([code, list.result.rows, node.after], ["08007", [], 0]);
-  client.subscribe({ sql: "still later" }, { after: "0/99" });
-  assert.equal(node.after, 0);
-});
+for (const failover of ["a new history", "an outage"]) {
+  test(`${failover} ends the waits for a position that the database then lacks`, async (t) => {
+    const world = fakeWorld(t);
+    const client = world.client();
+    const list = client.subscribe(jobs);
+    const node = await world.connect();
+    node.step(reset(node.ids[0]!));
+    let code: unknown;
+    client
+      .mutate({ optimistic: ({ patch }) => patch(jobs, () => [{ id: 1n, title: "lost" }]), run: () => "0/99" })
+      .catch((error) => (code = error.code));
+    client.subscribe({ sql: "later" }, { after: "0/99" });
+    await world.pass(10);
+    if (failover === "an outage") await world.pass(2000);
+    else node.restore();
+    node.step(reset(node.ids[0]!));
+    await world.pass(10);
+    node.step();
+    await world.pass(10);
+    assert.deepEqual([code, list.result.rows, node.after], ["08007", [], 0]);
+    client.subscribe({ sql: "still later" }, { after: "0/99" });
+    assert.equal(node.after, 0);
+  });
+}

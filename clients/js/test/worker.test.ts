@@ -75,3 +75,21 @@ test("a loop hears that its token expired, though a new one has come meanwhile",
   node.step(reset(node.ids[0]!));
   await assert.rejects(changes.next(), { code: "28000" });
 });
+
+test("a slow loop finds at most one item without changes ahead of a transaction", async (t) => {
+  const world = fakeWorld(t);
+  const client = createClient({ url: "ws://a", token: "token", WebSocket: world.WebSocket });
+  t.after(() => client.close());
+  const changes = client.changes({ sql: "q" });
+  const first = changes.next();
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "old"]));
+  await first;
+  for (let second = 0; second < 45; second++) {
+    await world.pass(1000);
+    node.step();
+  }
+  node.step(move(node.ids[0]!, 0, 0, "new"));
+  assert.deepEqual((await changes.next()).value!.changed, []);
+  assert.equal((await changes.next()).value!.changed[0]?.after.title, "new");
+});

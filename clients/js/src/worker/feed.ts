@@ -119,10 +119,14 @@ export class Feed extends LiveQuery {
     const { place } = this.client.results;
     if (this.#failure || !this.held || this.lacks(place.position)) return;
     const waiting: Waiting = { item, place, cursor: this.held.cursor, bytes: stepBytes + bytesOf(item) };
-    if (this.#first) this.#last!.next = waiting;
-    else this.#first = waiting;
-    this.#last = waiting;
-    this.#waitingBytes += waiting.bytes;
+    if (!item && this.#first && !this.#last!.item) {
+      Object.assign(this.#last!, waiting); // A slow loop needs only the latest cursor.
+    } else {
+      if (this.#first) this.#last!.next = waiting;
+      else this.#first = waiting;
+      this.#last = waiting;
+      this.#waitingBytes += waiting.bytes;
+    }
     this.#queuedAt = performance.now();
     this.onTouch?.();
   }
