@@ -28,6 +28,8 @@ export interface SubscribeOptions {
 }
 
 interface Waiter {
+  /** Hears the texts of the results that a migration holds up, once all others have the position. */
+  heldUp: ((texts: string[]) => void) | undefined;
   position: bigint;
   called: Moment;
   settle(error?: unknown): void;
@@ -134,11 +136,16 @@ export class Client {
    * If a client that has been stale, or seen a new history, is still short of the position then, it rejects with `08007`.
    */
   waitFor(position: Position, { signal }: { signal?: AbortSignal } = {}): Promise<void> {
+    return this.wait(position, signal);
+  }
+
+  private wait(position: Position, signal?: AbortSignal, heldUp?: Waiter["heldUp"]): Promise<void> {
     return new Promise((resolve, reject) => {
       const abort = () => waiter.settle(signal?.reason ?? new Error("aborted"));
       const waiter: Waiter = {
         position: parsePosition(position),
         called: now(),
+        heldUp,
         settle: (error) => {
           this.waiters.delete(waiter);
           signal?.removeEventListener("abort", abort);
@@ -173,18 +180,23 @@ export class Client {
         params: exact ? JSON.stringify(params) : undefined,
         change: change as Patch["change"],
         met: new Map(),
-        write,
+        write: { ...write },
       });
     };
     optimistic?.({ patch: add(true), patchAll: add(false) });
     results.setPatches([...results.patches, ...patches]);
-    try {
-      await this.waitFor(await run());
-      write.outcome = "arrived";
-    } finally {
-      if (!write.outcome && patches.length > 0) results.onOutdated?.();
-      write.outcome ??= "failed";
+    const finish = (outcome: "arrived" | "failed", except: string[] = []) => {
+      const due = patches.filter(({ sql, write }) => !write.outcome && !except.includes(sql));
+      if (due.length === 0) return;
+      if (outcome === "failed") results.onOutdated?.();
+      for (const { write } of due) write.outcome = outcome;
       results.setPatches(unsettled(results.patches));
+    };
+    try {
+      await this.wait(await run(), undefined, (heldUp) => finish("arrived", heldUp));
+      finish("arrived");
+    } finally {
+      finish("failed");
     }
   }
 
@@ -261,14 +273,19 @@ export class Client {
     const { freshness, interrupted } = results;
     // A new primary may be the one that took the write, so it takes a heartbeat of that.
     const mayHaveLost = interrupted && freshness.covers(interrupted);
-    for (const { position, called, settle } of this.waiters) {
-      if (mayHaveLost && position > results.place.position && freshness.covers(called)) settle(lostWriteError());
+    for (const { position, called, settle, heldUp } of this.waiters) {
+      if (!freshness.covers(called) || results.reached(position)) continue;
+      if (position <= results.place.position) heldUp?.(results.lacking(position).map(({ query }) => query.sql));
+      else if (mayHaveLost) settle(lostWriteError());
     }
     const passed = [...this.waiters].filter(({ position }) => results.reached(position));
     const reached = passed.filter(({ called }) => freshness.covers(called));
     if (reached.length < passed.length && !freshness.stale) this.askAgain();
     if (reached.length > 0) this.listeners.emit({ kind: "reached", position: this.position });
-    for (const waiter of reached) waiter.settle();
+    for (const { position, settle } of reached) {
+      if (position > results.awaited) results.awaited = position;
+      settle();
+    }
   }
 
   /** Asks for another progress record in a moment, in case the one that follows the heartbeat seems too old. */

@@ -1,4 +1,6 @@
+import { alike } from "./differs.js";
 import type { Maker, Values } from "./drizzle.js";
+import type { FanlightError } from "./errors.js";
 import { origins } from "./origin.js";
 import type { Query } from "./query.js";
 import { loading, type Result } from "./subscription.js";
@@ -33,6 +35,26 @@ interface Layout {
   readonly cuts: readonly unknown[];
   read(): Result<unknown>[];
   stop(): void;
+  /** Set once all of its pages have had rows. */
+  worked?: true;
+}
+
+/** Whether the error is one that a cut gives after a migration has changed its type. */
+const mayBlameCut = ({ error }: Result<unknown>): boolean => /^22/.test((error as FanlightError)?.code);
+
+/**
+ * How many pages are still in order. A migration can put a cut before the one that it followed. The page between them is
+ * then empty, and the next repeats rows.
+ */
+function pagesInOrder(results: readonly Result<unknown>[]): number {
+  let filled = 0;
+  for (const [i, { rows }] of results.entries()) {
+    if (rows.length === 0) continue;
+    if (filled < i && results.slice(0, filled).some((page) => page.rows.some((row) => alike(row, rows[0]))))
+      return filled;
+    filled = i + 1;
+  }
+  return results.length;
 }
 
 /**
@@ -140,8 +162,13 @@ export class Pages {
 
   /** Splits the pages that have grown, joins those that have shrunk, and adds one if that is wanted. */
   #recut(results: readonly Result<unknown>[]): unknown[] | undefined {
+    const shown = this.#shown!;
+    const old = shown.cuts;
+    if (shown.worked && old.length > 0 && results.some(mayBlameCut)) return [];
     if (results.some(({ state }) => state === "loading" || state === "error")) return undefined;
-    const old = this.#shown!.cuts;
+    shown.worked = true;
+    const ordered = pagesInOrder(results);
+    if (ordered < results.length) return old.slice(0, ordered);
     const cuts: unknown[] = [];
     let run = 0;
     old.forEach((cut, i) => {
@@ -167,13 +194,14 @@ export class Pages {
     const rows: unknown[] = [];
     let { state } = first;
     let hasMore = false;
+    const ordered = pagesInOrder(results);
     for (let i = 0; i < results.length && !hasMore; i++) {
       const page = results[i]!;
       const closed = i + 1 < results.length;
       const origin = origins.get(page.rows);
       if (origin && origin.position >= (origins.get(rows)?.position ?? 0n)) origins.set(rows, origin);
       if (page.state === "stale") state = "stale";
-      hasMore = page.state === "loading" || page.rows.length === this.#limit(closed);
+      hasMore = page.state === "loading" || page.rows.length === this.#limit(closed) || (closed && i + 1 === ordered);
       rows.push(...(closed ? page.rows : page.rows.slice(0, this.size)));
     }
     return { state, rows, columns: first.columns, error: undefined, hasMore };

@@ -107,7 +107,7 @@ export function usePreloadedQuery<Q extends Query>(
   const rival = held?.history === origin.history || held?.history === client.results.servedHistory ? held : undefined;
   const answered = live.state === "stale" ? !mayShow(origin, viewer, rival) : live.state !== "loading";
   // biome-ignore lint/correctness/useExhaustiveDependencies: only the answer that a preload first meets counts
-  const late = useMemo(() => answered, [handover]);
+  const late = useMemo(() => answered || origin.position < client.results.awaited, [handover]);
   const over = useSyncExternalStore(
     handover.watch,
     () => late || foreign || handover.done || (handover.client ?? client) !== client,

@@ -29,6 +29,8 @@ export class Results implements Registry {
   servedHistory = 0n;
   /** When the client last turned live again or entered another history, as after a failover. */
   interrupted: Moment | undefined;
+  /** The latest position of this history for which a wait has resolved. */
+  awaited = 0n;
   readonly pacer = new Pacer((request) => this.send(request));
   pending: Result<never> = loading;
   readonly freshness = new Freshness(
@@ -108,7 +110,11 @@ export class Results implements Registry {
 
   /** Whether every result is at or past a position. */
   reached(position: bigint): boolean {
-    return position <= this.place.position && !this.all.some((one) => one.watched && one.lacks(position));
+    return position <= this.place.position && this.lacking(position).length === 0;
+  }
+
+  lacking(position: bigint): LiveQuery[] {
+    return this.all.filter((one) => one.watched && one.lacks(position));
   }
 
   notifyAll(): void {
@@ -164,6 +170,7 @@ export class Results implements Registry {
     const replaces = items.some(({ kind, id }) => kind === "reset" && this.byID.get(id)?.history);
     const changes = items.flatMap((item) => this.byID.get(item.id)?.apply(item, before.position) ?? []);
     this.servedHistory = record.history;
+    if (record.history !== before.history) this.awaited = 0n;
     if (before.history && record.history !== before.history) this.doubtPositions();
     if (record.kind === "progress" && this.owner !== this.accepted) {
       this.owner = this.accepted;

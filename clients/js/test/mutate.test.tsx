@@ -4,7 +4,7 @@ import { sql as expression } from "drizzle-orm";
 import { integer, pgTable, QueryBuilder } from "drizzle-orm/pg-core";
 import { type Client, type Mutation, type RowPatch, sql } from "../src/index.js";
 import { type Page, useLivePages, useLiveQuery } from "../src/react.js";
-import { end, fakeWorld, insert, move, reset, tokenOf } from "./fake.js";
+import { end, fakeWorld, insert, move, reset, stale, tokenOf } from "./fake.js";
 import { type Job, List, mount, twoLists } from "./page.js";
 
 const list = (status: string) => sql<Job>`SELECT id, title FROM jobs WHERE status = ${status}`;
@@ -285,4 +285,19 @@ test("a hook that mounts during a write counts from the same rows as the others"
   await world.pass(40);
   app.render(["a", "new"].map((key) => <List key={key} status="open" />));
   assert.equal(app.page.textContent, "live[a+]live[a+]");
+});
+
+test("a patch goes with its own result's write, while a migration holds up another result", async (t) => {
+  const { client, node, seen, addOne, heartbeat } = await tally(t);
+  client.subscribe({ sql: "copied" });
+  const [own, copied] = node.ids as [number, number];
+  node.step(reset(copied));
+  node.step(stale(copied));
+  const { answer, done } = addOne();
+  answer("0/4");
+  await heartbeat();
+  node.step(move(own, 0, 0, "later"));
+  assert.deepEqual(seen.at(-1), "later");
+  node.step(reset(copied));
+  await done;
 });

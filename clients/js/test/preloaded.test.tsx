@@ -212,3 +212,18 @@ test("an old preload does not hide later rows that Drizzle has converted", async
 });
 
 const Count = ({ query, from }: { query: Query; from: Preloaded }) => usePreloadedQuery(query, from).rows.length;
+
+test("a preload from before a write that the client has waited for is not shown", async (t) => {
+  const world = fakeWorld(t);
+  const client = world.client();
+  const waited = client.waitFor("0/2");
+  const node = await world.connect();
+  await world.pass(10);
+  node.step();
+  node.step();
+  await waited;
+  const { page, render } = mount(t, client);
+  render(lists());
+  await world.pass(100);
+  assert.equal(page.textContent, "loading[]loading[]");
+});

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { createClient } from "../src/worker/index.js";
-import { fakeWorld, move, reset } from "./fake.js";
+import { fakeWorld, move, reset, tokenOf } from "./fake.js";
 
 test("a slow loop pauses its connection and misses nothing, and an idle one gets cursors", async (t) => {
   const world = fakeWorld(t);
@@ -92,4 +92,17 @@ test("a slow loop finds at most one item without changes ahead of a transaction"
   node.step(move(node.ids[0]!, 0, 0, "new"));
   assert.deepEqual((await changes.next()).value!.changed, []);
   assert.equal((await changes.next()).value!.changed[0]?.after.title, "new");
+});
+
+test("a new loop begins with the token that was set", async (t) => {
+  const world = fakeWorld(t);
+  const token = t.mock.fn(() => tokenOf("ann"));
+  const client = createClient({ url: "ws://a", token, WebSocket: world.WebSocket });
+  t.after(() => client.close());
+  client.setToken(tokenOf("bob"));
+  const first = client.changes({ sql: "q" }).next();
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!));
+  await first;
+  assert.equal(token.mock.callCount(), 0);
 });

@@ -21,6 +21,7 @@ export class WorkerClient extends Client {
   /** The connections of `changes`. */
   readonly #feeds = new Set<Client>();
   #closed = false;
+  #tokenWasSet = false;
 
   constructor(options: ClientOptions) {
     super(options);
@@ -36,6 +37,8 @@ export class WorkerClient extends Client {
     const { from, key, signal } = options;
     signal?.throwIfAborted();
     const own = new Client(this.#options);
+    const { token } = this.connection.tokens;
+    if (this.#tokenWasSet && token) own.setToken(token);
     const close = () => own.close();
     this.#feeds.add(own);
     signal?.addEventListener("abort", close);
@@ -53,7 +56,7 @@ export class WorkerClient extends Client {
 
   override setToken(token: string): void {
     super.setToken(token);
-    if (typeof this.#options.token === "string") this.#options.token = token;
+    this.#tokenWasSet = true;
     for (const own of this.#feeds) own.setToken(token);
   }
 
