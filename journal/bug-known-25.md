@@ -23,7 +23,7 @@
 **What would not have worked.** Trusting the name `guard`, or its function: `CREATE OR REPLACE TRIGGER` needs no ownership, and its `WHEN` can call anything. So the whole definition is compared.
 A check in a statement of its own leaves a gap, and one in the `WHERE` comes after statement triggers. An immutable function runs at planning, with the table locked, and again when its triggers change.
 
-**Cost.** One more statement in a login's round trip. A heartbeat's kept plan has no check in it. A session repeats the login's check every 10 s. In a database where another role could take a name, each heartbeat and each look takes one more round trip. A role that inherits the schema by `REASSIGN OWNED` needs `REPLICATION` unless it owns the database.
+**Cost.** One more statement in a login's round trip. A heartbeat's kept plan has no check in it. A session repeats the login's check every 10 s, unless a catalog is locked. In a database where another role could take a name, each heartbeat and each look takes one more round trip. A role that inherits the schema by `REASSIGN OWNED` needs `REPLICATION` unless it owns the database.
 
 **Wrong guess.** The first fix said that sessions have only `pg_catalog` on their path, and forgot the event triggers. Closing the schema before each use was considered for overloads, but a session
 does not notice a restore in one transaction, and a revocation does not stop a transaction that is open.

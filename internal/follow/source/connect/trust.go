@@ -2,6 +2,7 @@ package connect
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -21,6 +22,8 @@ const (
 	// trustFor is how long a session goes on believing that no other role has the privileges for that.
 	trustFor = 10 * time.Second
 	trustKey = "trust"
+
+	stateLockTimeout = "55P03"
 )
 
 // trust is what a session's last check found.
@@ -50,7 +53,12 @@ func recheckSchema(ctx context.Context, conn *pgconn.PgConn) error {
 			return err
 		}
 	}
-	return checkSchema(ctx, conn, "")
+	err := checkSchema(ctx, conn, "")
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == stateLockTimeout && !last.contested {
+		conn.CustomData()[trustKey] = trust{checkedAt: time.Now()} // A VACUUM FULL of a catalog must not stop heartbeats.
+		return nil
+	}
+	return err
 }
 
 // schemaGuard is the driver's hook before each statement. It stops one by giving it a context that is over.
