@@ -85,7 +85,7 @@ func (p *Pass) begin(set *Set, kind work) {
 	}
 	p.grownAt.bytes = set.bytes
 	if kind != applying { // A commit mostly replaces rows, so only what it leaves is added up.
-		p.heldBefore = set.heldBytes
+		p.heldBefore = set.heldBytes - set.rebate()
 	}
 }
 
@@ -110,7 +110,7 @@ func (p *Pass) end(err error) error {
 	if err = cmp.Or(p.ticket.refused, p.doubt(), p.env.Meter.Err(), err, p.broken); err != nil {
 		return err
 	}
-	if set.heldBytes > set.config.HeldBytes {
+	if set.holdsTooMuch() {
 		return p.errTooMuch()
 	}
 	if set.publish() {
@@ -249,9 +249,13 @@ func (p *Pass) afford(bytes int) error {
 	return nil
 }
 
-func (p *Pass) errTooMuch() error {
-	if p.job.Strangers != nil {
+func (p *Pass) meetLimit() {
+	if p.set.metLimit = true; p.job.Strangers != nil {
 		p.job.Strangers.Full()
 	}
+}
+
+func (p *Pass) errTooMuch() error {
+	p.meetLimit()
 	return sqlerr.New(sqlerr.ProgramLimitExceeded, "the user's queries need more than the limit of %d MiB of rows: narrow them", p.set.config.HeldBytes>>20)
 }

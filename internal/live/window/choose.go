@@ -214,7 +214,9 @@ func (w *Window) compete(p *Pass, kind work, favourite int, failed []error) (win
 func (w *Window) twin() *Window {
 	set := NewSet(w.set.config)
 	set.Summaries = w.set.Summaries
-	return newWindow(set, Spec{Query: w.choice.query, Args: w.spec.Args, Variant: w.spec.Variant}, w.key)
+	twin := newWindow(set, Spec{Query: w.choice.query, Args: w.spec.Args, Variant: w.spec.Variant}, w.key)
+	twin.cramped = w.cramped
+	return twin
 }
 
 // reconsider moves a window that has outgrown its plan to a better one, if there is any.

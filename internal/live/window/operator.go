@@ -76,14 +76,7 @@ func (b *builder) build(node plan.Node) operator {
 	case *plan.Partition:
 		return newPartition(b.host, n, b.build(n.Input))
 	case *plan.Limit:
-		op := &limitOp{host: b.host, node: n, input: b.build(n.Input), rows: sortedRows{keys: &n.Order}}
-		if n.Streamed {
-			op.driver = b.lastDriver
-			if t, ok := op.driver.(*tap); ok {
-				t.order = t.scan.Order
-			}
-		}
-		return op
+		return b.buildLimit(n)
 	case *plan.Attempt:
 		return &attemptOp{host: b.host, node: n}
 	case *plan.Recurse:
@@ -97,6 +90,24 @@ func (b *builder) build(node plan.Node) operator {
 	default:
 		panic(fmt.Sprintf("window: unknown plan node %T", node))
 	}
+}
+
+func (b *builder) buildLimit(n *plan.Limit) operator {
+	op := &limitOp{host: b.host, node: n, rows: sortedRows{keys: &n.Order}}
+	if w, own := b.parent.(*Window); own {
+		scan, node := firstOf(n)
+		if w.sortsAll = w.sortsAll || scan != nil; scan != nil && (w.cramped || b.set.config.AlwaysCramped) {
+			op.input = &firstOp{host: b.host, limit: n, scan: scan, node: node}
+			return op
+		}
+	}
+	if op.input = b.build(n.Input); n.Streamed {
+		op.driver = b.lastDriver
+		if t, ok := op.driver.(*tap); ok {
+			t.order = t.scan.Order
+		}
+	}
+	return op
 }
 
 // unionOp passes on the changes of all its inputs.

@@ -12,7 +12,6 @@ package window
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -46,6 +45,8 @@ type Config struct {
 	Inherit bool
 	// AlwaysChoose, for tests, has even the smallest windows seek better plans.
 	AlwaysChoose bool
+	// AlwaysCramped, for tests, has even the smallest sorts keep only their first rows.
+	AlwaysCramped bool
 	// OnPanic is told of a broken invariant. The work fails, and no row of it is delivered.
 	OnPanic func(value any, stack []byte)
 	// Memory counts what the sets hold, and what long work in progress has made.
@@ -86,6 +87,9 @@ type Set struct {
 	// heldBytes is what the user is charged for, and bytes what the node holds for it.
 	heldBytes, bytes int
 	account          memory.Account
+	// metLimit is set when work passes Limits.HeldBytes. See rebate.go.
+	metLimit bool
+	weights  map[*Window]weight
 
 	// repeatedBytes is what the node has yet to take off for bigRows that others hold too.
 	repeatedBytes int
@@ -145,7 +149,7 @@ func (set *Set) Open(p *Pass, job Job, spec Spec) (*Window, error) {
 	}
 	p.enter(set, job)
 	defer p.leave()
-	if err := w.choose(p, kind); err != nil {
+	if err := w.fit(p, kind); err != nil {
 		set.publish()
 		return nil, err
 	}
@@ -179,7 +183,10 @@ func (set *Set) Advance(p *Pass, job Job) []Outcome {
 	defer p.leave()
 	var failed *source
 	err := p.run(set, applying, func() (err error) {
-		failed, err = set.pullAll(p)
+		if failed, err = set.pullAll(p); err == nil && set.holdsTooMuch() {
+			p.meetLimit()
+			set.weighAll(p)
+		}
 		return err
 	})
 	for _, c := range p.changedCells {
@@ -283,9 +290,7 @@ func (set *Set) rebuild(p *Pass, cause error, culprits ...*Window) {
 	if p.window != nil {
 		p.window.heldBytes += p.heldBytes
 	}
-	windows := slices.SortedFunc(maps.Values(set.windows), func(a, b *Window) int {
-		return cmp.Or(cmp.Compare(a.heldBytes, b.heldBytes), cmp.Compare(a.key, b.key))
-	})
+	windows := set.smallestFirst()
 	outcomes, before := make([]Outcome, len(windows)), make([]delivery.Result, len(windows))
 	for i, w := range windows {
 		// A page reads its result from its source, which cannot be trusted after a panic.
@@ -303,7 +308,7 @@ func (set *Set) rebuild(p *Pass, cause error, culprits ...*Window) {
 			if !pastLimit || !slices.Contains(culprits, o.Window) {
 				p.job.Kind = Replace
 			}
-			o.Err = o.Window.choose(p, restarting)
+			o.Err = o.Window.fit(p, restarting)
 			p.job.Kind = Commit
 		}
 		if err := p.abandoned(); err != nil {
@@ -345,7 +350,7 @@ func (set *Set) dropState() {
 		w.host, w.dirty, w.nextDirty, w.heldBytes = host{set: set}, false, nil, 0
 	}
 	set.heldBytes, set.bytes, set.dirtySources, set.dirtyWindows, set.idleCells = 0, 0, nil, nil, nil
-	set.cells, set.scanners, set.shared = nil, nil, nil
+	set.cells, set.scanners, set.shared, set.weights = nil, nil, nil, nil
 	set.dropBigRows()
 	set.publish()
 }

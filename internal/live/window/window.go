@@ -53,6 +53,8 @@ type Window struct {
 	choice    choice
 	nextDirty *Window
 	dirty     bool
+	// sortsAll says that a limit of the window can have a firstOp, and cramped that it must.
+	sortsAll, cramped bool
 	// resultBytes is at least the countedSize of the result's rows.
 	resultBytes int
 	// heldBytes is what the window, and the cells that it was the first to need, count for.
@@ -116,6 +118,25 @@ func (w *Window) markDirty() {
 	if !w.dirty {
 		w.dirty, w.nextDirty, w.set.dirtyWindows = true, w.set.dirtyWindows, w
 	}
+}
+
+// fit is choose, which seeks room before it fails for memory: see rebate.go and first.go.
+func (w *Window) fit(p *Pass, kind work) error {
+	var err error
+	lacksRoom := func() bool {
+		w.set.metLimit = false
+		err = w.choose(p, kind)
+		return err != nil && (w.set.metLimit || errors.Is(err, errNodeFull)) && p.abandoned() == nil
+	}
+	lacks := lacksRoom()
+	if lacks && !IsRefusal(err) && w.set.weighAll(p) {
+		lacks = lacksRoom()
+	}
+	if lacks && w.sortsAll && !w.cramped {
+		w.cramped = true
+		return w.choose(p, kind)
+	}
+	return err
 }
 
 // open computes the window by its plan, for as long as a referee allows, unless that is nil. If it fails, the rest of the set is as it was.
@@ -203,6 +224,7 @@ func (w *Window) close() {
 		w.op.close()
 	}
 	w.release()
+	delete(w.set.weights, w)
 	w.forget()
 	w.set.closeIdleCells()
 }
