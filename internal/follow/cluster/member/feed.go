@@ -108,7 +108,7 @@ func (m *Member) Installed(id uint64, head chain.Mark) bool {
 		return false
 	}
 	m.hold(m.feed.History, head)
-	m.relay.patience, m.relay.rates, m.spare = 0, nil, 0
+	m.relay.patience, m.relay.rates, m.spare, m.retold = 0, nil, 0, retold{}
 	if m.feed.Kind == Copy {
 		m.reader.created = 0
 	}
@@ -133,6 +133,7 @@ func (m *Member) Ended(id uint64, err error) {
 		m.fork(err.Error())
 	case errors.Is(err, chain.ErrRetold):
 		m.logger.Info("this node's log ends with an earlier reader's doubts, so it will fetch the tables from a peer")
+		m.retold = retold{head: m.head.Position, keepUntil: m.awake + dropAfter}
 		m.setAside()
 	case kind == Reopen:
 		m.spare = 0

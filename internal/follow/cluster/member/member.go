@@ -53,7 +53,8 @@ type Member struct {
 	diskCall   uint64
 	diskCallAt time.Duration
 	// spare is the history of a replica that is still on disk, while the node tries for a better one.
-	spare lsn.History
+	spare  lsn.History
+	retold retold
 	// hadData is set once the node has given up a replica.
 	hadData bool
 	// forked is a history whose nodes have been seen to disagree. It must be replaced.

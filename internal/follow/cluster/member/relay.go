@@ -197,7 +197,7 @@ func (m *Member) fetch() {
 	} else if m.history == m.current {
 		wait = silentAfter // A peer with a longer log may yet turn up.
 	}
-	if m.awake-m.relay.suppliedAt >= wait {
+	if m.awake-m.relay.suppliedAt >= wait && !m.keepsRetold() {
 		// The reader is spared if another will do, since everyone's updates share its network link.
 		if slices.ContainsFunc(sources, func(p *peer) bool { return !p.Leading && m.awake >= p.shunUntil }) {
 			sources = slices.DeleteFunc(sources, func(p *peer) bool { return p.Leading })

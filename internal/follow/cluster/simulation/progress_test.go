@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -230,10 +231,13 @@ func TestNodesGoBackToTheirTablesIfAFetchFails(t *testing.T) {
 	}
 	source.start()
 	w.runUntil(10*second, func() bool { return source.node.fresh() })
+	meet := w.sever(others[:1], others[1:]) // So neither waits for the other's fetch.
+	w.run(second)
 	rejoin()
 	if !w.runUntil(10*second, func() bool { return w.machines[others[0]].node.held == nil && w.machines[others[1]].node.held == nil }) {
 		t.Fatal("the others have not both begun to fetch")
 	}
+	meet()
 	emptyDisk.begin(w, source)()
 	if w.settle(20 * second); w.primary.copies != 1 {
 		t.Errorf("%d copies", w.primary.copies)
@@ -256,35 +260,43 @@ func TestStallsAmidOtherFaults(t *testing.T) {
 }
 
 // The followers are told that their logs end with an earlier reader's doubts, as all can be after a takeover.
-func TestTheHistoryOutlastsOneDiskWhileTheOthersFetch(t *testing.T) {
-	lose := func(after time.Duration) error {
-		w := running(t, 1, 3)
-		w.run(5 * second)
-		reader := w.reader()
-		for _, place := range w.others(w.reader().place) {
-			n := w.machines[place].node
-			n.member.Ended(n.feed.ID, chain.ErrRetold)
-			n.machine.slowIntake = after == 0
-		}
-		installed := func(m *machine) bool { return m.node.held != nil }
-		w.runUntil(10*second, func() bool {
-			return !slices.ContainsFunc(w.machines, func(m *machine) bool { return m != reader && installed(m) })
-		})
-		w.runUntil(10*second, func() bool { return !slices.ContainsFunc(w.machines, func(m *machine) bool { return !installed(m) }) })
-		w.run(after)
-		emptyDisk.begin(w, reader)()
-		for _, m := range w.machines {
-			m.slowIntake = false
-		}
-		if w.settle(60 * second); w.primary.copies != 1 {
-			return fmt.Errorf("the tables were copied %d times", w.primary.copies)
-		}
-		return nil
+func loseADiskWhileOthersFetch(t *testing.T, nodes int, before, after time.Duration) error {
+	w := running(t, 1, nodes)
+	w.run(before)
+	reader := w.reader()
+	for _, place := range w.others(reader.place) {
+		n := w.machines[place].node
+		n.member.Ended(n.feed.ID, chain.ErrRetold)
+		n.machine.slowIntake = after == 0
 	}
-	if err := lose(5 * second); err != nil {
+	anyFetches := func() bool { return slices.ContainsFunc(w.machines, func(m *machine) bool { return m.node.held == nil }) }
+	if !w.runUntil(10*second, anyFetches) || !w.runUntil(10*second, func() bool { return !anyFetches() }) {
+		t.Fatal("nobody has fetched")
+	}
+	w.run(after)
+	emptyDisk.begin(w, reader)()
+	for _, m := range w.machines {
+		m.slowIntake = false
+	}
+	if w.settle(60 * second); w.primary.copies != 1 {
+		return fmt.Errorf("%d nodes, %v after a fetch: the tables were copied %d times", nodes, after, w.primary.copies)
+	}
+	return nil
+}
+
+func TestTheHistoryOutlastsOneDiskWhileTheOthersFetch(t *testing.T) {
+	lose := func(nodes int, afters ...time.Duration) (err error) {
+		for before := 5 * second; before <= 7*second; before += second { // That decides how old the checkpoint is.
+			for _, after := range afters {
+				err = errors.Join(err, loseADiskWhileOthersFetch(t, nodes, before, after))
+			}
+		}
+		return err
+	}
+	if err := errors.Join(lose(2, 5*second), lose(3, 0, 200*ms, 5*second), lose(4, 0), lose(5, 0)); err != nil {
 		t.Error(err)
 	}
-	testkit.KnownBug(t, "all-fetch", lose(0))
+	testkit.KnownBug(t, "all-fetch", lose(2, 0))
 }
 
 func TestTheHistoryOutlastsAReaderThatWentOnAlone(t *testing.T) {
