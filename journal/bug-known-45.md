@@ -22,4 +22,6 @@ Runs took turns before and after [the one account](bug-known-44.md), on one data
 All 12,500 users signed in each time. In runs 2 to 6 the wait for all to reach the last commit ended within 6 s. In run 1, from which the host withheld 460 CPU-seconds,
 it took 37 s, and the node warned that it would reset clients. None of those runs was audited: each was stopped before that.
 
-**Left.** The runs are shorter than the history, and the earlier node fell over only once its memory had filled. Delays grew from run to run, and we did not find out why. No test shows it, since it takes a dozen cores.
+**Left.** The runs are shorter than the history, and the earlier node fell over only once its memory had filled. Delays grew from run to run, and we did not find out why. The load takes a dozen cores, so no test runs it.
+
+**Test.** `store`'s `TestACommitToAColdRowDoesNotWaitForTheDisk` shows one cause, and is expected to fail.

@@ -7,4 +7,6 @@
 **Cause of the first.** A shard routes commits in order, so a burst's letters are all made before the bystander's. That is at most 64 for each watcher, whose inbox is then full.
 
 **No fix was built.** Routing in turns does not help, since a bystander can only go on to a position that all routing has reached. Inboxes could be handed back sooner,
-but their owners then each probe the log, which moves the cost to every busy node. Both are questions of speed, and neither has a test.
+but their owners then each probe the log, which moves the cost to every busy node. Both are questions of speed.
+
+**Test.** `engine`'s `TestABystanderDoesNotWaitForAHotRowsRouting` gives each commit's routing a millisecond of a simulated clock, and is expected to fail. The new tenant has no test.

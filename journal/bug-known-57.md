@@ -12,3 +12,5 @@ The manual said half a second, and about 3 s. Found by a model that read the jou
 | No second dial while a handshake is queued | Not built. The kernel of a paused node accepts connections too, so a client cannot tell that from a queue, and would wait 45 s for it. |
 | Handshakes go ahead of deliveries | That is what made connected users late before. |
 | The Go client keeps its TLS ticket after a handshake that it abandoned | Kept. It lost the ticket whenever its other dial won, and then paid for a full handshake. `TestOnlyARefusedHandshakeCostsTheTicket`. |
+
+**Test.** `engine`'s `TestALostNodesUsersAreLiveWithinHalfASecond` gives each resume that measured cost on a simulated clock, and is expected to fail. It shows the queue, and would not notice a cheaper handshake.
