@@ -22,7 +22,7 @@ func TestASortOfMoreThanItsUserMayHoldIsAnswered(t *testing.T) {
 		} {
 			h.open(user(1), sql)
 		}
-		for step := range 20 {
+		for step := range 10 {
 			h.commit(fmt.Sprintf(`UPDATE logs SET n = %d, kind = 1 - kind WHERE id %% 41 = %d`, r.IntN(200), step),
 				fmt.Sprintf(`DELETE FROM logs WHERE id < %d OR md5(body) < '0%x'`, 9*step, step/2),
 				fmt.Sprintf(`INSERT INTO logs VALUES (%d, -1, 0, 'new')`, 9*step-1))

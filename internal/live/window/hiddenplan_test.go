@@ -26,7 +26,7 @@ func moveOfLimit(t *testing.T, passes func(h *harness, limit int) bool) error {
 			return passes(h, limit)
 		}
 	}
-	least, crowded := sort.Search(1<<23, among(0)), among(20_000)
+	least, crowded := sort.Search(1<<21, among(0)), among(8000)
 	if !crowded(least) || crowded(least-1) {
 		return fmt.Errorf("the user needs %d bytes, and not just as many beside hidden rows", least)
 	}

@@ -269,7 +269,9 @@ func loseADiskWhileOthersFetch(t *testing.T, nodes int, before, after time.Durat
 		n.member.Ended(n.feed.ID, chain.ErrRetold)
 		n.machine.slowIntake = after == 0
 	}
-	anyFetches := func() bool { return slices.ContainsFunc(w.machines, func(m *machine) bool { return m.node.held == nil }) }
+	anyFetches := func() bool {
+		return slices.ContainsFunc(w.machines, func(m *machine) bool { return m.node.held == nil })
+	}
 	if !w.runUntil(10*second, anyFetches) || !w.runUntil(10*second, func() bool { return !anyFetches() }) {
 		t.Fatal("nobody has fetched")
 	}
