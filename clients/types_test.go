@@ -41,6 +41,12 @@ func TestOneFolderGivesTypesAndNamedQueriesByRole(t *testing.T) {
 		t.Fatal(output)
 	}
 	jstest.Run(t, "node_modules/.bin/tsc", "-p", dir)
+	source, err := os.ReadFile(filepath.Join(dir, "queries.ts"))
+	testkit.Check(t, err)
+	testkit.Check(t, os.WriteFile(filepath.Join(dir, "queries.ts"), append([]byte("\ufeff"), source...), 0o600))
+	if output := types("--verify"); output != "" {
+		t.Errorf("with a byte order mark it said %q", output)
+	}
 
 	token := func(role string) string {
 		signed, err := auth.Sign(cluster.JWTSecret, map[string]any{"sub": "ann", "role": role})

@@ -3,9 +3,11 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 
+	"github.com/fanlight/fanlight/internal/base/textfile"
 	"github.com/fanlight/fanlight/internal/serve/check"
 )
 
@@ -54,7 +56,12 @@ func (c *typesCommand) Run(ctx context.Context) error {
 	if !c.Verify {
 		return os.WriteFile(c.Out, []byte(source), 0o644)
 	}
-	written, err := os.ReadFile(c.Out)
+	file, err := os.Open(c.Out)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	written, err := io.ReadAll(textfile.NewReader(file))
 	if err == nil && strings.ReplaceAll(string(written), "\r\n", "\n") != source {
 		return fmt.Errorf("%s is out of date: run this without --verify", c.Out)
 	}

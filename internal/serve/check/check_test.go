@@ -108,6 +108,16 @@ func TestReadTakesFilesAsEditorsSaveThem(t *testing.T) {
 	}
 }
 
+func TestReadPassesOverWhatToolsLeaveBesideAFile(t *testing.T) {
+	dir := t.TempDir()
+	wantEqual(t, os.WriteFile(filepath.Join(dir, "q.sql"), []byte("SELECT 1"), 0o600), nil)
+	wantEqual(t, os.WriteFile(filepath.Join(dir, "._q.sql"), []byte("\x00\x05\x16\x07"), 0o600), nil)
+	wantEqual(t, os.Symlink("ann@laptop.71", filepath.Join(dir, ".#q.sql")), nil)
+	queries, err := Read([]string{dir}, nil)
+	wantEqual(t, err, nil)
+	wantEqual(t, len(queries), 1)
+}
+
 func TestReadRefusesWhatHoldsNoQuery(t *testing.T) {
 	for argument, says := range map[string]string{
 		"missing": "no such file", "my missing.sql": "no such file", t.TempDir(): "no query", "-- only a comment": "no query",

@@ -62,6 +62,11 @@ func readPath(path string) ([]Query, error) {
 
 func isScript(path string) bool { return strings.EqualFold(filepath.Ext(path), ".sql") }
 
+// isCompanion reports whether a name is that of Emacs's lock of a file, or of macOS's attributes of one.
+func isCompanion(name string) bool {
+	return strings.HasPrefix(name, ".#") || strings.HasPrefix(name, "._")
+}
+
 // Files reads a file, or the .sql files below a directory.
 func Files(path string) ([]textfile.File, error) {
 	if info, err := os.Stat(path); err != nil || !info.IsDir() {
@@ -69,7 +74,7 @@ func Files(path string) ([]textfile.File, error) {
 	}
 	var paths []string
 	err := fs.WalkDir(os.DirFS(path), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && isScript(name) {
+		if err == nil && !entry.IsDir() && isScript(name) && !isCompanion(entry.Name()) {
 			paths = append(paths, filepath.Join(path, name))
 		}
 		return err
