@@ -12,7 +12,7 @@ A tester (a model) of the operator's tools found two more. A second `fanlight se
 
 **Cost.** None.
 
-**Open.** Two grants at once reset their table's readers. So did `TRUNCATE`, [a reload or a restart amid writes](reloads.md), and an unrelated setting. Each has a twin that must reset, and that leaves the same for a reader to see:
+**Open.** Two grants in quick succession reset their table's readers, unless [one transaction](bug-record-open-grant-resets.md) made both. So did `TRUNCATE`, [a reload or a restart amid writes](reloads.md), and an unrelated setting. Each has a twin that must reset, and that leaves the same for a reader to see:
 
 | harmless | twin | what both leave |
 |---|---|---|

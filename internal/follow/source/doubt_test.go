@@ -249,7 +249,7 @@ func TestRowsAreReadRightlyWhileColumnsChange(t *testing.T) {
 		{false, []string{"ALTER TABLE t ADD c int DEFAULT 7", swap, "ALTER TABLE t ADD d text DEFAULT 'd', ALTER c SET DEFAULT 8"}},
 		{false, []string{"ALTER TABLE t DROP at", swap}},
 		{true, []string{"ALTER TABLE t DROP b", "ALTER TABLE t ADD b text DEFAULT 'new'"}},
-		{true, []string{"ALTER TABLE t DROP at", "ALTER TABLE t DROP b"}},
+		{false, []string{"ALTER TABLE t DROP at", "ALTER TABLE t DROP b"}},
 		{true, []string{"SET TimeZone = UTC; ALTER TABLE t ALTER at TYPE timestamptz", "SET TimeZone = UTC; ALTER TABLE t ALTER at TYPE timestamp"}},
 		{true, []string{"ALTER TABLE t REPLICA IDENTITY USING INDEX other", "ALTER TABLE t REPLICA IDENTITY DEFAULT"}},
 	} {

@@ -105,8 +105,9 @@ type Rows struct {
 	Libraries string `json:"libraries,omitempty"`
 	// Earlier is set while the table's columns are in doubt. It is Types as it was before that.
 	Earlier []uint32 `json:"earlier,omitzero"`
-	// Dropped may be set with Earlier. It has the name of each column that has gone since, which no other has had meanwhile.
-	Dropped map[int]string `json:"dropped,omitzero"`
+	// OwnNames may be set with Earlier. It has some of the columns that have come or gone since, each with the only name
+	// that it has had meanwhile, and that no other has had.
+	OwnNames map[int]string `json:"own_names,omitempty"`
 	// Unwritten is set for a new partition that has never had a row. It is never logged.
 	Unwritten bool `json:"-"`
 	// Spelled lists the types whose Spellings the rows depend on.

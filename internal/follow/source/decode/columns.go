@@ -34,66 +34,55 @@ func byName(table *catalog.Table, rel *relation) ([]int, error) {
 	return columns, nil
 }
 
-// byPlace gives the columns of a row that was written while its table's columns were changing. Their
-// names then prove nothing, since two may have been swapped. But fields come in the columns' order,
-// so their number is enough unless columns both came and went.
-func byPlace(table *catalog.Table, rows *catalog.Rows, rel *relation) ([]int, error) {
-	fields := len(rel.columns)
-	before, now := sentColumns(rows.Earlier), sentColumns(rows.Types)
-	added := 0
-	for i := len(rows.Earlier); i < len(rows.Types); i++ {
-		if !neverSent(table, rows, i) {
-			added++
+// byPlace gives the columns of a row that was written while its table's columns were changing. Most names
+// then prove nothing, since two may have been swapped. But fields come in the columns' order, so their
+// number is often enough between those that have names of their own. Any dropped column may stand for another.
+func byPlace(table *catalog.Table, rows *catalog.Rows, rel *relation) (columns []int, err error) {
+	if len(rows.Earlier) > len(rows.Types) {
+		return nil, errAmbiguous
+	}
+	var unplaced []int
+	for i := range rows.Types {
+		name, hasOwn := rows.OwnNames[i]
+		if !hasOwn {
+			if maySend(table, rows, i) {
+				unplaced = append(unplaced, i)
+			}
+		} else if at := slices.IndexFunc(rel.columns, func(c sentColumn) bool { return c.name == name }); at >= 0 {
+			if unplaced, err = byNumber(rows, unplaced, at-len(columns)); err != nil {
+				return nil, err
+			}
+			columns, unplaced = append(append(columns, unplaced...), i), nil
 		}
 	}
-	switch onlyAdded := len(now) == len(before)+added && slices.Equal(now[:len(before)], before); {
-	case onlyAdded && len(before) <= fields && fields <= len(now):
-		return now[:fields], nil
-	case added == 0 && fields == len(before):
-		return before, nil
-	case added == 0 && fields == len(now):
-		return now, nil
-	case rows.Dropped != nil:
-		return byDroppedNames(table, rows, rel)
-	}
-	return nil, errAmbiguous
+	unplaced, err = byNumber(rows, unplaced, len(rel.columns)-len(columns))
+	return append(columns, unplaced...), err
 }
 
-// neverSent reports whether a column is a generated one that the log leaves out. No other can become such a one.
-func neverSent(table *catalog.Table, rows *catalog.Rows, column int) bool {
-	return rows.Types[column] == 0 && !table.Columns[column].Dropped
+// maySend reports whether any row since Earlier can have a column. No column can become a generated one that the log leaves out.
+func maySend(table *catalog.Table, rows *catalog.Rows, column int) bool {
+	if column < len(rows.Earlier) {
+		return rows.Types[column] != 0 || rows.Earlier[column] != 0
+	}
+	return rows.Types[column] != 0 || table.Columns[column].Dropped
 }
 
 var errAmbiguous = errors.New("its columns changed in more than one way")
 
-// byDroppedNames is byPlace where names do show which of the dropped columns a row still had.
-func byDroppedNames(table *catalog.Table, rows *catalog.Rows, rel *relation) (columns []int, err error) {
-	old := 0
-	for i, typ := range rows.Types {
-		name, dropped := rows.Dropped[i]
-		switch isNew := i >= len(rows.Earlier); {
-		case isNew && neverSent(table, rows, i):
-		case isNew && typ == 0, !isNew && !dropped && typ != rows.Earlier[i]:
-			return nil, errAmbiguous
-		case isNew:
-			columns = append(columns, i)
-		case typ != 0, dropped && slices.ContainsFunc(rel.columns, func(c sentColumn) bool { return c.name == name }):
-			columns, old = append(columns, i), old+1
-		}
-	}
-	if len(rel.columns) < old || len(rel.columns) > len(columns) {
+// byNumber chooses as many of some columns as a row has fields for them.
+func byNumber(rows *catalog.Rows, columns []int, fields int) ([]int, error) {
+	stays := func(i int) bool { return rows.Types[i] != 0 }
+	lasts := func(i int) bool { return stays(i) && i < len(rows.Earlier) && rows.Earlier[i] != 0 }
+	lasting := slices.DeleteFunc(slices.Clone(columns), func(i int) bool { return !lasts(i) })
+	// A row that lacks a new column which stays has no later one. It may lack any other that does not last.
+	gap := slices.IndexFunc(columns, func(i int) bool { return !stays(i) || i < len(rows.Earlier) && !lasts(i) })
+	switch {
+	case fields == len(lasting):
+		return lasting, nil
+	case fields < len(lasting), fields > len(columns), fields < len(columns) && gap >= 0 && slices.ContainsFunc(columns[gap:], stays):
 		return nil, errAmbiguous
 	}
-	return columns[:len(rel.columns)], nil
-}
-
-func sentColumns(types []uint32) (columns []int) {
-	for i, typ := range types {
-		if typ != 0 {
-			columns = append(columns, i)
-		}
-	}
-	return columns
+	return columns[:fields], nil
 }
 
 // laterValues gives what a row has in the columns that were added after it.

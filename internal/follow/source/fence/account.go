@@ -120,7 +120,7 @@ func (a *account) doubting(cat *catalog.Catalog) *catalog.Catalog {
 	for _, table := range cat.Tables {
 		if rows := cat.Stamp.Rows[table.ID]; rows != nil && rows.Earlier != nil && (doubt == nil || !slices.Contains(doubt.Names, table.Name)) {
 			cat.Stamp.Rows[table.ID] = new(*rows)
-			cat.Stamp.Rows[table.ID].Earlier, cat.Stamp.Rows[table.ID].Dropped = nil, nil
+			cat.Stamp.Rows[table.ID].Earlier, cat.Stamp.Rows[table.ID].OwnNames = nil, nil
 		}
 	}
 	return cat

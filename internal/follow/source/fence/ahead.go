@@ -49,7 +49,7 @@ func atMostWider(old, now *catalog.Rows) bool {
 	}
 	rest := *now
 	rest.Types, rest.Columns = old.Types, old.Columns
-	rest.Unique, rest.Earlier, rest.Dropped, rest.Libraries = old.Unique, old.Earlier, old.Dropped, old.Libraries
+	rest.Unique, rest.Earlier, rest.OwnNames, rest.Libraries = old.Unique, old.Earlier, old.OwnNames, old.Libraries
 	return reflect.DeepEqual(old, &rest)
 }
 

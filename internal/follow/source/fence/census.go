@@ -49,11 +49,7 @@ func (c *census) excuse(id uint32) {
 
 // add takes the next snapshot.
 func (c *census) add(next endings) {
-	ended := slices.Clone(c.latest.running)
-	for id := c.latest.unseenFrom; int32(id-next.unseenFrom) < 0; id++ {
-		ended = append(ended, id)
-	}
-	c.open, c.latest = append(c.open, count{next, slices.DeleteFunc(ended, next.runs)}), next
+	c.open, c.latest = append(c.open, count{next, c.latest.endedBy(next)}), next
 }
 
 // settle moves counted on as far as it can.

@@ -31,7 +31,7 @@ var (
 	replacedSQL, supportsSQL     = statement("replaced"), statement("supports")
 	wordListsSQL                 = statement("wordlists")
 	namedSQL, rewrittenSQL       = statement("named"), statement("rewritten")
-	unrenamedSQL                 = statement("unrenamed")
+	unrenamedSQL, deadNamesSQL   = statement("unrenamed"), statement("deadnames")
 	versioned                    = regexp.MustCompile(`VERSIONED\{(\w+)\}`)
 	edited                       = regexp.MustCompile(`EDITED\{(\w+)\}`)
 	unnamed                      = regexp.MustCompile(`UNNAMED\{(\w+)\}`)

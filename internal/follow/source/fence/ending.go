@@ -39,6 +39,15 @@ func (e *endings) runs(transaction uint32) bool {
 	return slices.Contains(e.running, transaction) || e.unseenFrom != 0 && int32(transaction-e.unseenFrom) >= 0
 }
 
+// endedBy lists the transactions that a later snapshot sees, and this one does not.
+func (e *endings) endedBy(later endings) []uint32 {
+	ended := slices.Clone(e.running)
+	for id := e.unseenFrom; int32(id-later.unseenFrom) < 0; id++ {
+		ended = append(ended, id)
+	}
+	return slices.DeleteFunc(ended, later.runs)
+}
+
 // holdsUp reports whether a commit that was in the log when a tick began must wait for another.
 //
 // A commit's own changes to the catalog are noticed once it has wholly ended. The end of the log waits

@@ -119,11 +119,11 @@ func TestFixedOrdersHaveTheirOwnDefaultClasses(t *testing.T) {
 	}
 }
 
-// The second extension is installed, and not yet committed, when the look for the first begins.
+// The second extension is installed, and not yet committed, when the look for the first begins. That look is not lone.
 func TestALookWaitsForAnExtensionThatIsBeingInstalled(t *testing.T) {
 	t.Parallel()
 	r := rigWithPeople(t, pgtest.Start(t, "autovacuum=off"))
-	r.exec("CREATE EXTENSION pg_trgm", "BEGIN; CREATE EXTENSION citext")
+	r.exec("CREATE EXTENSION pg_trgm", "COMMENT ON EXTENSION pg_trgm IS NULL", "BEGIN; CREATE EXTENSION citext")
 	seen, err := r.watch.tick(t.Context())
 	check(t, err)
 	var passing [][]string

@@ -93,10 +93,11 @@ type Fence struct {
 	// calm is the last tick, if its round needed no look.
 	calm     *tick
 	counting counting
+	interval interval
 	// owed is the alarm of a look that failed.
 	owed     alarm
 	failures failures
-	// unexplained lists the catalogs whose dead rows have caused a doubt since unseenDeadRows were last read.
+	// unexplained lists the catalogs whose dead rows a look has answered for since unseenDeadRows were last read.
 	unexplained    []string
 	unseenDeadRows *unseenDeadRows
 	// unsettled has the names that dead rows had at the last look.
@@ -195,6 +196,7 @@ func (f *Fence) reached() lsn.Position { return max(f.config.Head, f.account.pos
 func (f *Fence) take() (int, error) {
 	commits, err := f.config.In.Poll()
 	f.noteArrivals(commits)
+	f.noteHarmless(commits)
 	for _, c := range commits {
 		f.held, f.heldBytes = append(f.held, c), f.heldBytes+c.Bytes()
 		f.watch.forerunners.excuse(math.MaxUint64, unsuspected, c.Transaction) // It holds up the commits after it in its turn.
@@ -274,6 +276,7 @@ func (f *Fence) round(ctx context.Context) (int, error) {
 	}
 	f.owed = alarm{}
 	f.floor = t.floor
+	f.interval.restart(&t)
 	if err = f.recordUnseenDeadRows(ctx, t.running); err == nil {
 		err = f.excuseLingering(ctx, &t)
 	}

@@ -19,11 +19,15 @@ func (in *inventory) encode() []byte {
 }
 
 // inventoryIn gives the one that goes with a stamp, or nil if the stamp has none of this edition.
-func inventoryIn(stamp *catalog.Stamp) *inventory {
+// A server that has replayed the same log has the rows in the same places, and its slot keeps their versions from the head on.
+func inventoryIn(stamp *catalog.Stamp, server catalog.Server) *inventory {
 	var in inventory
 	encoded, err := s2.Decode(nil, stamp.Inventory)
 	if err != nil || stamp.Edition != edition || gob.NewDecoder(bytes.NewReader(encoded)).Decode(&in) != nil {
 		return nil
+	}
+	if server != stamp.Server {
+		in.Replaced = nil // Its slot may claim to keep what was cleared before.
 	}
 	return &in
 }

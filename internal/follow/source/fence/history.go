@@ -1,7 +1,7 @@
 package fence
 
 import (
-	"slices"
+	"cmp"
 
 	"github.com/jackc/pgx/v5/pgtype"
 )
@@ -33,6 +33,8 @@ type RowVersion struct {
 type rowHistory struct {
 	old, now RowVersion
 	updates  int
+	// lone is set if one transaction made them all, and what held inside it is of no account.
+	lone bool
 }
 
 // judge takes the number of updates that are known to have changed only what the descriptions show.
@@ -40,7 +42,7 @@ func (h rowHistory) judge(explained int) answer {
 	switch {
 	case h.old.At.Valid && h.old.Version == h.now.Version:
 		return unchanged
-	case h.updates < 1 || h.updates > 1+explained:
+	case h.updates < 1 || h.updates > 1+explained && !h.lone:
 		return unknown
 	}
 	return changed
@@ -53,59 +55,49 @@ type tableHistory struct {
 	// columns has an item for each of oldColumns.
 	oldColumns, newColumns []columnRow
 	columns                []rowHistory
-	// formerNames are those that its columns had before the last look.
+	// formerNames are those that its columns have had, apart from at the two looks.
 	formerNames []string
-	// deadRows counts those of its columns, and deadByName those under any name that they are known to have had.
+	// These count its columns' dead rows: by number, under each name that they are known to have had, and under any other.
 	// They are counted only if a column is new or has changed.
-	deadRows   int
-	deadByName map[string]int
+	deadByColumn []int
+	deadByName   map[string]int
+	unnamed      int
+	// lastNames has a name of each dropped column under which it surely has a dead row.
+	lastNames map[int]string
 	// rest is how its digest has changed, apart from its own row, its columns and its new empty partitions.
 	rest int64
 }
 
-// tableVerdict is what follows from a tableHistory. The other fields count only if answer is changed.
+// tableVerdict is what follows from a tableHistory. doubted counts only if answer is changed.
 type tableVerdict struct {
 	answer answer
 	// doubted lists the names that may have stood for something that neither description shows.
 	doubted []string
-	// dropped has the last names of the columns that have gone. It is nil unless each was that column's alone all along,
-	// and no other old column has changed.
-	dropped map[int]string
 }
 
 func (h *tableHistory) judge() tableVerdict {
-	named := 0
-	for _, dead := range h.deadByName {
-		named += dead
-	}
-	if h.rest != 0 || h.deadRows != named || h.row.judge(knownUpdates(h.old, h.now)) == unknown || h.mayBeRecomputed() ||
-		slices.ContainsFunc(h.newColumns[len(h.oldColumns):], func(c columnRow) bool { return c.Dropped }) {
+	if h.rest != 0 || h.unnamed != 0 || h.row.judge(knownUpdates(h.old, h.now)) == unknown || h.mayBeRecomputed() {
 		return tableVerdict{answer: unknown}
 	}
-	v, plain := tableVerdict{answer: changed, dropped: map[int]string{}}, true
+	v := tableVerdict{answer: changed}
 	for i, was := range h.oldColumns {
 		is, explained := h.newColumns[i], 0
 		if is.Dropped && was.HasDefault { // The default goes first.
 			explained++
 		}
-		column := h.columns[i].judge(explained)
-		switch {
-		case column == unchanged:
-		case column == changed && is.Dropped && h.deadByName[was.Name] <= 1 && !slices.Contains(liveNames(h.newColumns), was.Name):
-			v.dropped[i] = was.Name
-		case column == changed:
-			plain = false
-		default:
-			v.doubted, plain = append(v.doubted, liveNames([]columnRow{was, is})...), false
+		if h.columns[i].judge(explained) == unknown {
+			v.doubted = append(v.doubted, liveNames([]columnRow{was, is})...)
+		}
+	}
+	for _, c := range h.newColumns[len(h.oldColumns):] {
+		if c.Dropped { // It was in whole rows for a while.
+			v.doubted = append(v.doubted, c.Name)
 		}
 	}
 	for _, name := range h.formerNames {
 		if h.deadByName[name] > 0 { // That may be a newer one than was accounted for.
 			v.doubted = append(v.doubted, name)
 		}
-	}
-	if !plain {
-		v.dropped = nil
 	}
 	return v
 }
@@ -161,6 +153,8 @@ type presetHistory struct {
 // judge answers for the settings that a plan could read. The descriptions cannot vouch for a change of those.
 func (h *presetHistory) judge() answer {
 	switch {
+	case h.row.lone && cmp.Or(h.old, &preset{}).Bearing == cmp.Or(h.now, &preset{}).Bearing:
+		return unchanged
 	case h.now == nil:
 		return unknown
 	case h.old == nil && h.first && h.now.Bearing == "":

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
@@ -73,12 +74,12 @@ var partCases = [][]string{
 	{"public.visits_31", "CREATE TABLE visits_31 PARTITION OF visits FOR VALUES IN (2031)"},
 	{"public.a public.b", newBranch},
 	{"early.teams", "CREATE TABLE early.teams (id int PRIMARY KEY)"},
-	{".teams public.teams", "ALTER SCHEMA public RENAME TO x; ALTER SCHEMA x RENAME TO public"},
+	{".teams public.teams", "ALTER SCHEMA public RENAME TO x", "ALTER SCHEMA x RENAME TO public"},
 
 	// Each of these ends as one above does, but had a third state.
 	{"public.teams", "REVOKE SELECT ON teams FROM authenticated", "GRANT SELECT ON teams TO authenticated"},
 	{"public.notes public.notes+c", "ALTER TABLE notes DISABLE ROW LEVEL SECURITY", "ALTER TABLE notes ENABLE ROW LEVEL SECURITY, ADD c int"},
-	{"public.notes public.notes+c", "ALTER TABLE notes ADD code int", "ALTER TABLE notes RENAME code TO c"},
+	{"public.notes+c public.notes+code", "ALTER TABLE notes ADD code int", "ALTER TABLE notes RENAME code TO c"},
 	{"public.notes public.notes+c", "ALTER TABLE notes ADD c int, OWNER TO barred", "ALTER TABLE notes OWNER TO clerk", "VACUUM pg_class"},
 	{"public.notes public.notes+c", "ALTER TABLE notes ADD c int, OWNER TO barred", "ALTER TABLE notes OWNER TO clerk", "VACUUM FULL pg_class"},
 	{"public.notes public.notes+c", "ALTER POLICY seen ON notes TO barred", "ALTER POLICY seen ON notes TO PUBLIC; ALTER TABLE notes ADD c int"},
@@ -86,7 +87,7 @@ var partCases = [][]string{
 	{"public.notes+a public.notes+c", "GRANT SELECT (a) ON notes TO barred", "REVOKE SELECT (a) ON notes FROM barred; ALTER TABLE notes ADD c int"},
 	{"notes", "CREATE POLICY adding ON notes USING (true)", "DROP POLICY adding ON notes; CREATE POLICY adding ON notes FOR UPDATE USING (true)"},
 	{"public.notes", "REVOKE SELECT ON notes FROM authenticated", "GRANT SELECT ON notes TO authenticated; TRUNCATE notes"},
-	{"public.notes", "ALTER TABLE notes RENAME a TO code", "ALTER TABLE notes RENAME code TO a"},
+	{"public.notes+a public.notes+code", "ALTER TABLE notes RENAME a TO code", "ALTER TABLE notes RENAME code TO a"},
 	{"public.notes+a", "ALTER TABLE notes ALTER a SET NOT NULL", "ALTER TABLE notes ALTER a DROP NOT NULL"},
 	{"public.notes+a public.notes+b", "ALTER TABLE notes DROP a", "", "ALTER TABLE notes RENAME b TO a", "ALTER TABLE notes RENAME a TO b"},
 	{"public.a public.b public.visits", newBranch, "INSERT INTO visits VALUES (1)"},
@@ -140,13 +141,22 @@ func TestAMiddleLevelThatIsLockedAtTwoLooksStillPassesItsDoubtUp(t *testing.T) {
 	}
 }
 
-func TestANewReaderCountsUpdatesOnlyOnTheSameServer(t *testing.T) {
+// The server replays the updates from its log, as a standby does.
+func TestUpdatesAreCountedAcrossACrash(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
-	r.exec("ALTER TABLE notes ADD c int")
-	r.failOver(r.account.catalog, afterAll)
-	if got := r.parts(); got != "public.notes public.notes+c" {
-		t.Errorf("found %q", got)
+	server := pgtest.Start(t, "autovacuum=off")
+	r := newRig(t, server, true)
+	r.execTicking([]string{"ALTER TABLE diary SET (fillfactor = 90)", "", "ALTER TABLE notes ADD c int", "ALTER ROLE clerk SET work_mem = 100",
+		"REVOKE SELECT ON teams FROM authenticated", "GRANT SELECT ON teams TO authenticated"})
+	stored := r.account.catalog
+	server.Crash(t)
+	server.Restart(t)
+	for head, want := range map[lsn.Position]string{afterAll: "public.notes+c public.teams", 0: "diary notes teams @clerk"} {
+		r.start(stored)
+		r.config.Head = head
+		if got := r.parts(); got != want {
+			t.Errorf("with the stream at %s, found %q, want %q", head, got, want)
+		}
 	}
 }
 

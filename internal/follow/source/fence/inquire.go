@@ -76,7 +76,7 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 	}
 	found.stamp, found.lost = found.before.Stamp.On(f.watch.server, f.config.Head)
 	if found.before.Stamp = found.stamp; found.earlier == nil {
-		found.earlier = inventoryIn(found.stamp)
+		found.earlier = inventoryIn(found.stamp, f.watch.server)
 	}
 	if _, err = conn.Exec(ctx, anyPlan); err != nil {
 		return nil, err
@@ -91,6 +91,10 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 	if _, err = conn.Exec(ctx, indexPlans); err != nil {
 		return nil, err
 	}
+	if a.loneAt, err = f.readLone(ctx); err != nil {
+		return nil, err
+	}
+	found.lone = a.loneAt != nil
 	if err = f.findPassing(ctx, a, found); err != nil {
 		return nil, err
 	}
@@ -100,7 +104,7 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 			roles, watched = f.watch.rolesSince(f.config.Head)
 		}
 		found.changes.add(kindRole, roles...)
-		if !watched {
+		if !watched && !found.lone {
 			if found.unwatched, err = readMoment(ctx, conn); err != nil {
 				return nil, err
 			}
@@ -135,8 +139,11 @@ func (f *Fence) findPassing(ctx context.Context, a *alarm, found *finding) (err 
 		return err
 	}
 	for in, things := range deadRows {
-		found.passing.join(things)
-		if found.changes.join(things); !slices.Contains(f.unexplained, in) {
+		if !found.lone {
+			found.passing.join(things)
+			found.changes.join(things)
+		}
+		if !slices.Contains(f.unexplained, in) {
 			f.unexplained = append(f.unexplained, in)
 		}
 	}

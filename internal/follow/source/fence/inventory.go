@@ -25,7 +25,7 @@ type inventory struct {
 	FormerNames map[uint32][]string
 	// Shares has each relation's part of the versions of its name.
 	Shares map[share]int64
-	// Replaced has versions of the relations' own rows that looks have seen replaced.
+	// Replaced has versions of the relations' own rows that looks have seen replaced, and of the columns that they have seen dropped.
 	Replaced buried
 	// Files changes when one of these catalogs is rewritten.
 	Files string

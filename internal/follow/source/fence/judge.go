@@ -20,6 +20,8 @@ type finding struct {
 	// foreign is set if the stamp is another server's or another edition's, and lost has what it may not hold for this server.
 	foreign bool
 	lost    *catalog.Ahead
+	// lone is explained in lone.go.
+	lone bool
 	// contradicted is set if an audit has found what no look has.
 	contradicted bool
 	// mislabelled lists the enums whose stored values are not to be trusted.

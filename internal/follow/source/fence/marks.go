@@ -11,7 +11,7 @@ import (
 func (f *finding) markTables(after *catalog.Catalog, mark int64) {
 	tables := tablesByID(f.before)
 	for _, table := range after.Tables {
-		c := tableChange{old: tables[table.ID], now: table, oldRows: f.before.Stamp.Rows[table.ID], rows: after.Stamp.Rows[table.ID], verdict: f.verdicts[table.ID]}
+		c := tableChange{old: tables[table.ID], now: table, oldRows: f.before.Stamp.Rows[table.ID], rows: after.Stamp.Rows[table.ID], verdict: f.verdicts[table.ID], keptRow: f.keptRow(uint32(table.ID))}
 		table.CopyFailure, table.Drifted = "", nil
 		switch {
 		case c.rows == nil:
@@ -27,7 +27,7 @@ func (f *finding) markTables(after *catalog.Catalog, mark int64) {
 		default:
 			table.Copying, table.CopyFailure, table.Drifted = c.old.Copying, c.old.CopyFailure, c.old.Drifted
 		}
-		c.noteEarlierColumns()
+		c.noteEarlierColumns(f.tables[table.ID])
 	}
 	after.FitBacklog()
 }
@@ -37,21 +37,24 @@ type tableChange struct {
 	old, now      *catalog.Table
 	oldRows, rows *catalog.Rows
 	verdict       tableVerdict
+	keptRow       bool
+}
+
+// keptRow reports whether a relation's own row is as the last look saw it.
+func (f *finding) keptRow(id uint32) bool {
+	return f.earlier != nil && f.earlier.Relations[id].Version == f.inventory.Relations[id].Version
 }
 
 // noteEarlierColumns tells the decoder how to read the rows that were written before the look.
-func (c *tableChange) noteEarlierColumns() {
+func (c *tableChange) noteEarlierColumns(h *tableHistory) {
 	old, rows := c.oldRows, c.rows
-	switch {
-	case rows.Columns == old.Columns:
-		rows.Earlier, rows.Dropped = old.Earlier, old.Dropped
-	case old.Earlier == nil:
-		rows.Earlier, rows.Dropped = append([]uint32{}, old.Types...), c.verdict.dropped
-	case old.Dropped != nil && len(old.Dropped) == 0:
-		rows.Earlier, rows.Dropped = old.Earlier, c.verdict.dropped
-	default:
-		rows.Earlier = old.Earlier
+	if rows.Earlier, rows.OwnNames = old.Earlier, old.OwnNames; rows.Columns == old.Columns {
+		return
 	}
+	if rows.Earlier == nil {
+		rows.Earlier = append([]uint32{}, old.Types...)
+	}
+	rows.OwnNames = h.ownNames(rows.Earlier)
 }
 
 // sameRows reports whether the log has carried every change to what the table's rows read as.
@@ -70,6 +73,9 @@ func (c *tableChange) sameRows() bool {
 		return false
 	}
 	for i, was := range old.Columns {
+		if c.mayHaveBeenSent(i) {
+			return false
+		}
 		if is := table.Columns[i]; !is.Dropped && (!catalog.SameValues(oldRows.Types[i], rows.Types[i]) ||
 			is.Generated != "" && (oldRows.Formulas[i] != rows.Formulas[i] || oldRows.Formulas[i] != 0 && oldRows.Libraries != rows.Libraries) ||
 			(was.Generated == "") != (is.Generated == "") || oldRows.Types[i] == rows.Types[i] && was.Type.Base != is.Type.Base || !rewritten && !sameMissing(was, is)) {
@@ -79,11 +85,22 @@ func (c *tableChange) sameRows() bool {
 	return true
 }
 
+// mayHaveBeenSent reports whether a stored column that the log left out may have lost its expression before it was dropped.
+// The decoder would then take its field for another's.
+func (c *tableChange) mayHaveBeenSent(column int) bool {
+	return c.now.Columns[column].Dropped && c.oldRows.Types[column] == 0 && c.oldRows.Formulas[column] != 0 &&
+		(c.verdict.answer == unknown || slices.Contains(c.verdict.doubted, c.old.Columns[column].Name))
+}
+
 // sameKey reports whether the same columns have been unique all along. They have if their new index already was at the last look.
+//
+// They have too if one index without a constraint has followed another, as in REINDEX CONCURRENTLY, while the table kept its kind of
+// replica identity. Each logged row then says what its key was, and the decoder refuses one that had another or none.
 func (c *tableChange) sameKey() bool {
 	old, rows := c.oldRows, c.rows
 	moved := old.Key != 0 && len(c.now.Key) > 0 && rows.Columns == old.Columns && len(rows.Unique) > 0 && slices.Contains(old.Unique, rows.Unique[0])
-	return slices.Equal(c.old.Key, c.now.Key) && (rows.Key == old.Key || moved)
+	rebuilt := c.keptRow && rows.Columns == old.Columns && slices.Contains(old.Unique, old.Key) && slices.Contains(rows.Unique, rows.Key)
+	return slices.Equal(c.old.Key, c.now.Key) && (rows.Key == old.Key || moved || rebuilt)
 }
 
 // onlyStoredDefaults reports whether a rewrite has changed the columns only by forgetting the values of older rows, which

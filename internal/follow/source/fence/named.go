@@ -40,7 +40,7 @@ func (f *finding) readNamedHistories(ctx context.Context, conn *pgx.Conn) error 
 	var histories []*namedHistory
 	for _, now := range f.inventory.Named {
 		if old, found := were[identity(now)]; found && old.Version != now.Version {
-			h, catalog := &namedHistory{old: old, now: now}, "pg_proc"
+			h, catalog := &namedHistory{old: old, now: now, row: rowHistory{lone: f.lone}}, "pg_proc"
 			if now.IsSchema {
 				catalog = "pg_namespace"
 			}

@@ -9,8 +9,10 @@ import (
 )
 
 // nothingFound gives an error if a round doubts anything, given that rows are being written.
-func (r *rig) nothingFound() error {
-	if got := r.findings(); got != "" {
+func (r *rig) nothingFound() error { return r.onlyFound("") }
+
+func (r *rig) onlyFound(want string) error {
+	if got := r.findings(); got != want {
 		return fmt.Errorf("found %q", got)
 	}
 	return nil
@@ -27,6 +29,8 @@ func TestTwoGrantsAtOnceDisturbNobodyElse(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
 	r.exec("GRANT INSERT ON notes TO barred; GRANT INSERT ON notes TO auditor")
+	check(t, r.nothingFound())
+	r.exec("REVOKE INSERT ON notes FROM barred", "REVOKE INSERT ON notes FROM auditor")
 	testkit.KnownBug(t, "promises-8", r.nothingFound())
 }
 
@@ -64,18 +68,40 @@ func TestRebuildingAnIdentitysIndexDisturbsNobody(t *testing.T) {
 	r.exec("REINDEX INDEX identity")
 	check(t, r.nothingFound())
 	r.exec("REINDEX INDEX CONCURRENTLY identity")
-	testkit.KnownBug(t, "reindexed-identity", r.nothingFound())
+	check(t, r.nothingFound())
+	r.exec("ALTER TABLE teams REPLICA IDENTITY FULL; DROP INDEX identity; CREATE UNIQUE INDEX identity ON teams (id); ALTER TABLE teams REPLICA IDENTITY USING INDEX identity")
+	if got := r.findings(); got != "+teams" {
+		t.Errorf("after a time with another kind of identity, found %q", got)
+	}
 }
 
 func TestAnEmptyPartitionThatIsLockedNeedsNoCopy(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
 	r.exec("CREATE TABLE visits_31 PARTITION OF visits FOR VALUES IN (2031)", "BEGIN; LOCK TABLE visits_31")
-	var wrong error
-	if got := r.findings(); got != "visits_31" {
-		wrong = fmt.Errorf("found %q", got)
+	testkit.KnownBug(t, "core-locked-empty-partition-resets", r.onlyFound("visits_31"))
+}
+
+func TestATableWithoutAKeyLosesAColumnWithoutACopy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r.execTicking([]string{"ALTER TABLE teams DROP CONSTRAINT teams_pkey, REPLICA IDENTITY FULL", "", "ALTER TABLE teams DROP code"})
+	testkit.KnownBug(t, "record-column-comes-and-goes", r.onlyFound("teams"))
+}
+
+func TestANewReaderDoubtsNoCommitThatTheLastHadCleared(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	cleared := r.commitOf("SELECT")
+	check(t, r.nothingFound())
+	r.exec("ALTER TABLE teams ENABLE ROW LEVEL SECURITY")
+	r.start(r.account.catalog)
+	r.tick()
+	_, err := r.account.pass(cleared, nil)
+	if check(t, err); r.account.logged.Doubt != nil {
+		err = fmt.Errorf("it passes with %q in doubt", r.doubts())
 	}
-	testkit.KnownBug(t, "core-locked-empty-partition-resets", wrong)
+	testkit.KnownBug(t, "record-reset-reaches-back", err)
 }
 
 // Each case has a bug, a query that it resets, and the steps that lead there.
@@ -90,11 +116,16 @@ func TestOtherHarmlessChangesDisturbNobody(t *testing.T) {
 		return nil
 	}
 	testkit.KnownBug(t, "known-62", show("SELECT id FROM teams", func() {
-		r.exec("ALTER TABLE teams ADD motto text")
+		r.exec("GRANT INSERT ON teams TO barred; GRANT INSERT ON teams TO auditor")
 		r.failOver(r.account.catalog, afterAll)
 	}))
 	testkit.KnownBug(t, "known-64", show("SELECT public.shown(1)", func() { r.exec("CREATE FUNCTION early.shown(int) RETURNS bool RETURN true") }))
+	testkit.KnownBug(t, "record-open-grant-resets", show("SELECT id FROM teams", func() {
+		r.exec("GRANT staff TO barred", "REVOKE staff FROM barred", "BEGIN; GRANT auditor TO authenticated")
+	}))
+	r.exec("ROLLBACK")
 	testkit.KnownBug(t, "known-63", show("SELECT yr FROM visits", func() {
-		r.exec("CREATE TABLE a PARTITION OF visits FOR VALUES IN (1)", "BEGIN; CREATE TABLE b PARTITION OF visits FOR VALUES IN (2)")
+		r.exec("CREATE TABLE a PARTITION OF visits FOR VALUES IN (1)", "CREATE TABLE b PARTITION OF visits FOR VALUES IN (2)",
+			"BEGIN; CREATE TABLE c PARTITION OF visits FOR VALUES IN (3)")
 	}))
 }

@@ -14,9 +14,6 @@ import (
 const mayCountSQL = `SELECT has_function_privilege('currtid2(text, tid)', 'EXECUTE') AND has_function_privilege('pg_relation_size(regclass)', 'EXECUTE')
 	AND has_function_privilege('pg_stat_get_xact_blocks_fetched(oid)', 'EXECUTE')`
 
-// counts reports whether the places in the earlier inventory are this server's.
-func (f *finding) counts() bool { return f.earlier != nil && !f.foreign }
-
 func (f *finding) changesInventory() bool {
 	return len(f.changes[kindRelation])+len(f.changes[kindName])+len(f.changes[kindSettings])+len(f.changes[kindOwner]) > 0
 }
@@ -30,7 +27,7 @@ func (f *finding) readUnrenamed(ctx context.Context, conn *pgx.Conn) error {
 			schemas[r.SchemaID] = true
 		}
 	}
-	if len(schemas) == 0 || !f.counts() {
+	if len(schemas) == 0 || f.earlier == nil {
 		return nil
 	}
 	return conn.QueryRow(ctx, unrenamedSQL, slices.Collect(maps.Keys(schemas))).Scan(&f.unrenamed)
@@ -38,7 +35,7 @@ func (f *finding) readUnrenamed(ctx context.Context, conn *pgx.Conn) error {
 
 // readHistories gathers what history.go judges. It needs indexPlans.
 func (f *finding) readHistories(ctx context.Context, conn *pgx.Conn) error {
-	if !f.counts() || !f.changesInventory() {
+	if f.earlier == nil || !f.changesInventory() {
 		return nil
 	}
 	var mayCount bool
@@ -62,6 +59,12 @@ func (f *finding) readHistories(ctx context.Context, conn *pgx.Conn) error {
 	if err := conn.SendBatch(ctx, &batch).Close(); err != nil {
 		return err
 	}
+	if err := f.searchNames(ctx, conn); err != nil {
+		return err
+	}
+	if err := f.readLastNames(ctx, conn); err != nil {
+		return err
+	}
 	return f.countAcrossRewrite(ctx, conn)
 }
 
@@ -70,7 +73,7 @@ func (f *finding) askTable(batch *pgx.Batch, id uint32) *tableHistory {
 	old, now, own := f.earlier.Relations[id], f.inventory.Relations[id], share{kindRelation, id}
 	h := &tableHistory{
 		old: old, now: now, oldColumns: f.earlier.Columns[id], newColumns: f.inventory.Columns[id], formerNames: f.earlier.FormerNames[id],
-		rest: f.earlier.Shares[own] ^ old.Version ^ f.inventory.Shares[own] ^ now.Version,
+		rest: f.earlier.Shares[own] ^ old.Version ^ f.inventory.Shares[own] ^ now.Version, row: rowHistory{lone: f.lone},
 	}
 	// The inventory has no columns of a view, so any change to those stays in rest.
 	if !now.IsTable && !now.IsView || old.IsTable != now.IsTable || old.place() != now.place() || len(h.oldColumns) > len(h.newColumns) {
@@ -90,33 +93,6 @@ func (f *finding) askTable(batch *pgx.Batch, id uint32) *tableHistory {
 		f.askNames(batch, h)
 	}
 	return h
-}
-
-// askNames also leaves the inventory the former names that still have dead rows.
-func (f *finding) askNames(batch *pgx.Batch, h *tableHistory) {
-	id, present := h.now.ID, liveNames(h.newColumns)
-	names := slices.Compact(slices.Sorted(slices.Values(slices.Concat(h.formerNames, columnNames(h.oldColumns), columnNames(h.newColumns)))))
-	batch.Queue(columnNamesSQL, id, names) // This clears the dead rows that nobody needs.
-	batch.Queue(columnNamesSQL, id, names).QueryRow(func(row pgx.Row) error {
-		var counts []int
-		err := row.Scan(&h.deadRows, &counts)
-		h.deadByName = map[string]int{}
-		delete(f.inventory.FormerNames, id)
-		for i, dead := range counts {
-			h.deadByName[names[i]] = dead
-			if dead > 0 && !slices.Contains(present, names[i]) {
-				f.inventory.FormerNames[id] = append(f.inventory.FormerNames[id], names[i])
-			}
-		}
-		return err
-	})
-}
-
-func columnNames(columns []columnRow) (names []string) {
-	for _, c := range columns {
-		names = append(names, c.Name)
-	}
-	return names
 }
 
 // readNewPartitions takes those that have never had a row out of their parents' histories. A link that has changed
@@ -145,7 +121,7 @@ func (f *finding) askPresets(batch *pgx.Batch, role string) (histories []*preset
 	others := func(p preset) bool { return p.RoleName != role }
 	left := slices.DeleteFunc(slices.Clone(f.earlier.Presets), others)
 	for _, now := range slices.DeleteFunc(slices.Clone(f.inventory.Presets), others) {
-		h := &presetHistory{now: &now}
+		h := &presetHistory{now: &now, row: rowHistory{lone: f.lone}}
 		histories = append(histories, h)
 		i := slices.IndexFunc(left, func(p preset) bool { return p.Role == now.Role && p.Database == now.Database })
 		if i < 0 {
@@ -157,7 +133,7 @@ func (f *finding) askPresets(batch *pgx.Batch, role string) (histories []*preset
 		left = slices.Delete(left, i, i+1)
 	}
 	for _, old := range left {
-		histories = append(histories, &presetHistory{old: &old})
+		histories = append(histories, &presetHistory{old: &old, row: rowHistory{lone: f.lone}})
 	}
 	return histories
 }

@@ -46,14 +46,20 @@ func (f *finding) countAcrossRewrite(ctx context.Context, conn *pgx.Conn) error 
 
 // noteReplaced completes the inventory's Replaced.
 func (f *finding) noteReplaced(ctx context.Context, conn *pgx.Conn) (err error) {
-	if !f.counts() {
+	if f.earlier == nil {
 		return nil
 	}
 	var places []string
 	for id, now := range f.inventory.Relations {
-		if old, found := f.earlier.Relations[id]; found && old.Version != now.Version && f.floor != 0 {
+		if old, found := f.earlier.Relations[id]; found && old.Version != now.Version {
 			places = append(places, replacedPlace(id))
 		}
+		for i, name := range droppedNames(f.earlier.Columns[id], f.inventory.Columns[id]) {
+			places = append(places, droppedPlace(id, i)+name)
+		}
+	}
+	if f.floor == 0 {
+		places = nil
 	}
 	f.inventory.Replaced, err = f.earlier.Replaced.kept(ctx, conn, f.floor, places...)
 	return err

@@ -1,6 +1,9 @@
 package fence
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // The catalogs that a look has questions of its own for.
 const pgClass, pgOpclass = "pg_class", "pg_opclass"
@@ -17,13 +20,9 @@ const (
 
 // Reasons that several catalogs have.
 const (
-	onlyPlans   = "it only helps PostgreSQL to choose a plan"
-	onlyWrites  = "it acts only on writes, whose outcome is in the log"
-	onlyForeign = "foreign tables are refused"
-	onlyRefused = "only functions that are refused read it"
-	onlyLater   = "it only decides what a later statement writes to another catalog"
-	onlyByOID   = "queries reach it only through a row of another catalog"
-	onlyNodes   = "it decides what nodes serve, and nothing that PostgreSQL answers"
+	onlyPlans = "it only helps PostgreSQL to choose a plan"
+	onlyByOID = "queries reach it only through a row of another catalog"
+	onlyNodes = "it decides what nodes serve, and nothing that PostgreSQL answers"
 )
 
 var (
@@ -34,7 +33,10 @@ var (
 )
 
 // systemCatalogs has every catalog of PostgreSQL.
-var systemCatalogs = []*systemCatalog{
+var systemCatalogs = slices.Concat(bearingCatalogs, inertCatalogs)
+
+// bearingCatalogs has those that an answer or a description can depend on.
+var bearingCatalogs = []*systemCatalog{
 	// Relations.
 	{
 		name: pgClass, relation: "x.oid",
@@ -247,31 +249,27 @@ var systemCatalogs = []*systemCatalog{
 	{name: "pg_publication", claims: []claim{{"", kindPublication, nameless}}, probe: probe{read: everyRow}, lasting: onlyNodes},
 	{name: "pg_publication_rel", claims: []claim{{"", kindPublication, nameless}}, probe: byRelation, lasting: onlyNodes},
 	{name: "pg_publication_namespace", claims: []claim{{"", kindPublication, nameless}}, probe: byRelation, lasting: onlyNodes},
+}
 
-	{name: "pg_conversion", inert: onlyRefused},
-	{name: "pg_default_acl", inert: onlyLater},
-	{name: "pg_event_trigger", inert: onlyLater},
-	{name: "pg_foreign_data_wrapper", inert: onlyForeign},
-	{name: "pg_foreign_server", inert: onlyForeign},
-	{name: "pg_foreign_table", inert: onlyForeign},
-	{name: "pg_init_privs", inert: "only dumps read it"},
-	{name: "pg_largeobject", inert: onlyRefused},
-	{name: "pg_largeobject_metadata", inert: onlyRefused},
-	{name: "pg_parameter_acl", inert: "anyone may change the settings that a plan reads"},
-	{name: "pg_replication_origin", inert: onlyWrites},
-	{name: "pg_seclabel", inert: "PostgreSQL itself gives labels no meaning"},
-	{name: "pg_sequence", inert: onlyRefused},
-	{name: "pg_shdepend", inert: onlyLater},
-	{name: "pg_shdescription", inert: onlyRefused},
-	{name: "pg_shseclabel", inert: "PostgreSQL itself gives labels no meaning"},
-	{name: "pg_statistic", inert: onlyPlans},
-	{name: "pg_statistic_ext_data", inert: onlyPlans},
-	{name: "pg_subscription", inert: onlyWrites},
-	{name: "pg_subscription_rel", inert: onlyWrites},
-	{name: "pg_tablespace", inert: "it only says where files are"},
-	{name: "pg_transform", inert: onlyRefused},
-	{name: "pg_trigger", inert: onlyWrites},
-	{name: "pg_user_mapping", inert: onlyForeign},
+// inertCatalogs has the others.
+var inertCatalogs = slices.Concat(
+	inert("only functions that are refused read it",
+		"pg_conversion", "pg_largeobject", "pg_largeobject_metadata", "pg_sequence", "pg_shdescription", "pg_transform"),
+	inert("it only decides what a later statement writes to another catalog", "pg_default_acl", "pg_event_trigger", "pg_shdepend"),
+	inert("foreign tables are refused", "pg_foreign_data_wrapper", "pg_foreign_server", "pg_foreign_table", "pg_user_mapping"),
+	inert("it acts only on writes, whose outcome is in the log", "pg_replication_origin", "pg_subscription", "pg_subscription_rel", "pg_trigger"),
+	inert("PostgreSQL itself gives labels no meaning", "pg_seclabel", "pg_shseclabel"),
+	inert(onlyPlans, "pg_statistic", "pg_statistic_ext_data"),
+	inert("only dumps read it", "pg_init_privs"),
+	inert("anyone may change the settings that a plan reads", "pg_parameter_acl"),
+	inert("it only says where files are", "pg_tablespace"),
+)
+
+func inert(reason string, names ...string) (catalogs []*systemCatalog) {
+	for _, name := range names {
+		catalogs = append(catalogs, &systemCatalog{name: name, inert: reason})
+	}
+	return catalogs
 }
 
 const (

@@ -11,7 +11,7 @@ import (
 // maxUnseenDeadRows bounds the work of finding the OIDs of one catalog's unseenDeadRows.
 const maxUnseenDeadRows = 256
 
-// unseenDeadRows are dead rows that no stamp has seen alive, and that have caused a doubt. Some may be rows that are
+// unseenDeadRows are dead rows that no stamp has seen alive, and that a look has answered for. Some may be rows that are
 // not yet committed. Once their possible writers have ended and a round has answered for that, the stamp can know them too.
 type unseenDeadRows struct {
 	// ids has a multirange for each catalog.

@@ -99,6 +99,8 @@ type alarm struct {
 	unticked time.Duration
 	// audit, if set, ended before the tick.
 	audit *audit
+	// loneAt is the snapshot of the look that has answered it, if that was lone.
+	loneAt *endings
 }
 
 func (a *alarm) note(catalog string, stirred bool) {

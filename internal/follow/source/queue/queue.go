@@ -3,6 +3,7 @@ package queue
 
 import (
 	"context"
+	"slices"
 	"sync"
 )
 
@@ -85,6 +86,13 @@ func (q *Queue[T]) Bytes() int {
 
 // Filled is signalled when Poll may have something new.
 func (q *Queue[T]) Filled() <-chan struct{} { return q.filled }
+
+// Peek gives what is ready, and leaves it there.
+func (q *Queue[T]) Peek() []T {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return slices.Clone(q.items)
+}
 
 // Poll takes what is ready, which may be nothing.
 func (q *Queue[T]) Poll() ([]T, error) {

@@ -1,0 +1,89 @@
+package fence
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/fanlight/fanlight/internal/follow/source/decode"
+)
+
+// Nobody sees a state of the catalogs unless one transaction commits it, and it is gone only once another has. So if at
+// most one that could change them has committed since the last round, they have had only the states that two looks saw.
+// Such a look is lone. It need not doubt for dead rows, further updates of a row, or probes that could not tell.
+
+// A look is not lone if more than maxEnded transactions have ended, or more than maxUnexcused that may have changed the catalogs.
+const maxEnded, maxUnexcused = 1 << 16, 256
+
+// interval is the time since a moment up to which rounds have answered for all changes.
+type interval struct {
+	// from is zero if there is no such moment.
+	from endings
+	// harmless lists transactions that were running then or began later, and have changed no catalog.
+	harmless []uint32
+}
+
+// restart follows a round that has answered for its tick. It waits while a transaction is visible and still has its lock,
+// since another may have undone that one's change with no alarm yet.
+func (i *interval) restart(t *tick) {
+	switch seen := t.snapshot.endings(0); {
+	case t.loneAt != nil:
+		i.from = *t.loneAt
+	case !slices.ContainsFunc(t.running, func(id uint32) bool { return !seen.runs(id) }):
+		i.from = seen
+	case len(i.harmless) > maxEnded:
+		*i = interval{}
+	default:
+		return
+	}
+	i.harmless = slices.DeleteFunc(i.harmless, func(id uint32) bool { return !i.from.runs(id) })
+}
+
+// unexcused lists the other transactions that have ended by a snapshot, and reports whether it could.
+func (i *interval) unexcused(at endings) ([]uint32, bool) {
+	if i.from.unseenFrom == 0 || at.unseenFrom-i.from.unseenFrom > maxEnded {
+		return nil, false
+	}
+	harmless := setOf(i.harmless)
+	ids := slices.DeleteFunc(i.from.endedBy(at), func(id uint32) bool { return harmless[id] })
+	return ids, len(ids) <= maxUnexcused
+}
+
+// noteHarmless takes commits of the stream, and the nudges that are not in it.
+func (f *Fence) noteHarmless(commits []*decode.Commit) {
+	i := &f.interval
+	i.harmless = append(i.harmless, f.nudger.takeUnstreamed()...)
+	for _, c := range commits {
+		if !f.watch.mayChangeCatalog(c) {
+			i.harmless = append(i.harmless, c.Transaction)
+		}
+	}
+}
+
+const committedSQL = "SELECT count(*) FROM unnest($1::xid8[]) id WHERE coalesce(pg_xact_status(id), 'committed') = 'committed'"
+
+// readLone gives the snapshot of the look's transaction if the look is lone, and otherwise nil.
+// Subtransactions, other databases' commits and those that the stream has yet to bring all count against that.
+func (f *Fence) readLone(ctx context.Context) (*endings, error) {
+	var encoded pgtype.UndecodedBytes
+	if err := f.watch.conn.QueryRow(ctx, "SELECT pg_current_snapshot()", pgx.QueryResultFormats{pgx.BinaryFormatCode}).Scan(&encoded); err != nil {
+		return nil, err
+	}
+	s, err := parseSnapshot(encoded)
+	if err != nil {
+		return nil, err
+	}
+	f.noteHarmless(f.config.In.Peek())
+	seen := s.endings(0)
+	ids, listed := f.interval.unexcused(seen)
+	if !listed {
+		return nil, nil
+	}
+	var committed int
+	if err := f.watch.conn.QueryRow(ctx, committedSQL, f.watch.withEpochs(ids)).Scan(&committed); err != nil || committed > 1 {
+		return nil, err
+	}
+	return &seen, nil
+}
