@@ -10,5 +10,14 @@
 
 **Test.** `TestAViewsJoinKeyOrFunctionFailsOnNoHiddenRow`, and one more way of hiding in `TestNoPlanFailsOnARowThatAViewHides`.
 
-**Open.** An `ON` that itself holds a subquery or a `RAISE` keeps its written place, before such a `WHERE`. [The check of plans](plan-audit.md) knows only the written order, so it did not see this.
-`TestASubqueryInAJoinWaitsForAWhereThatCanFail` shows it. To try: put the conditions on one table first, as PostgreSQL does. That must not move a cast ahead of a join that hides by a subquery.
+**What that left.** An `ON` that itself held a subquery or a `RAISE` kept its written place, before such a `WHERE`. [The check of plans](plan-audit.md) knows only the written order, so it did not see this.
+
+**Second fix.** No order is right, since either may hide the row from the other. So in a join each such subquery first gets a trial, which drops the rows that it rules out and keeps those on which it fails.
+Only then are they all applied. A trial passes a `RAISE` only if that needs another table, so a guard still fails whatever the rows behind it hold.
+Putting the conditions on one table first, as PostgreSQL does, would have moved a cast ahead of an `ON` that hides by a subquery.
+
+**What failed.** The first version tried only the conditions that were due. A lateral `generate_series(1, val::int)` with an `ON` then still ran before the `WHERE`.
+
+**Cost.** Such a subquery is computed three times for a row. That takes two conditions that can fail on withheld values in one join.
+
+**Test.** `TestASubqueryInAJoinWaitsForAWhereThatCanFail`, and two more casts in `TestNoPlanFailsOnARowThatAViewHides`.

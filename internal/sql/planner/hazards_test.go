@@ -102,6 +102,8 @@ var (
 		"SELECT DISTINCT ON (d.val::int) d.id, d.val::int FROM ROWS WHERE MINE ORDER BY d.val::int, d.id",
 		"SELECT d.id, (SELECT k.id FROM kinds k WHERE k.id = d.val::int) FROM ROWS WHERE MINE",
 		"SELECT d.id, CASE WHEN MINE THEN d.val::int END FROM ROWS",
+		"SELECT d.id, k.id FROM ROWS JOIN kinds k ON k.id IN (SELECT o.id FROM orgs o WHERE o.id = d.val::int) WHERE MINE",
+		"SELECT d.id, k.id FROM ROWS JOIN kinds k ON k.id = number(d.val) WHERE MINE",
 	}
 	hazardHolders = [][2]string{
 		{"NAME", "CREATE VIEW NAME (id, x) AS BODY; GRANT SELECT ON NAME TO authenticated"},
@@ -204,11 +206,22 @@ func TestNoLimitMovesACheckAheadOfItsGuard(t *testing.T) {
 }
 
 func TestASubqueryInAJoinWaitsForAWhereThatCanFail(t *testing.T) {
-	db := sqltest.Open(t, hazardSchema, `
-		CREATE VIEW v AS SELECT d.id FROM docs d JOIN kinds k ON k.id IN (SELECT id FROM orgs WHERE id = val::int) WHERE is_member(owner::int);
-		GRANT SELECT ON v TO authenticated`)
-	_, err := db.Query("authenticated", `{"sub": "1"}`, "TABLE v")
-	testkit.KnownBug(t, "refix-fallible-where-quotes-hidden-row", err)
+	db, user := sqltest.Open(t, hazardSchema), sqlgen.User{Role: "authenticated", Claims: `{"sub": "1"}`}
+	for i, rest := range []string{
+		"JOIN kinds k ON k.id IN (SELECT id FROM orgs WHERE id = val::int) WHERE is_member(owner::int)",
+		"JOIN kinds k ON k.id = (SELECT id FROM orgs WHERE id = val::int) WHERE is_member(owner::int)",
+		"JOIN kinds k ON k.id = number(val) WHERE is_member(owner::int)",
+		"LEFT JOIN kinds k ON k.id = number(val) WHERE is_member(owner::int)",
+		"JOIN kinds k ON k.id = number(val), generate_series(1, val::int) WHERE is_member(owner::int)",
+		"JOIN kinds k ON k.id = number(val) JOIN generate_series(1, val::int) g ON g > k.id WHERE is_member(owner::int)",
+		"JOIN generate_series(1, val::int) g ON g > org WHERE is_member(owner::int)",
+		"JOIN orgs o ON o.id = d.org AND is_member(o.id * owner::int) WHERE EXISTS (SELECT FROM kinds WHERE id = val::int)",
+	} {
+		db.Exec(fmt.Sprintf("CREATE VIEW v%[1]d AS SELECT d.id FROM docs d %s; GRANT SELECT ON v%[1]d TO authenticated", i, rest))
+		if err := eachPlanAnswers(t, db, user, fmt.Sprintf("SELECT id FROM v%d WHERE id > 5", i), sqltest.Answer{}); err != nil {
+			t.Errorf("%s: %v", rest, err)
+		}
+	}
 }
 
 // A cast that waits for the joins still fails on a row that passes them.
@@ -221,6 +234,7 @@ func TestEachPlanFailsOnARowThatAViewShows(t *testing.T) {
 		"SELECT d.id" + mine + "JOIN kinds k ON k.id % 9 = d.val::int % 9",
 		"SELECT d.id" + mine + "JOIN kinds k ON k.id > d.val::int",
 		"SELECT d.id FROM kinds k JOIN docs d ON k.id = d.val::int % 9",
+		"SELECT d.id FROM docs d JOIN kinds k ON k.id IN (SELECT id FROM orgs WHERE id = val::int) WHERE is_member(owner::int)",
 		"SELECT count(*)" + mine + "WHERE d.val::int > 1 GROUP BY d.org",
 	} {
 		db.Exec(fmt.Sprintf("CREATE VIEW v%[1]d AS %s; GRANT SELECT ON v%[1]d TO authenticated", i, body))

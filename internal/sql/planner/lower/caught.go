@@ -27,6 +27,9 @@ func (f *frame) attempt(e *plan.Caught) plan.Expr {
 	return &plan.Subquery{Apply: f.pass(sub)}
 }
 
+// succeeds is true unless computing e raises an error.
+func succeeds(e expr) expr { return &plan.IsNull{Value: &plan.Caught{Value: e}} }
+
 // unlessFailing keeps probes from raising an error, for a part of the query that stands behind a branch or a check.
 // If one would, all rows are read instead, and those that get as far raise it.
 func (p prober) unlessFailing(c choice) (safe choice) {
@@ -45,8 +48,8 @@ func (p prober) unlessFailing(c choice) (safe choice) {
 			one.when = append(slices.Clip(one.when), logical.Not(failing))
 		}
 		if len(queries) > 0 {
-			succeeds := &plan.IsNull{Value: &plan.Caught{Value: logical.Force(queries...)}}
-			one.given, safe = slices.Concat([]expr{succeeds}, one.given), append(safe, probe{when: one.when, given: []expr{logical.Not(succeeds)}})
+			sound := succeeds(logical.Force(queries...))
+			one.given, safe = slices.Concat([]expr{sound}, one.given), append(safe, probe{when: one.when, given: []expr{logical.Not(sound)}})
 		}
 		safe = append(safe, one)
 	}

@@ -32,7 +32,7 @@ func (s *scope) join(r *logical.Select, want request) stream {
 
 	rows, placed, applied := unit(), logical.Set{}, 0
 	applyPostponed := func(count int) {
-		for _, e := range droppingFirst(g.postponed[applied:count]) {
+		for _, e := range g.droppingFirst(g.postponed[applied:count], g.postponed[count:], placed) {
 			rows = s.filter(rows, []expr{e})
 		}
 		applied = count

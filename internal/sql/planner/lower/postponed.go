@@ -165,9 +165,41 @@ func (g *graph) due(placed logical.Set) (count int) {
 	return count
 }
 
-// droppingFirst orders some postponed conditions. One without a subquery has dropped its rows
-// meanwhile, and has only its errors left. So it goes last, unless it may test the user's rights.
-func droppingFirst(postponed []expr) []expr {
-	first, last := partition(postponed, func(e expr) bool { sum := logical.Summarize(e); return sum.Subquery || sum.Explicit })
-	return append(first, last...)
+// droppingFirst orders the postponed conditions that are due. One without a subquery has dropped its rows meanwhile, and has
+// only its errors left. So it goes last, unless it may test the user's rights. Those that are not yet due may only drop rows.
+func (g *graph) droppingFirst(due, later []expr, placed logical.Set) []expr {
+	goesFirst := func(e expr) bool { sum := logical.Summarize(e); return sum.Subquery || sum.Explicit }
+	first, last := partition(due, goesFirst)
+	later, _ = partition(later, goesFirst)
+	tried := g.mayDropAhead(slices.Concat(first, later), placed)
+	if len(g.members) < 2 || len(tried) == 1 && slices.Index(first, tried[0]) == 0 {
+		tried = nil
+	}
+	return slices.Concat(logical.Each(tried, trial), first, last)
 }
+
+// mayDropAhead lists the conditions with a subquery that drop their rows before any other fails, since an ON may hide a row
+// from the WHERE, or the WHERE from an ON. One passes a test of the user's rights only if that needs another item, as in PostgreSQL.
+func (g *graph) mayDropAhead(conditions []expr, placed logical.Set) (found []expr) {
+	for i, e := range conditions {
+		sum, items := logical.Summarize(e), logical.Set{}
+		if !sum.Subquery || !logical.ChoosesRows(e) || !g.available(sum.Reads, placed, nil) {
+			continue
+		}
+		for _, m := range g.members {
+			if m.vars.Meets(sum.Reads) {
+				maps.Copy(items, m.vars)
+			}
+		}
+		if !slices.ContainsFunc(conditions[:i], func(earlier expr) bool {
+			guard := g.summarize(earlier)
+			return guard.Explicit && g.available(guard.Reads, items, nil)
+		}) {
+			found = append(found, e)
+		}
+	}
+	return found
+}
+
+// trial is plan.TrueOrFails for a condition with a subquery.
+func trial(condition expr) expr { return logical.If(succeeds(condition), condition, logical.True) }

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 )
 
@@ -86,7 +85,7 @@ func (l *Lowerer) disclose(columns []expr) {
 	for _, e := range columns {
 		reads := l.summarize(e).Reads
 		if logical.MayFail(e) {
-			e = logical.If(&plan.IsNull{Value: &plan.Caught{Value: e}}, e, logical.Null)
+			e = logical.If(succeeds(e), e, logical.Null)
 		}
 		l.disclosed = append(l.disclosed, condition{e, reads})
 	}
