@@ -5,7 +5,7 @@
 ## Not built
 
 - Tests that are expected to fail, for the README's bugs that no `testkit.KnownBug` names.
-- No fix was built for known-29, known-40 and what is left of known-41, nor for most of the harm to the database and the resets that are still listed. Their files have what was weighed.
+- No fix was built for known-29 and known-40, nor for most of the harm to the database and the resets that are still listed. Their files have what was weighed.
 - The upgrade test does not assert that nobody is reset.
 
 ## Not run
