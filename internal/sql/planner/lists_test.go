@@ -5,18 +5,22 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/sqltest"
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
-// orderByHidden reports whether a definer's function gives other rows once only the hidden salaries have changed.
-func orderByHidden(t *testing.T, body string) error {
-	db := sqltest.Open(t, `
+// withNames has a definer's function names, over a table that the user may not read.
+func withNames(t *testing.T, body string) *sqltest.DB {
+	return sqltest.Open(t, `
 		CREATE TABLE staff (id int PRIMARY KEY, salary int, name text);
 		INSERT INTO staff SELECT n, n, chr(96 + n) FROM generate_series(1, 20) n;
 		CREATE FUNCTION names() RETURNS SETOF text LANGUAGE sql STABLE SECURITY DEFINER AS $$ `+body+` $$`)
+}
+
+// orderByHidden reports whether that gives other rows once only the hidden keys and salaries have changed.
+func orderByHidden(t *testing.T, body string) error {
+	db := withNames(t, body)
 	live(t, db.Catalog(), "SELECT * FROM names()")
 	before := outcome(db, "SELECT * FROM names()")
-	db.Exec("UPDATE staff SET salary = 30 - salary")
+	db.Exec("UPDATE staff SET id = 50 - id, salary = 30 - salary")
 	if after := outcome(db, "SELECT * FROM names()"); after != before {
 		return fmt.Errorf("in %s, the salaries turned %q into %q", body, before, after)
 	}
@@ -32,6 +36,12 @@ func TestHiddenValuesDecideNoOrderOfAListThatIsTakenApart(t *testing.T) {
 		"SELECT jsonb_agg(staff) -> 3 ->> 'name' FROM staff",
 		"SELECT (array_agg(to_jsonb(staff)))[3] ->> 'name' FROM staff",
 		"SELECT e ->> 1 FROM unnest((SELECT array_agg(jsonb_build_array(salary, name)) FROM staff)) e",
+		"SELECT split_part(e, ':', 2) FROM string_to_table((SELECT string_agg(salary || ':' || name, ',' ORDER BY name) FROM staff), ',') e",
+		"SELECT name FROM jsonb_to_recordset((SELECT jsonb_agg(staff ORDER BY name) FROM staff)) r (name text)",
+		"SELECT split_part(string_agg(name, ','), ',', 3) FROM staff",
+		"SELECT left(string_agg(name, ', '), 10) FROM staff",
+		"SELECT (SELECT DISTINCT ON (salary > 0) name FROM staff)",
+		"SELECT DISTINCT ON (salary > 0) upper(name) FROM staff",
 	} {
 		if err := orderByHidden(t, body); err != nil {
 			t.Error(err)
@@ -39,9 +49,20 @@ func TestHiddenValuesDecideNoOrderOfAListThatIsTakenApart(t *testing.T) {
 	}
 }
 
-func TestHiddenValuesDecideNoOrderOfATextThatIsTakenApart(t *testing.T) {
-	testkit.KnownBug(t, "query-definer-order-ranks-hidden-value",
-		orderByHidden(t, "SELECT split_part(e, ':', 2) FROM regexp_split_to_table((SELECT string_agg(salary || ':' || name, ',') FROM staff), ',') e"))
+func TestAnUnorderedListOfHiddenValuesMayNotBeCut(t *testing.T) {
+	for _, body := range []string{
+		"SELECT split_part(e, ':', 2) FROM regexp_split_to_table((SELECT string_agg(salary || ':' || name, ',') FROM staff), ',') e",
+		"SELECT upper(split_part(e, ':', 2)) FROM unnest((SELECT array_agg(salary || ':' || name) FROM staff)) e",
+		"SELECT regexp_replace(string_agg(salary || name, ','), '[0-9]', '', 'g') FROM staff",
+		"SELECT jsonb_path_query(jsonb_agg(staff), '$[*].name')::text FROM staff",
+		"SELECT name FROM jsonb_to_recordset((SELECT jsonb_agg(staff) FROM staff)) r (name text)",
+		"SELECT (e - 'salary')::text FROM jsonb_array_elements((SELECT jsonb_agg(staff) FROM staff)) e",
+		"SELECT jsonb_agg(staff) #>> '{3,name}' FROM staff",
+	} {
+		if got := outcome(withNames(t, body), "SELECT * FROM names()"); got != "0A000" {
+			t.Errorf("%s gives %s", body, got)
+		}
+	}
 }
 
 func TestAnOuterJoinPadsTheRowsOfALoop(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -48,6 +49,14 @@ type place struct {
 	when *alternative
 	// fields leads to the only part of it that is shown, from the last to the first. Each is the number of a field, a subscript, or anyElement.
 	fields []any
+	obscured
+}
+
+// obscured says that the way to a value leads through a function of which it is not known what it shows.
+type obscured struct {
+	unknown bool
+	// cutBy names one that passes on only a part.
+	cutBy string
 }
 
 type anyElement struct{}
@@ -73,7 +82,9 @@ type tracing struct {
 	origins      map[*logical.Var]func(place)
 	alternatives map[alternative]*alternative
 	found        []shownValue
-	steps        int
+	// beyond has the ways on from unknown functions. They show nothing, so they are followed last.
+	beyond []func()
+	steps  int
 }
 
 // maxTracing bounds the steps for one result. Past it nothing counts as shown, which is safe.
@@ -89,6 +100,9 @@ func (s *scope) discloseWithin(r logical.Rel, results []expr) {
 	t.all(place{}, results...)
 	if t.steps > maxTracing {
 		return
+	}
+	for i := 0; i < len(t.beyond); i++ {
+		t.beyond[i]()
 	}
 	var computed []expr
 	for _, one := range t.found {
@@ -129,6 +143,10 @@ func (t *tracing) enter(r logical.Rel) logical.Rel {
 				at.fields = append(slices.Clip(at.fields), anyElement{})
 				t.trace(at, r.Args[0])
 			}
+			break
+		}
+		for _, v := range r.Vars {
+			t.origins[v] = func(at place) { t.pastUnknown(at, r.Func.Name, r.Args) }
 		}
 	case *logical.Union:
 		for i, v := range r.Vars {
@@ -144,7 +162,9 @@ func (t *tracing) enter(r logical.Rel) logical.Rel {
 		for _, a := range r.Aggregates {
 			if a.Sequenced && lists(a.Func.Name) {
 				t.origins[a.Var] = func(at place) {
-					at = t.inAggregate(at, a.Var)
+					if at = t.inAggregate(at, a.Var); at.cutBy != "" {
+						a.Var.CutBy = at.cutBy
+					}
 					if at.rows = r.Input.Exposed(); a.Filter != nil {
 						at = t.branch(at, a.Filter, 0)
 					}
@@ -194,10 +214,10 @@ func (t *tracing) trace(at place, e expr) {
 		}
 	case *logical.Subquery:
 		t.enter(e.Rel)
-		t.trace(place{e.Rel.Exposed(), at.when, at.fields}, e.Result)
+		t.trace(place{e.Rel.Exposed(), at.when, at.fields, at.obscured}, e.Result)
 	case *logical.Let:
 		if l, ok := t.loops[e.Loop]; ok {
-			t.trace(place{l.rows.Rel.Exposed(), at.when, at.fields}, l.body)
+			t.trace(place{l.rows.Rel.Exposed(), at.when, at.fields, at.obscured}, l.body)
 		} else if e.Loop == nil {
 			t.origins[e.Var] = func(at place) { t.trace(at, e.Value) }
 			t.trace(at, e.Body)
@@ -207,7 +227,7 @@ func (t *tracing) trace(at place, e expr) {
 			origin(at)
 		}
 	}
-	if len(at.rows) > 0 && at.isWhole() && logical.Summarize(e).Reads.Meets(logical.SetOf(at.rows)) {
+	if !at.unknown && len(at.rows) > 0 && at.isWhole() && logical.Summarize(e).Reads.Meets(logical.SetOf(at.rows)) {
 		t.found = append(t.found, shownValue{e, at})
 	}
 }
@@ -237,11 +257,35 @@ func (t *tracing) throughCall(at place, e *plan.Call) bool {
 			return true
 		}
 	case !isRowCall(e) && !lists(e.Func.Name):
+		t.pastUnknown(at, writtenName(e.Func), e.Args)
 		return false
 	}
 	t.all(at, e.Args...)
 	return true
 }
+
+// pastUnknown goes on to the arguments of any other function, but only to find the aggregates that are cut.
+func (t *tracing) pastUnknown(at place, function string, args []expr) {
+	if name := cutting.FindString(function); name != "" {
+		at.cutBy = name
+	}
+	at.fields, at.unknown = nil, true
+	t.beyond = append(t.beyond, func() { t.all(at, args...) })
+}
+
+// writtenName names a function as cutting knows it.
+func writtenName(f *builtin.Func) string {
+	switch {
+	case f.Name == "object":
+		return "json_to_record"
+	case f.Result.Base == value.BaseJSONB && strings.HasSuffix(f.Name, "-"):
+		return "jsonb_delete"
+	}
+	return f.Name
+}
+
+// cutting matches the functions that can pick one value out of a text or a document which was made of several.
+var cutting = regexp.MustCompile(`^(split_part|string_to_|regexp_(split|match|substr|replace)|#>>?|jsonb?_(delete|each|extract|path_query|populate|to_record))\w*`)
 
 // inAggregate gives the place of an aggregate's elements. A subscript shows only one, so it counts as a branch.
 func (t *tracing) inAggregate(at place, list *logical.Var) place {

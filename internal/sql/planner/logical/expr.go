@@ -23,6 +23,8 @@ type Var struct {
 	Secret bool
 	// Withheld marks a column that a view or a function reads for a subscriber with other rights than theirs.
 	Withheld bool
+	// CutBy is set on an aggregate in a view or a function, if the user gets an unknown part of it. It names what takes that part.
+	CutBy string
 }
 
 // Literal is a constant that the user wrote. Unlike a plan.Const, it becomes an argument, so that

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 // Ties are broken by the rows' identity. Where that is a key which the user may not read, their order
@@ -72,6 +73,17 @@ func (l *Lowerer) groupTies(r *logical.Group) []expr {
 		}
 	}
 	return l.beforeKey(r.Input, l.summarize(inputs...).Reads)
+}
+
+// refuseHiddenOrder is for an aggregate that mixes a secret with other columns, and is then taken apart in an unknown way.
+// The secret may not be among what comes out, and its hash would still order the rest.
+func (l *Lowerer) refuseHiddenOrder(a logical.Aggregate, ties []expr) {
+	if a.Var.CutBy == "" || len(a.Order) > 0 || !slices.ContainsFunc(ties, isSecret) {
+		return
+	}
+	if reads := l.summarize(a.Args...).Reads; len(reads) > 1 && reads.HasSecret() {
+		logical.Fail(sqlerr.Unsupported("%s without an ORDER BY, over columns that the user may not read, whose result %s takes apart,", a.Func.Name, a.Var.CutBy))
+	}
 }
 
 // hasSecrets reports whether any table or result in r has a secret column.
