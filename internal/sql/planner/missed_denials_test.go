@@ -10,6 +10,7 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
 	"github.com/fanlight/fanlight/internal/lab/sqltest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 const deniedSchema = `
@@ -89,17 +90,56 @@ func TestNoQueryIsAnsweredThatPostgreSQLDenies(t *testing.T) {
 
 // PostgreSQL checks a function's body when it computes the call, also where the result does not need that.
 func TestADeniedBodyFailsThoughNothingReadsItsValue(t *testing.T) {
+	failAlike(t, deniedSchema,
+		"SELECT EXISTS (SELECT max(peek()) FROM t GROUP BY id)",
+		"SELECT EXISTS (SELECT max(peek()) OVER () FROM t)",
+		"SELECT EXISTS (SELECT sum(peek()) FROM t WHERE id > 5)",
+		"SELECT EXISTS (SELECT sum(peek()) FILTER (WHERE id > 5) FROM t)",
+		"SELECT id FROM t WHERE id > 0 OR n = peek()",
+		"SELECT t.id FROM t JOIN t u ON u.id > 0 OR u.n < peek() + 1",
+		"SELECT id FROM t WHERE true OR n = peek()",
+		"SELECT id FROM t WHERE id + 0 > 0 OR n = (SELECT peek())",
+		"SELECT id FROM t WHERE CASE WHEN id > 5 THEN n = peek() END",
+		"SELECT peek() FROM t WHERE id > 5")
+}
+
+// PostgreSQL estimates a view's conditions too.
+func TestADeniedBodyFailsInTheEstimateOfAView(t *testing.T) {
+	db := sqltest.Open(t, deniedSchema, "CREATE VIEW v AS SELECT id FROM t WHERE id + 0 > 0 OR n = peek(); GRANT SELECT ON v TO authenticated")
 	var wrong error
-	if outcome(sqltest.Open(t, deniedSchema), "SELECT EXISTS (SELECT max(peek()) FROM t GROUP BY id)") != "42501" {
+	if outcome(db, "TABLE v") != "42501" {
 		wrong = errors.New("it is answered, and PostgreSQL gives 42501")
 	}
 	testkit.KnownBug(t, "known-27", wrong)
 }
 
-func TestAFailingConstantComesBeforeADenial(t *testing.T) {
-	var wrong error
-	if got := outcome(sqltest.Open(t, deniedSchema), "SELECT 1 / 0 FROM vault"); got != "22012" {
-		wrong = errors.New("PostgreSQL gives 22012, and Fanlight " + got)
+// failAlike wants each query to give PostgreSQL's SQLSTATE, or none if that gives none.
+func failAlike(t *testing.T, schema string, queries ...string) {
+	t.Helper()
+	db, judge := sqltest.Open(t, schema), sqltest.NewJudge(t)
+	testkit.Check(t, judge.Commit(schema))
+	for _, sql := range queries {
+		var got sqlerr.Code
+		if _, err := db.Query("authenticated", "{}", sql); err != nil {
+			got = sqlerr.From(err).Code
+		}
+		if want := judge.Ask(sqlgen.User{Role: "authenticated", Claims: "{}"}, sqlgen.Query{SQL: sql}); string(got) != want.Code {
+			t.Errorf("%s gives the code %q, and PostgreSQL %q", sql, got, want.Code)
+		}
 	}
-	testkit.KnownBug(t, "known-28", wrong)
+}
+
+func TestAFailingConstantComesBeforeADenial(t *testing.T) {
+	failAlike(t, deniedSchema, "SELECT 1 / 0 FROM vault", "SELECT code FROM halves WHERE shown = 40000::int2", "SELECT revoked(1 / 0)", "SELECT 1 / 1 FROM vault")
+}
+
+func TestTheFirstErrorIsPostgreSQLs(t *testing.T) {
+	failAlike(t, deniedSchema+`;
+		CREATE DOMAIN small AS numeric(2) CHECK (VALUE < 2);
+		CREATE FUNCTION fresh() RETURNS int LANGUAGE sql VOLATILE AS 'SELECT 1';
+		CREATE FUNCTION mislabelled(n int) RETURNS int LANGUAGE sql STABLE AS 'SELECT fresh()';
+		CREATE FUNCTION labelled(n int) RETURNS int LANGUAGE sql VOLATILE AS 'SELECT fresh()'`,
+		"SELECT mislabelled(1 / (n - 1)) FROM t", "SELECT labelled(1 / (n - 1)) FROM t",
+		"SELECT array_append(ARRAY[n], 100)::small[] FROM t WHERE id = 2", "SELECT array_prepend(100, ARRAY[n])::small[] FROM t WHERE id = 2",
+		"SELECT array_append(ARRAY[n], 0)::small[] FROM t WHERE id = 1", "SELECT '[0'::int[]")
 }

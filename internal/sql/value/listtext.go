@@ -202,15 +202,15 @@ func (p *arrayParser) take(c byte) bool {
 // bounds reads a prefix such as "[0:2]=".
 func (p *arrayParser) bounds() (declared []Dimension, ok bool) {
 	for p.take('[') {
-		var inside string
-		inside, p.rest, _ = strings.Cut(p.rest, "]")
+		inside, rest, closed := strings.Cut(p.rest, "]")
+		p.rest = rest
 		low, high, both := strings.Cut(inside, ":")
 		if !both {
 			low, high = "1", low
 		}
 		lower, lowErr := strconv.ParseInt(low, 10, 32)
 		upper, highErr := strconv.ParseInt(high, 10, 32)
-		if lowErr != nil || highErr != nil || upper == math.MaxInt32 || len(declared) == MaxDimensions {
+		if !closed || lowErr != nil || highErr != nil || upper == math.MaxInt32 || len(declared) == MaxDimensions {
 			return nil, false
 		}
 		declared = append(declared, Dimension{Lower: int(lower), Length: int(upper - lower + 1)})

@@ -122,6 +122,25 @@ func (b *Binder) altered(name string, matches func(*catalog.Signature) bool) *ca
 	return nil
 }
 
+// checkedInTurn has each element of an array cast to a domain's base and checked before the next, if both steps can fail.
+func (s *scope) checkedInTurn(array, converted operand, domain string) operand {
+	if domain == "" || !array.typ.Array || converted.expr == array.expr || s.reuse(1, array.expr).Volatile {
+		return converted
+	}
+	d, ofElements := s.domainOf(domain)
+	if !ofElements || d.Type.Array {
+		return converted
+	}
+	defer func(before varying) { s.varying = before }(s.varying)
+	defer s.restoreMutable(s.mutable)
+	checks := s.elementChecks(d, array, func(element operand) operand { return s.cast(element, converted.typ.Element()) })
+	if len(checks) == 0 {
+		return converted
+	}
+	failed := logical.NotNull(&plan.Caught{Value: converted.expr})
+	return converted.as(logical.After([]expr{logical.If(failed, checks[0].Holds, logical.Null)}, converted.expr))
+}
+
 // convertImplicitly casts to the type that was chosen for a value, held as `to`. If that is a domain or an
 // array of one, its modifier and constraints apply.
 func (s *scope) convertImplicitly(o operand, to value.Type, chosen resolve.Type) operand {

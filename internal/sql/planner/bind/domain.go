@@ -74,7 +74,7 @@ func (s *scope) domainChecks(written string, o operand) []plan.Check {
 	for written != "" {
 		domain, array := s.domainOf(written)
 		if array {
-			elements = s.elementChecks(domain, o)
+			elements = s.elementChecks(domain, o, func(element operand) operand { return element })
 			break
 		}
 		if domain.NotNull && notNull == nil {
@@ -94,13 +94,13 @@ func (s *scope) domainChecks(written string, o operand) []plan.Check {
 }
 
 // elementChecks gives a check that raises the error of the first element that breaks a constraint.
-func (s *scope) elementChecks(domain *catalog.Domain, array operand) []plan.Check {
+func (s *scope) elementChecks(domain *catalog.Domain, array operand, convert func(operand) operand) []plan.Check {
 	if isNullConstant(array) {
 		return nil
 	}
 	refuseIf(!array.typ.Array, "a conversion to an array of the domain "+domain.Name)
 	rows := s.setFunction("unnest", []operand{array})
-	guards := s.guards(rows.columns[0].operand, "", domain.Schema+"."+domain.Name)
+	guards := s.guards(convert(rows.columns[0].operand), "", domain.Schema+"."+domain.Name)
 	if len(guards) == 0 {
 		return nil
 	}

@@ -186,6 +186,9 @@ func (s *scope) forExists(stmt *pg.SelectStmt) *query {
 		}
 		return q
 	}
+	if !q.plain {
+		defer s.checkCallsArguments(q, q.Rel)
+	}
 	// Only the first row is computed, and another plan may start with another.
 	own := logical.SetOf(q.Rel.Exposed())
 	isGuard := func(c *column) bool { return s.riskOf(c.expr) == mayRaise && !s.reuse(1, c.expr).Reads.Meets(own) }

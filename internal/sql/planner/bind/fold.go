@@ -26,6 +26,9 @@ import (
 type folding struct {
 	// constants lists them in PostgreSQL's order. Only their errors matter.
 	constants []expr
+	// written has those that are all the statement's own text, and entered counts the views, functions and policies that were bound.
+	written map[expr]bool
+	entered int
 	varying
 	judgement
 	// dropped is the call that a NULL argument has just made a constant.
@@ -53,7 +56,7 @@ const (
 
 // folded binds an expression, and lists it if it is a constant.
 func (s *scope) folded(node *pg.Node) operand {
-	first, before := len(s.constants), s.varying
+	first, before, entered := len(s.constants), s.varying, s.entered
 	o := s.computed(s.judged(node))
 	_, isVar := o.expr.(*logical.Var)
 	switch isName := node.GetColumnRef() != nil || node.GetParamRef() != nil && s.routine != nil; {
@@ -73,7 +76,9 @@ func (s *scope) folded(node *pg.Node) operand {
 			s.constants = s.constants[:len(s.constants)-1]
 		}
 	}
-	o = s.asConstant(o)
+	if o = s.asConstant(o); s.fromUser && s.entered == entered && len(s.constants) > first {
+		s.written[o.expr] = true
+	}
 	s.doubtIf(func() bool { return s.isKnownNull(o) })
 	return o
 }
@@ -240,6 +245,12 @@ func (f *folding) firstFailure(constants []expr) error {
 		}
 	}
 	return nil
+}
+
+// beforeDenial gives the error of the first constant that fails, which PostgreSQL meets before it checks privileges.
+// That must be the user's own text, since any other could quote what is denied.
+func (f *folding) beforeDenial() error {
+	return f.firstFailure(slices.DeleteFunc(slices.Clone(f.constants), func(e expr) bool { return !f.written[e] }))
 }
 
 // foldingChecks gives what must be computed before a statement reads a row.

@@ -155,7 +155,9 @@ func (s *scope) castTo(name *pg.TypeName, arg func(to value.Type) operand) opera
 	if coerces {
 		converted = s.coerce(converted, to, builtin.Implicit)
 	}
-	s.readLiteral(o, converted, domain)
+	if s.readLiteral(o, converted, domain); !coerces {
+		converted = s.checkedInTurn(o, converted, domain)
+	}
 	return s.toDomain(converted, o.domain, domain)
 }
 

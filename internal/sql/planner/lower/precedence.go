@@ -172,14 +172,9 @@ func (p *precedence) passedBy(r logical.Rel) (passed []expr) {
 			}
 		}
 		return append(passed, tests(r.Where)...)
-	case *logical.Compute:
-		return p.passedBy(r.Input)
-	case *logical.Group:
-		return p.passedBy(r.Input)
-	case *logical.Window:
-		return p.passedBy(r.Input)
-	case *logical.Limit:
-		return p.passedBy(r.Input)
+	case *logical.Compute, *logical.Group, *logical.Window, *logical.Limit:
+		logical.Rebuild(r, func(input logical.Rel) logical.Rel { passed = p.passedBy(input); return input }, func(e expr) expr { return e })
+		return passed
 	default:
 		return nil
 	}
