@@ -43,11 +43,13 @@ var DefaultFrame = Frame{Start: -Unbounded}
 
 // partition is the rows of one call of Window.Eval.
 type partition struct {
-	frame  Frame
-	inputs [][]value.Value
-	group  []int // of peers, for each row
-	charge func(work, kept int) error
-	starts []int // the first row of each group, and then the number of rows
+	// leadingNulls counts the first rows whose argument ntile has found to be NULL.
+	leadingNulls int
+	frame        Frame
+	inputs       [][]value.Value
+	group        []int // of peers, for each row
+	charge       func(work, kept int) error
+	starts       []int // the first row of each group, and then the number of rows
 }
 
 type windowBody func(p *partition, row int) (value.Value, error)
@@ -235,11 +237,19 @@ func nthValue(p *partition, row int) (value.Value, error) {
 }
 
 // ntile makes buckets whose sizes differ by at most one, the larger first.
+// ntile counts from the first row whose argument is not NULL.
 func ntile(p *partition, row int) (value.Value, error) {
-	buckets := int(p.inputs[0][0].Int())
+	for p.leadingNulls < len(p.inputs) && p.inputs[p.leadingNulls][0].IsNull() {
+		p.leadingNulls++
+	}
+	if row -= p.leadingNulls; row < 0 {
+		return value.Null, nil
+	}
+	given := p.inputs[p.leadingNulls][0]
+	buckets := int(given.Int())
 	switch {
-	case p.inputs[0][0].IsNull() || p.inputs[0][0].Err() != nil:
-		return p.inputs[0][0], nil
+	case given.Err() != nil:
+		return given, nil
 	case buckets < 1:
 		return value.Null, sqlerr.New("22014", "argument of ntile must be greater than zero")
 	}

@@ -87,12 +87,14 @@ func (s *scope) define(c *cte, recursive bool) func() *query {
 	}
 	hint := definition.GetCtematerialized()
 	materialized := hint == pg.CTEMaterialize_CTEMaterializeAlways || s.volatileCalls > calls
+	choosers := s.choosersOf(first)
 	return func() *query {
 		q := first
 		s.constants = append(s.constants, constants...)
 		if first = nil; q == nil {
 			refuseIf(volatile, "reading a volatile WITH query twice")
 			q, materialized = s.withQuery(definition, recursive, s.query), materialized || hint != pg.CTEMaterialize_CTEMaterializeNever
+			s.pair(choosers, s.choosersOf(q))
 		} else {
 			s.denial.add(c.denied)
 		}

@@ -173,8 +173,7 @@ func (s *scope) passDenials(stmt *pg.SelectStmt, q *query, sides ...*query) {
 func (s *scope) forExists(stmt *pg.SelectStmt) *query {
 	s.notePruned(stmt, pruneCalls)
 	q := s.query(stmt)
-	dropped := q.plain && stmt.GetLarg() == nil && stmt.GetHavingClause() == nil && stmt.GetLimitOffset() == nil &&
-		!slices.ContainsFunc(stmt.GetGroupClause(), func(n *pg.Node) bool { return n.GetGroupingSet() != nil })
+	dropped := q.plain && stmt.GetLarg() == nil && stmt.GetHavingClause() == nil && stmt.GetLimitOffset() == nil && !hasGroupingSets(stmt)
 	if limit := stmt.GetLimitCount(); !dropped || limit != nil && limit.GetAConst().GetIval().GetIval() <= 0 {
 		for _, c := range q.columns {
 			c.demand()

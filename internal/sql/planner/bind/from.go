@@ -273,6 +273,7 @@ func (b *Binder) nullable(side source) logical.Rel {
 
 // fullJoin is the left join, and the rows on the right that have no match.
 func (s *scope) fullJoin(left, right logical.Rel, on expr, visible namespace) logical.Rel {
+	s.repeats = true
 	matched := logical.Branch{Rel: leftJoin(left, right, on)}
 	unmatched := logical.Branch{Rel: logical.Filter(right, logical.Not(exists(logical.Filter(left, on))))}
 	s.reuse(1, &logical.Subquery{Rel: unmatched.Rel})

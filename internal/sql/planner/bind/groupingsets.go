@@ -120,3 +120,7 @@ func (g *grouping) groupingArgument(arg operand) groupKey {
 	refuseIf(twice, "GROUPING of an expression that is a key under several names")
 	return *key
 }
+
+func hasGroupingSets(stmt *pg.SelectStmt) bool {
+	return slices.ContainsFunc(stmt.GetGroupClause(), func(n *pg.Node) bool { return n.GetGroupingSet() != nil })
+}

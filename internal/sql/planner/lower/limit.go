@@ -12,6 +12,11 @@ import (
 )
 
 func (s *scope) limit(r *logical.Limit, want request) stream {
+	if ties := r.Ties.Keys(); len(ties) > 0 {
+		limit := *r
+		limit.Order, limit.Ties = breakTies(r.Order, ties), nil
+		r = &limit
+	}
 	if r.Count != nil && !r.Spare {
 		limit := *r
 		limit.Input = s.withoutLateChecks(r.Input)

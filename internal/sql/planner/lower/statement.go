@@ -27,8 +27,9 @@ func (l *Lowerer) Query(q *logical.Query) *plan.Query {
 func (s *scope) plan(q *logical.Query) *plan.Query {
 	exprs := slices.Concat(q.Outputs, logical.Keys(q.Order))
 	need := s.summarize(exprs...).Reads
-	rows := s.relation(q.Rel, request{need: need, identified: true})
-	ties := veiled(rows.identity, s.visible(q.Rel, need))
+	shown := s.visible(q.Rel, need)
+	rows := s.relation(q.Rel, request{need: need.With(shown...), identified: true})
+	ties := veiled(rows.identity, shown)
 	if exprs = extended(exprs, ties); slices.Contains(positions(rows.layout, exprs), -1) {
 		rows = s.project(rows, extended(nil, exprs))
 	}

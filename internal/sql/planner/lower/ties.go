@@ -25,19 +25,33 @@ func identityOf(r *logical.Scan) []expr {
 	return logical.Each(r.Table.Key, func(column int) expr { return r.Vars[column] })
 }
 
-// visible lists what the user may learn from the needed columns of r.
+// visible lists what the user may learn from the needed columns of r. The rows that a function gives for a row keep their order.
+// They stay together if the user may read its arguments. Otherwise those of rows that look alike take turns.
 func (l *Lowerer) visible(r logical.Rel, need logical.Set) (shown []expr) {
+	columns := r.Exposed()
+	numbers, arguments := logical.Expansions(r)
+	if len(numbers) > 0 && logical.HidesKey(r) {
+		columns = logical.InTurnOfRows(r)
+	} else {
+		numbers, arguments = nil, nil
+	}
 	own := logical.Set{}
-	for _, v := range r.Exposed() {
-		if own[v] = need[v]; need[v] && !v.Secret {
+	addDisclosed := func() {
+		for _, d := range l.disclosed {
+			if d.reads.Within(own) {
+				shown = append(shown, d.expr)
+			}
+		}
+	}
+	for _, v := range columns {
+		if numbers[v] {
+			addDisclosed()
+		}
+		if own[v] = need[v]; numbers[v] || (need[v] || arguments[v]) && !v.Secret {
 			shown = append(shown, v)
 		}
 	}
-	for _, d := range l.disclosed {
-		if d.reads.Within(own) {
-			shown = append(shown, d.expr)
-		}
-	}
+	addDisclosed()
 	return shown
 }
 
@@ -57,22 +71,41 @@ func (l *Lowerer) shownBy(r *logical.Limit, need logical.Set) []expr {
 	if !hasSecrets(r) {
 		return l.visible(r.Input, need)
 	}
-	all, fragile := logical.Set{}, l.fragile(r.Input)
-	maps.Copy(all, r.Listed)
-	maps.DeleteFunc(all, func(v *logical.Var, _ bool) bool { return fragile[v] })
-	maps.Copy(all, need)
-	return l.beforeKey(r.Input, all)
+	return l.forAllReaders(r.Input, r.Listed, need)
 }
 
-// groupTies is beforeKey for all the aggregates of a group, so that their lists pair up.
-func (l *Lowerer) groupTies(r *logical.Group) []expr {
-	var inputs []expr
-	for _, a := range r.Aggregates {
-		if a.Sequenced && !a.Distinct {
-			inputs = append(append(inputs, a.Args...), a.Filter)
-		}
+// forAllReaders is beforeKey with the columns that other readers take, unless computing one can fail.
+func (l *Lowerer) forAllReaders(r logical.Rel, taken, need logical.Set) []expr {
+	all, fragile := logical.Set{}, l.fragile(r)
+	maps.Copy(all, taken)
+	maps.DeleteFunc(all, func(v *logical.Var, _ bool) bool { return fragile[v] })
+	maps.Copy(all, need)
+	return l.beforeKey(r, all)
+}
+
+// windowTies is groupTies for a window.
+func (l *Lowerer) windowTies(r *logical.Window, need logical.Set) (first, shown, last []expr) {
+	keyless := logical.LacksKey(r.Input)
+	if keyless || hasSecrets(r.Input) {
+		shown = l.forAllReaders(r.Input, r.Ties.Taken, need)
 	}
-	return l.beforeKey(r.Input, l.summarize(inputs...).Reads)
+	if keyless {
+		last = shown
+	}
+	return r.Ties.Keys(), shown, last
+}
+
+// groupTies gives what breaks ties for all the aggregates of a group, so that their lists pair up:
+// ahead of the rows' identity, ahead of a secret in it, and after it if a table has no key.
+func (l *Lowerer) groupTies(r *logical.Group) (first, shown, last []expr) {
+	unpaired := len(r.Lists()) > 1 && logical.LacksKey(r.Input)
+	if unpaired || hasSecrets(r.Input) {
+		shown = l.beforeKey(r.Input, l.summarize(r.Listed()...).Reads)
+	}
+	if unpaired {
+		last = shown
+	}
+	return r.Ties.Keys(), shown, last
 }
 
 // refuseHiddenOrder is for an aggregate that mixes a secret with other columns, and is then taken apart in an unknown way.

@@ -1,0 +1,85 @@
+package planner_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/sqltest"
+)
+
+// wantRows takes queries, each with the VALUES that it gives in that order.
+func wantRows(t *testing.T, db *sqltest.DB, cases map[string]string) {
+	t.Helper()
+	for sql, rows := range cases {
+		live(t, db.Catalog(), sql)
+		if got, want := outcome(db, sql), outcome(db, "VALUES "+rows); got != want {
+			t.Errorf("%s gives %s, want %s", sql, got, want)
+		}
+	}
+}
+
+func TestAllReadersOfAWithQueryOrAGroupSeeTheSameRows(t *testing.T) {
+	for _, key := range []string{"PRIMARY KEY", ""} {
+		for _, body := range []string{
+			"WITH x AS (SELECT name, phone, row_number() OVER (ORDER BY team) n FROM people) SELECT a.name, b.phone FROM x a JOIN x b USING (n)",
+			"WITH x AS (SELECT DISTINCT ON (team) name, phone FROM people) SELECT a.name, b.phone FROM x a, x b",
+			"WITH x AS (SELECT name, phone FROM people ORDER BY team LIMIT 1) SELECT lower(a.name) AS name, b.phone FROM x a, x b",
+			"WITH x AS (SELECT name, phone FROM people LIMIT 1), y AS (TABLE x) SELECT a.name, b.phone FROM y a, x b, y c",
+			"WITH x AS (SELECT array_agg(name) l, array_agg(phone) m FROM people) SELECT a.l[1] AS name, b.m[1] phone FROM x a, x b",
+			"SELECT unnest(array_agg(name)) AS name, unnest(array_agg(phone)) phone FROM people",
+		} {
+			db := sqltest.Open(t, `CREATE TABLE people (id int `+key+`, team int, name text, phone text);
+				INSERT INTO people VALUES (1, 1, 'ann', '9ann'), (2, 1, 'bob', '1bob'), (3, 1, 'cy', '5cy');
+				CREATE VIEW v AS `+body+`; GRANT SELECT ON v TO authenticated`)
+			paired := func(rows string) {
+				wantRows(t, db, map[string]string{"SELECT bool_and(name = substr(phone, 2)) FROM " + rows: "(true)"})
+			}
+			paired("v")
+			for _, columns := range []string{"(team, name, phone)", ""} {
+				db.Exec("GRANT SELECT " + columns + " ON people TO authenticated")
+				paired("(" + body + ") v")
+			}
+		}
+	}
+}
+
+func TestASubqueryThatIsComputedTwiceChoosesTheSameRows(t *testing.T) {
+	for _, key := range []string{"PRIMARY KEY", ""} {
+		db := sqltest.Open(t, `CREATE TABLE visits (id int `+key+`, job int, tech text, state text);
+			INSERT INTO visits VALUES (1, 7, 'ann', 'open'), (2, 7, 'bob', 'done')`)
+		for _, columns := range []string{"(job, tech, state)", ""} {
+			db.Exec("GRANT SELECT " + columns + " ON visits TO authenticated")
+			for _, rows := range []string{"(SELECT DISTINCT ON (job) tech, state FROM visits) l", "(SELECT tech, state FROM visits ORDER BY -job LIMIT 1) l"} {
+				wantRows(t, db, map[string]string{
+					"SELECT tech, count(*) OVER () FROM " + rows + " WHERE state = 'open' LIMIT 5":                         "('ann', 1)",
+					"SELECT tech, s FROM " + rows + " FULL JOIN (VALUES ('open'), ('done')) v (s) ON s = state ORDER BY s": "(NULL, 'done'), ('ann', 'open')",
+					"SELECT tech, count(*) FROM " + rows + " WHERE state = 'open' GROUP BY ROLLUP (tech) ORDER BY 1":       "('ann', 1), (NULL, 1)",
+				})
+			}
+		}
+	}
+}
+
+func TestAFunctionsRowsKeepTheirOrderBesideAHiddenKey(t *testing.T) {
+	db := sqltest.Open(t, strings.ReplaceAll(`
+		CREATE TABLE routes (id int PRIMARY KEY, name text, stops text[]);
+		INSERT INTO routes VALUES (2, 'north', '{c,a,b}'), (1, 'south', '{z,y}');
+		CREATE VIEW mine AS SELECT name, stops FROM routes;
+		GRANT SELECT ON mine TO authenticated;
+		CREATE FUNCTION stops_of(wanted int) RETURNS SETOF text DEFINED 'SELECT unnest(stops) FROM routes WHERE id = wanted';
+		CREATE FUNCTION first_stop(wanted int) RETURNS text DEFINED 'SELECT s FROM routes, unnest(stops) s WHERE id = wanted'`,
+		"DEFINED", "LANGUAGE sql STABLE SECURITY DEFINER AS"))
+	wantRows(t, db, map[string]string{
+		"SELECT unnest(stops) FROM mine":                                                         "('c'), ('a'), ('b'), ('z'), ('y')",
+		"SELECT s FROM mine LEFT JOIN unnest(stops) s ON true LIMIT 2":                           "('c'), ('a')",
+		"SELECT string_agg(upper(s), '') FROM mine, unnest(stops) s GROUP BY name ORDER BY name": "('CAB'), ('ZY')",
+		"SELECT s FROM mine, unnest(stops) s WHERE name = 'north' ORDER BY row_number() OVER ()": "('c'), ('a'), ('b')",
+		"SELECT ARRAY(SELECT stops_of(2))::text, first_stop(2)":                                  "('{c,a,b}', 'c')",
+	})
+}
+
+func TestNtileCountsFromItsFirstArgumentThatIsNotNull(t *testing.T) {
+	wantRows(t, sqltest.Open(t), map[string]string{
+		"SELECT ntile(nullif(n, 1)) OVER (ORDER BY n) FROM generate_series(1, 4) n": "(NULL), (1), (1), (2)",
+	})
+}
