@@ -9,11 +9,14 @@ That was 194,480 queries. Seven seeds differed, all of the second test. None gav
 | 1200095 | rows | `42804` | A returned field under a nondeterministic collation counted as another type. | Refused by name. |
 | 1200151 | rows | `42P22` | Grouping by a function's domain, where its arguments' collations conflict. | Refused by name. |
 | 1200022 | `23514` | `0A000` | An array of a domain over an array. | A refusal, which the generator does not expect there. |
-| 1200051 | `22003` | `42501` | PostgreSQL folds constants before it checks privileges. | **Open.** |
-| 1500007 | `23514` | `22003` | Two elements of an array fail. PostgreSQL converts and checks each in turn. | **Open.** |
-| 1500025 | `22P02` | rows | PostgreSQL computes an argument that the function does not read. | **Open.** |
+| 1200051 | `22003` | `42501` | PostgreSQL folds constants before it checks privileges. | Fixed. |
+| 1500007 | `23514` | `22003` | Two elements of an array fail. PostgreSQL converts and checks each in turn. | Fixed. |
+| 1500025 | `22P02` | rows | PostgreSQL computes an argument that the function does not read. | Fixed. |
 
-A denial comes first on purpose: the binder has expanded what is denied, so a constant's error [could quote it](bug-sql-10.md). A parameter that cannot be read also comes after it, since a plan is made without parameters.
-No fix was tried for the last two. The manual allows both.
+A constant now fails ahead of a denial, but only if it is all the user's own text. The binder has expanded what is denied, so another's error [could quote it](bug-sql-10.md).
+Where the cast of an array fails, its elements are now cast and checked in turn. The unread argument was that of a `STABLE` function whose body calls a volatile one, which PostgreSQL does not expand.
 
-**Test.** `domain-results.sql` and `icu.sql` in `TestAnswersOnPostgres`. `TestAFailingConstantComesBeforeADenial` is expected to fail.
+**Open.** PostgreSQL has more reasons not to expand a function, such as an `IMMUTABLE` one with a stable body, or an argument that its cost model finds dear. It then computes the unread arguments.
+`TestAnUnreadArgumentOfAMislabelledFunctionFails` shows that. A parameter that cannot be read also comes after a denial, since a plan is made without parameters.
+
+**Test.** `domain-results.sql` and `icu.sql` in `TestAnswersOnPostgres`, `TestAFailingConstantComesBeforeADenial` and `TestTheFirstErrorIsPostgreSQLs`.

@@ -10,4 +10,8 @@ Only a superuser can read the files, so a function of the setup's does that. It 
 **Still open.** If no superuser ran the setup, an added stop word is missed, as is a rule for several characters or for one outside the sample. No question lists a dictionary's words.
 And an edit has no place in the log, so it counts only from the next reload or comparison.
 
+**Why no fix is possible.** Take two servers that differ in one added stop word, and a role that may not read files. Only a question with that word gets different answers, and the word may be any.
+Asking about each word of each row and query breaks the promise that subscriptions send the primary no query. Refusing both ends English search on every managed service, where nobody can edit the files.
+As for the delay, each session of PostgreSQL keeps the list that it first read. Until nodes see an edit, they answer as a session that began before it does.
+
 **Test.** `TestASearchIsRefusedIfTheServersWordListWasEdited`, whose last case is expected to fail.

@@ -20,4 +20,8 @@ No distance differed. Ten builds had every size answered. GCC's, tuned for Zen 3
 The first sample also took two builds for others, until it had four dimensions, and a tail's order had to fit the main loop's sample too.
 
 **Open.** Where the nodes' role may not call the functions, the build is taken to be GCC's for x86-64. PostGIS's distances are not sampled. They depend on the C library and on each fused product of a long
-algorithm, so another build could only be refused, and that would end `ST_Distance` on ARM. No test shows it, since it takes such a server.
+algorithm, so another build could only be refused, and that would end `ST_Distance` on ARM.
+
+We tried whether sampling could work. One build of PostGIS on one x86-64 machine gave 192 of 50,000 other distances once glibc was told not to use fused products.
+So the digits depend on the code that the C library picks at each start, on the node too. Only its own `sin` and `cos` give them, and a node on another processor cannot run those.
+A sample would need over a thousand pairs to see that, and could then only refuse. `TestADistanceHasTheDigitsOfABuildThatFusesProducts` shows the simplest case, with a model of such a build.

@@ -11,3 +11,6 @@ One that differs is described as another library, or as an ancient ICU. Nodes al
 
 **Open.** A sample finds another library, or a wholesale change. It would not find a later release that moves a few characters, as ICU 73 did with quotes.
 To compare them all would sort 150,000 texts at each migration. To refuse every later release would end `ORDER BY` on accented text with each upgrade of the system.
+
+Comparing every character would not be enough either. In the tables that nodes have, ICU 75 gave 54 sequences of characters that 73 knew a place of their own, counted over all locales.
+Any text can become such a sequence, and PostgreSQL lists none, so no finite sample proves a release. `TestALaterICUIsNotTrustedWithWhatItMayHaveMoved` shows the bug with the quotes.

@@ -10,8 +10,12 @@ A tester of queries and functions found it. `OFFSET n` gave names by their hidde
 
 The tracing first stopped at `jsonb_array_elements`. It now follows that, `->`, `->>` and subscripts back into rows, objects and arrays: `TestHiddenValuesDecideNoOrderOfAListThatIsTakenApart`.
 
-**Open.** It stops at any other function, such as `split_part` of a `string_agg`. There the hash decides. It ranks nothing, but one who knows the body can test guesses against the order.
-`TestHiddenValuesDecideNoOrderOfATextThatIsTakenApart` shows it.
+**Third fix.** The tracing goes on past any other function, and notes those that pick one value out of several, such as `split_part`, `regexp_replace` and `jsonb_path_query`.
+An unordered aggregate behind one gets `0A000` if it mixes a secret with another column and its key is hidden. The error asks for an `ORDER BY`. `TestAnUnorderedListOfHiddenValuesMayNotBeCut` shows it.
+The first version stopped at an `upper` or a cast around such a function.
+
+**Open.** Behind `substr`, `right` and other functions the hash still decides, as it does where part of a single column is shown. It ranks nothing, but one who knows the body can test guesses against the order.
+Which part of a value an expression keeps cannot be computed in general, and those functions also just shorten a list. `TestHiddenValuesDecideNoOrderOfATextThatIsTakenApart` shows it.
 
 | option | why not |
 |---|---|

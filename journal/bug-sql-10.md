@@ -51,7 +51,7 @@ Before the last two fixes above, a generator that puts a denied call or table in
 
 - Under a false filter, PostgreSQL also checks the tables of an unread column of a view, and of an unread `WITH` query. It takes `id = 1 AND id = 2` for false too.
   Those are now denied, and 20,000 queries without the second kind missed none. Cost: a few more needless denials, all beside a false filter.
-- **Open.** PostgreSQL runs a function whose value nothing needs, as in the list of a grouped `EXISTS` or to estimate a filter, and its body is denied.
-  Denying every such call when it is bound would end `is_admin() AND peek()` for all other users, whom PostgreSQL answers. `TestADeniedBodyFailsThoughNothingReadsItsValue` shows it.
+- PostgreSQL runs a function whose value nothing needs, as in the list of a grouped `EXISTS` or to estimate a filter, and its body is denied.
+  Denying every such call when it is bound would end `is_admin() AND peek()` for all other users, whom PostgreSQL answers. That is [known-27](bug-known-27.md).
 
 **Test.** `dropped.sql`, `guards.sql` and `unread.sql` in `TestAnswers`, `TestPrivilegeOnWhatNothingReads`, `TestALiteralNullForgivesNoPrivilege`, `TestOutcomeTellsNothingOfAValueThatIsNotGranted`, `TestWithQueryThatIsPlannedAloneTakesItsPrivileges`, and the case `postgres-open-policy-beside-private`.

@@ -53,5 +53,8 @@ The test of parentheses rests on the deparser of those releases, and `TestEachCo
 **Not refused.** A table from `CREATE TABLE AS` cannot be told from any other, and to refuse every text column would close the directory. It has been a table of plain columns since it was made, and answers as one.
 A capture that left no trace is not found either: a table renamed to an alias and then renamed again, or an overload that was called and has been dropped.
 
+**Why no fix is possible for those (known-40).** Such a directory holds the definition in its captured meaning, and no statements. A user who wrote that meaning on purpose has the same catalog.
+So a program that reads the directory treats both alike, and any sound definition can be reached that way. To refuse the first is to refuse every old view and policy, which the table above rejects.
+
 **Test.** `TestAnEarlierDefinitionOfUnknownMeaningIsRefusedUntilItIsMadeAgain` has 17 definitions, in directories that 4179e33, 5b3f869 and ea833c5 wrote, and in one that ea833c5 took over from 5b3f869.
 `TestReleasedDirectoriesOpenWhole` and `ddl`'s `TestOnlyTextThatCouldMeanSomethingElseIsRefused` have more.

@@ -24,7 +24,6 @@
 - Sorting a wide table without a key by an expression got `54000` on a node of 1 GiB.
 - Three queries of views and definer's functions were 6 to 9 times as slow after the check of plans, in single runs.
 - `Engine.Lag` counts a scope of visitors as one user.
-- A climb with no counter may go on past its goal. Under a `LIMIT`, a window may compute the result's columns for spare rows. `DISTINCT ON` in a definer's function may choose by a hidden key.
 - In the TypeScript client, a worker that gets `53000` may start afresh, and a saved error failed a new subscription once. It sends `-0` as `0`, and replaces a lone surrogate.
 - With no node ready, HAProxy's example may keep choosing a paused one.
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/sqltest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // withNames has a definer's function names, over a table that the user may not read.
@@ -63,6 +64,11 @@ func TestAnUnorderedListOfHiddenValuesMayNotBeCut(t *testing.T) {
 			t.Errorf("%s gives %s", body, got)
 		}
 	}
+}
+
+func TestHiddenValuesDecideNoOrderOfATextThatIsTakenApart(t *testing.T) {
+	testkit.KnownBug(t, "query-definer-order-ranks-hidden-value",
+		orderByHidden(t, "SELECT right(e, 1) FROM unnest((SELECT array_agg(salary || name) FROM staff)) e"))
 }
 
 func TestAnOuterJoinPadsTheRowsOfALoop(t *testing.T) {

@@ -143,3 +143,13 @@ func TestTheFirstErrorIsPostgreSQLs(t *testing.T) {
 		"SELECT array_append(ARRAY[n], 100)::small[] FROM t WHERE id = 2", "SELECT array_prepend(100, ARRAY[n])::small[] FROM t WHERE id = 2",
 		"SELECT array_append(ARRAY[n], 0)::small[] FROM t WHERE id = 1", "SELECT '[0'::int[]")
 }
+
+// PostgreSQL does not expand an immutable function whose body is only stable, and so computes its arguments.
+func TestAnUnreadArgumentOfAMislabelledFunctionFails(t *testing.T) {
+	db := sqltest.Open(t, deniedSchema, "CREATE FUNCTION fixed(n int) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT now() IS NULL'")
+	var wrong error
+	if got := outcome(db, "SELECT fixed(1 / (n - 1)) FROM t"); got != "22012" {
+		wrong = errors.New("PostgreSQL gives 22012, and Fanlight " + got)
+	}
+	testkit.KnownBug(t, "known-28", wrong)
+}

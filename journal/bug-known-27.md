@@ -1,0 +1,15 @@
+# A denied body gave no error where nothing needs its value
+
+**Found by** [a generator of queries that lack a privilege](bug-sql-10.md).
+
+**How it showed.** `EXISTS (SELECT max(peek()) FROM t GROUP BY id)` and `WHERE id > 0 OR n = peek()` gave rows, where PostgreSQL gives `42501` for the table that `peek` reads. No answer held a hidden value.
+
+**Cause.** A body is checked when it is computed. PostgreSQL computes the aggregates of such an `EXISTS`, and runs a stable function to estimate a filter.
+
+**Fix.** `bind/unneeded.go` does both, the second for the statement's own `WHERE` and `ON`. The first costs one more look at the subquery, if an aggregate takes a guard.
+
+**Test.** `TestADeniedBodyFailsThoughNothingReadsItsValue`.
+
+**Open.** The estimates in views, policies and bodies, and in a condition that also has a subquery or a volatile call. `TestADeniedBodyFailsInTheEstimateOfAView` shows it.
+Whether PostgreSQL estimates those depends on which joins and subqueries its planner has removed by then, and a needless denial there is not the subscriber's to mend.
+To deny every such call would end `SELECT helper(id) FROM docs` for a role that sees no row, which PostgreSQL answers.
