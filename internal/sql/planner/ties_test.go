@@ -78,6 +78,22 @@ func TestAFunctionsRowsKeepTheirOrderBesideAHiddenKey(t *testing.T) {
 	})
 }
 
+func TestAUnionHasItsSidesInTurnBesideAHiddenKey(t *testing.T) {
+	db := sqltest.Open(t, `
+		CREATE TABLE overrides (id int PRIMARY KEY, access text);
+		INSERT INTO overrides VALUES (1, 'deny');
+		CREATE VIEW mine AS SELECT access FROM overrides;
+		CREATE VIEW either AS SELECT access FROM overrides UNION ALL SELECT 'allow';
+		GRANT SELECT ON mine, either TO authenticated;
+		CREATE FUNCTION my_access() RETURNS text LANGUAGE sql STABLE SECURITY DEFINER AS $$ SELECT access FROM overrides UNION ALL SELECT 'allow' LIMIT 1 $$`)
+	wantRows(t, db, map[string]string{
+		"SELECT my_access()":                         "('deny')",
+		"TABLE either LIMIT 1":                       "('deny')",
+		"SELECT string_agg(access, ' ') FROM either": "('deny allow')",
+		"SELECT 'z' UNION ALL SELECT 'y' UNION ALL TABLE mine UNION ALL (SELECT 'b' UNION ALL SELECT 'a')": "('z'), ('y'), ('deny'), ('b'), ('a')",
+	})
+}
+
 func TestNtileCountsFromItsFirstArgumentThatIsNotNull(t *testing.T) {
 	wantRows(t, sqltest.Open(t), map[string]string{
 		"SELECT ntile(nullif(n, 1)) OVER (ORDER BY n) FROM generate_series(1, 4) n": "(NULL), (1), (1), (2)",

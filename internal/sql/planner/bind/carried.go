@@ -113,6 +113,24 @@ func (s *selection) windowGuards() (ofAll, ofPartitions []expr) {
 type turns struct {
 	key   logical.Sort
 	count int
+	// unwritten is set on a union that has no such key yet, with its sides.
+	unwritten *query
+	sides     []*query
+}
+
+// orderSides has a UNION ALL give its sides in turn. The rows' identity does that by itself, unless it holds a secret.
+// Then the turns are written out, also those of the unions among its sides.
+func (b *Binder) orderSides(q *query, sides []*query, written bool) {
+	for _, side := range sides {
+		if inner := side.turns.unwritten; written && inner != nil && len(side.Order) == 0 {
+			b.orderSides(inner, side.turns.sides, true)
+			side.Order, side.turns = inner.Order, inner.turns
+		}
+	}
+	q.turns = turns{unwritten: q, sides: sides}
+	if q.Order = b.inTurn(q.Rel.(*logical.Union), sides, written); q.Order != nil {
+		q.turns = turns{key: q.Order[0], count: max(sides[0].turns.count, 1) + 1}
+	}
 }
 
 // inTurn gives the order in which a union has the rows of each part in turn, and in that part's order.

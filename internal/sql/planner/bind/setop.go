@@ -28,9 +28,7 @@ func (s *scope) setOperation(stmt *pg.SelectStmt) *query {
 		q.Rel = s.groupBy(q.Rel, q.columns)
 	case s.own.scans > 0 && logical.SummarizeRel(q.Rel).Volatile: // Sorting again would compute all rows before the first is written.
 	default:
-		if q.Order = s.inTurn(q.Rel.(*logical.Union), []*query{left, right}, false); q.Order != nil {
-			q.turns = turns{key: q.Order[0], count: max(left.turns.count, 1) + 1}
-		}
+		s.orderSides(q, []*query{left, right}, logical.HidesKey(q.Rel))
 	}
 	for _, c := range q.columns {
 		c.operand = c.exported()
