@@ -101,8 +101,10 @@ func (s *scope) discloseWithin(r logical.Rel, results []expr) {
 	if t.steps > maxTracing {
 		return
 	}
-	for i := 0; i < len(t.beyond); i++ {
-		t.beyond[i]()
+	for len(t.beyond) > 0 {
+		follow := t.beyond[0]
+		t.beyond = t.beyond[1:]
+		follow()
 	}
 	var computed []expr
 	for _, one := range t.found {
@@ -138,16 +140,7 @@ func (t *tracing) enter(r logical.Rel) logical.Rel {
 			t.origins[d.Var] = func(at place) { t.trace(at, d.Expr) }
 		}
 	case *logical.Expand:
-		if r.Func == logical.Elements || isAmong(unlisting, r.Func.Name) {
-			t.origins[r.Vars[0]] = func(at place) {
-				at.fields = append(slices.Clip(at.fields), anyElement{})
-				t.trace(at, r.Args[0])
-			}
-			break
-		}
-		for _, v := range r.Vars {
-			t.origins[v] = func(at place) { t.pastUnknown(at, r.Func.Name, r.Args) }
-		}
+		t.enterFunction(r)
 	case *logical.Union:
 		for i, v := range r.Vars {
 			t.origins[v] = func(at place) {
@@ -175,6 +168,19 @@ func (t *tracing) enter(r logical.Rel) logical.Rel {
 	}
 	logical.Rebuild(r, t.enter, func(e expr) expr { return e })
 	return r
+}
+
+func (t *tracing) enterFunction(r *logical.Expand) {
+	if r.Func == logical.Elements || isAmong(unlisting, r.Func.Name) {
+		t.origins[r.Vars[0]] = func(at place) {
+			at.fields = append(slices.Clip(at.fields), anyElement{})
+			t.trace(at, r.Args[0])
+		}
+		return
+	}
+	for _, v := range r.Vars {
+		t.origins[v] = func(at place) { t.pastUnknown(at, r.Func.Name, r.Args) }
+	}
 }
 
 func (t *tracing) branch(at place, condition expr, index int) place {
