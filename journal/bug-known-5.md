@@ -9,6 +9,7 @@
 **Cost.** The read starts again, and [the third in a row lets the build wait](bug-refix-concurrent-index-starves-copy.md).
 
 **What remains.** That third build waits, as `TestAThirdIndexInARowDoesNotWaitForACopy` shows. Sparing both it and the table's readers takes a copy that can go on at a new snapshot, which was not built.
+Reading by ranges of pages would miss a row that an update moves into a range already read. The log cannot supply that row, since it leaves out a large value that did not change.
 Over a Unix socket, a node that is paused while it is sent a large part of the catalogs still keeps its snapshot.
 
 **Test.** `TestACopyGivesWayToAnIndexThatIsBuiltConcurrently`. It replaces the expected failure in `TestALongFirstCopyKeepsItsSnapshot`, which held a snapshot without any copy.

@@ -8,4 +8,6 @@ Granting nothing by name, with definer's functions that check their caller, was 
 - The setup and the undo tell a copy's role from the original's by its grants in other databases. Without any, an undo in a copy would drop the role under the original's nodes.
 - Every login with `pg_read_all_data` could call each function that runs as the setup's login, behind one check.
 
+A dump leaves out the grants that `pg_init_privs` lists. But writing there takes a superuser, and a restore with `--clean` would then shut the nodes out of the very function that gives their privileges back.
+
 The order for a later release: nodes write through a function first, the role's comment names its database, and the release after that revokes the grants.
