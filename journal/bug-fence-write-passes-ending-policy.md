@@ -14,3 +14,16 @@
 **Still open.** Under `REPEATABLE READ`, or without a separate `COMMIT`, a process that is held up just after its commit record may still have a snapshot, and then looks like a long statement. So does any that the setup's login may not see. It is missed after 0.5 s, or after 10 ms if the migration has already held commits that long. An uncommitted deletion whose `xmax` is a multixact is not seen either.
 
 **What failed.** The first fix doubted in that case too, which was sound, and [reset bystanders of everyday migrations](bug-refix-open-migration-resets-everyone.md). By our reading, `pg_xact_status` and `backend_xmin` cannot tell the two apart. The physical log could, which was not tried.
+
+**A third look,** by reasoning alone, built nothing. Take a process that is stopped just before its commit record, and one that is stopped just after it. They have the same locks, snapshot, status and rows, so only the log differs.
+The first must not be waited for, since it looks like any long statement. The second must.
+
+| way to the log | why not |
+|---|---|
+| `pgoutput` | Since version 15 it leaves out a transaction without published rows. |
+| a second slot with `test_decoding` | The plugin need not be installed, and the server would decode everything twice. |
+| `pg_walinspect` | It is an extension that takes a superuser. |
+| a physical stream | It takes its own line in `pg_hba.conf`, and sends the whole server's log. |
+| `total_txns` in `pg_stat_replication_slots` | It has neither IDs nor positions. |
+
+What is left is to mark the dependent results stale while such a migration runs, and to send their steps afterwards if it had not committed. A doubt cannot be taken back today, so that needs a new kind of entry.

@@ -11,4 +11,7 @@ Doing so at every reload would reset everyone for each edit of `pg_hba.conf`. Af
 
 **Still open.** Two reloads between two ticks that are closer than that, and any that the reader misses before a restart or a promotion.
 
+**Why no narrow fix exists,** by reasoning. A reload writes nothing to the log and takes no transaction ID. A session takes up only the files as they are at its next statement, and keeps only the time of that.
+So an edit, a reload, a write, the old file and another reload can leave all that one plain reload leaves. A reader must treat both alike, and so either miss the first or reset everyone for the second.
+
 **Test.** `TestADoubtOfTheServersSettingsSparesARelationWithoutNamesakes`, `TestAnUnwatchedReloadConcernsThoseWhomAnotherSettingFails`, and for the rest `TestAReloadConcernsThoseWhomAnotherSettingFails`, which is expected to fail.

@@ -18,7 +18,7 @@
 
 ## Leads that nobody has shown
 
-- Once, after a failover that lost `ALTER ROLE … BYPASSRLS`, the right result had not come after 30 s. It could be a stall or a leak. Over 130 more tries were clean.
+- Once, after a failover that lost `ALTER ROLE … BYPASSRLS`, the right result had not come after 30 s. It could be a stall or a leak. Over 130 more tries were clean. A reading of the fence found no way to a leak: a role's version covers that attribute, and the first look at another server describes everything.
 - On saturated cores, the recorder's seed 910272 had a result 2.47 s old without a mark, and a slot that stood for 4 s.
 - Bulk updates took a node of 256 MiB to 401. One of 512 MiB refused 20 of 25 results of 1 MB beside them.
 - Sorting a wide table without a key by an expression got `54000` on a node of 1 GiB.
