@@ -86,6 +86,13 @@ func (s *Stamp) On(server Server, head lsn.Position) (proven *Stamp, lost *Ahead
 type Server struct {
 	StartedMicros int64  `json:"started_micros"`
 	Timeline      string `json:"timeline"`
+	// ResetMicros is when its statistics were last reset. Only that shows a recovery from the crash of one process.
+	ResetMicros int64 `json:"reset_micros,omitempty"`
+}
+
+// Restarted reports whether there has been a restart or a promotion since an earlier run.
+func (s Server) Restarted(since Server) bool {
+	return s.StartedMicros != since.StartedMicros || s.Timeline != since.Timeline
 }
 
 // Rows is what the stored rows of a table depend on.

@@ -1,11 +1,13 @@
 package fence
 
 import (
+	"os"
 	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -36,6 +38,25 @@ func TestAVersionFromALostLogProvesNothing(t *testing.T) {
 		}
 		r.wantTruth()
 	}
+}
+
+// The server recovers by itself, and keeps the time of its start.
+func TestTheCrashOfOneProcessCanLoseTheLogToo(t *testing.T) {
+	t.Parallel()
+	r, ctx := newRig(t, pgtest.Start(t, "autovacuum=off", "restart_after_crash=on"), true), t.Context()
+	r.execTicking([]string{"ALTER TABLE teams SET (fillfactor = 50)", "", "ALTER TABLE teams ENABLE ROW LEVEL SECURITY"})
+	stored := r.account.catalog.Clone()
+	stored.Stamp.Versions = r.truth().Stamp.Versions
+	process, err := os.FindProcess(int(r.owner.PgConn().PID()))
+	check(t, err)
+	check(t, process.Kill())
+	testkit.Eventually(t, "the other sessions to end", func() bool { return r.watch.conn.Ping(ctx) != nil })
+	r.pool.Reset()
+	testkit.Eventually(t, "the recovery", func() bool { return r.pool.Ping(ctx) == nil })
+	if r.start(stored); r.findings() != "teams" {
+		t.Error("the stamp is trusted")
+	}
+	r.wantTruth()
 }
 
 func TestACopyIsSparedOnlyIfTheStreamReachedWhatSparedIt(t *testing.T) {

@@ -112,7 +112,7 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 	}
 	// Each session has its own time for one reload. A new one has the server's, which is the earliest.
 	stamp := found.before.Stamp
-	found.reloaded = f.watch.server != stamp.Server || f.watch.loadedMicros > stamp.LoadedMicros || a.reloaded && !first
+	found.reloaded = f.watch.server.Restarted(stamp.Server) || f.watch.loadedMicros > stamp.LoadedMicros || a.reloaded && !first
 	found.foreign = f.watch.server != stamp.Server || stamp.Edition != edition
 	found.zones, found.contradicted = f.surveyor.last.Load().patches, a.audit.contradicts(found)
 	return found, nil

@@ -48,7 +48,7 @@ func (f *finding) reloadedUnwatched(w *watch, last loading) bool {
 	switch {
 	case stamp.LoadedMicros == 0:
 		return stamp.ReloadedUnwatched
-	case w.server != stamp.Server || last.at.UnixMicro() <= stamp.LoadedMicros:
+	case w.server.Restarted(stamp.Server) || last.at.UnixMicro() <= stamp.LoadedMicros:
 		return false
 	case last.editedAt == nil || last.editedAt.UnixMicro() <= stamp.LoadedMicros:
 		limit = blindlyUnwatchedAfter

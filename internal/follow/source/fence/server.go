@@ -10,9 +10,10 @@ import (
 )
 
 func readServer(ctx context.Context, db querier) (s catalog.Server, err error) {
-	var started time.Time
-	err = db.QueryRow(ctx, "SELECT pg_postmaster_start_time(), left(pg_walfile_name(pg_current_wal_lsn()), 8)").Scan(&started, &s.Timeline)
-	s.StartedMicros = started.UnixMicro()
+	var started, reset time.Time
+	err = db.QueryRow(ctx, "SELECT pg_postmaster_start_time(), pg_stat_get_bgwriter_stat_reset_time(), left(pg_walfile_name(pg_current_wal_lsn()), 8)").
+		Scan(&started, &reset, &s.Timeline)
+	s.StartedMicros, s.ResetMicros = started.UnixMicro(), reset.UnixMicro()
 	return s, err
 }
 
