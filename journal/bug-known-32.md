@@ -19,6 +19,8 @@ So each list notes when a setup last changed it, and only a change in the restor
 
 **What remains.** On another server, with empty nodes, no fix is possible. Take two histories that share the dump, and differ only in whether a later setup left out a table. The new server and the nodes get the same bytes in both, so they do the same.
 To publish nothing until a setup has run there would not help: the guide's plain setup would follow, and it knows no more.
-One login's databases share the setting. Of two that change their options in the same moment, one can lose its newest copy.
+A tester of this fix found two gaps. A login that had replaced the setup's never got a copy, and the reader now writes one. After `--no-owner` by another login, the copy is still there and is not read.
+That stays: any role may write its own setting, so reading others' would let it choose which claims the policies see. Trusting only roles with `REPLICATION` is left to try.
+One login's databases share the setting. Of two that change it in the same moment, one can lose its newest copy, or fail with `tuple concurrently updated` and have to be run again, as two of four undos at once did.
 
 **Tests.** `TestARestoreForgetsNoTableThatIsLeftOut`, `TestOptionsComeBackFromANodeUnlessASetupHasChangedThem`, `TestAnyNodeBringsBackTheOptionsOfADatabaseThatIsMadeAnew`, `TestOptionsComeBackFromTheServerIfNoNodeRemembersThem`, whose case without the comment is expected to fail, and `TestOptionsComeBackFromTheServerIfNodesHaveNoRole`.

@@ -351,6 +351,7 @@ func TestOptionsComeBackFromTheServerIfNodesHaveNoRole(t *testing.T) {
 	if install(t, owner, newerLists) != owner {
 		t.Fatal("nodes have a role")
 	}
+	pgtest.Exec(t, owner, "ALTER ROLE app IN DATABASE template0 RESET ALL;"+keepOptions) // A login that has replaced another has no copy at first.
 	install(t, other, Options{LeaveOut: []string{"public.logs", `"it's, ""é\".*`}})
 	for who, recall := range map[string]func(){
 		"a node with an empty disk": func() { pgtest.Exec(t, owner, "SELECT fanlight.recall_options(NULL, false)") },

@@ -111,13 +111,14 @@ BEGIN
 END $$;
 
 -- The node that reads the log calls this. It notes the tables that are left out now, and renews what a restore has
--- left out or put back: the publication, or the schema's copy.
+-- left out or put back: the publication, or the schema's copy. It also gives a new login its copy.
 CREATE OR REPLACE FUNCTION fanlight.keep_options() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET jit = off AS $$
 DECLARE
   due jsonb := fanlight.next_record(fanlight.present_record(), '{}'::jsonb);
 BEGIN
-  IF NOT (array_eq(fanlight.kept('record'::text), ARRAY[concat(due - 'tables')]) AND array_eq(fanlight.kept('tables'::text), fanlight.noted_tables(due))) THEN
+  IF NOT (array_eq(fanlight.kept('record'::text), ARRAY[concat(due - 'tables')]) AND array_eq(fanlight.kept('tables'::text), fanlight.noted_tables(due)))
+    OR due -> 'lists' <> '{}' AND cardinality(fanlight.kept('engine'::text)) = 0 AND fanlight.options_on_login() IS NULL THEN
     PERFORM fanlight.choose('{}'::jsonb);
   END IF;
 END $$;
