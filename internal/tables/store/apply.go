@@ -67,7 +67,7 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 	s.pauses.note(pauseRecord{s.Head(), s.NowMicros(), commit.NowMicros})
 	s.nowMicros.Store(commit.NowMicros)
 	s.head.Store(uint64(e.Position))
-	s.vacuum(e, max(tx.ops, (tx.supersededBytes+int(tx.arrivedBytes))/opBytes))
+	s.vacuum(e, max(tx.ops, (tx.supersededBytes+int(tx.arrivedBytes))/opBytes), len(commit.Changes))
 	commit.ElapsedMicros, commit.Floor = s.history.elapsed, s.history.floor
 	return commit, nil
 }

@@ -95,6 +95,25 @@ func TestTheHistoryIsShortenedOnlyWhenItOutgrowsItsBound(t *testing.T) {
 	}
 }
 
+func TestBulkUpdatesCountForWhatTheyLeave(t *testing.T) {
+	const rows = 10_000 // An update of all leaves over a MiB, most of it beside the rows themselves.
+	s := documentStore(t, 1, Options{Retain: time.Hour, MaxPastBytes: 2 << 20})
+	write := func(op func(value.Row) entry.Op, n int) {
+		ops := make([]entry.Op, rows)
+		for i := range ops {
+			ops[i] = op(document(i, n, value.Null))
+		}
+		commitOps(t, s, ops...)
+	}
+	write(insert, 0)
+	for n := range 6 {
+		write(update, 1+n)
+	}
+	if kept := s.Head() - s.Oldest(); kept != 2 {
+		t.Errorf("%d bulk updates are kept", kept)
+	}
+}
+
 func TestAShortHistoryIsTimedFromItsFirstCommit(t *testing.T) {
 	h, start := history{retainMicros: time.Hour.Microseconds(), maxBytes: 400}, time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	for n := range 5 {

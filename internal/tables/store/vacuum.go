@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"time"
+	"unsafe"
 
 	"golang.org/x/time/rate"
 
@@ -30,8 +31,9 @@ const (
 	setBackMicros = 1_000_000
 	// pastOpBytes is about what the history keeps for an op, beside its old row.
 	pastOpBytes = 64
-	// A commit counts for at most this fraction of Options.MaxPastBytes. One huge commit had to fit anyway,
-	// and its readers need time.
+	// Past packedOps, the log of commits keeps a commit's changes as they are, at listedOpBytes more.
+	packedOps, listedOpBytes = 6144, int(unsafe.Sizeof(entry.TableChange{}))
+	// One commit of the history counts for at most this fraction of Options.MaxPastBytes, since it had to fit anyway.
 	leastCommits = 4
 	// Superseded rows may take one part in wasteShare of what current ones do, and wasteBytes more.
 	// With less, the rows of a busy table would be moved again and again just before they are replaced.
@@ -55,6 +57,8 @@ type history struct {
 	bytes, maxBytes int64
 	floor           lsn.Position
 	warnings        rate.Sometimes
+	// lastLarge is the last commit that replaced more than its part in leastCommits.
+	lastLarge lsn.Position
 
 	// newOps counts those since the last round, and owedOps what rounds have left.
 	newOps, owedOps int
@@ -138,9 +142,22 @@ func (h *history) record(e *entry.Entry, nowMicros int64, ops int, bytes int64) 
 		h.elapsed, h.lastMicros = h.elapsed+max(e.CommitMicros-h.lastMicros, 0), e.CommitMicros
 		h.began = cmp.Or(h.began, h.elapsed)
 	}
-	h.bytes += min(bytes, h.maxBytes/leastCommits)
+	h.bytes += h.weightOfReplaced(e.Position, bytes)
 	h.recent.push(mark{e.Position, h.elapsed, nowMicros, h.bytes})
 	h.newOps += 1 + ops
+}
+
+// weightOfReplaced is what the rows that a commit has replaced count for. No commit ends the history by itself: its readers need time.
+func (h *history) weightOfReplaced(at lsn.Position, bytes int64) int64 {
+	share := h.maxBytes / leastCommits
+	if bytes <= share {
+		return bytes
+	}
+	follows := h.lastLarge > h.firstInTime().position
+	if h.lastLarge = at; follows {
+		return min(bytes, threeQuarters(h.maxBytes))
+	}
+	return share
 }
 
 // weightOfArrival is what the rows that one commit has brought in count for. Like replaced ones, they leave their readers
@@ -174,9 +191,13 @@ func (h *history) round() (ops int) {
 }
 
 // vacuum moves the horizon after a commit, and frees a bounded part of what lies behind it.
-func (s *Store) vacuum(e *entry.Entry, commitOps int) {
+func (s *Store) vacuum(e *entry.Entry, commitOps, changes int) {
 	s.history.bytes += s.history.weightOfArrival(s.tx.arrivedBytes)
-	s.history.record(e, s.NowMicros(), commitOps, int64(s.tx.supersededBytes-s.tx.sharedBytes+s.tx.ops*pastOpBytes))
+	bytes := s.tx.supersededBytes - s.tx.sharedBytes + s.tx.ops*pastOpBytes
+	if changes > packedOps {
+		bytes += changes * listedOpBytes
+	}
+	s.history.record(e, s.NowMicros(), commitOps, int64(bytes))
 	ops := s.history.round()
 	if ops == 0 {
 		return
