@@ -135,6 +135,7 @@ type transaction struct {
 	ops, supersededBytes int
 	sharedBytes          int   // the part of supersededBytes that takes no memory
 	arrivedBytes         int64 // of rows that may leave memory once the history has passed them
+	fetchedBytes         int
 	fetching             fetching
 	rewriting            rewriting
 	drafts               []draft
@@ -167,7 +168,7 @@ type draft struct {
 
 func (tx *transaction) begin(before *schema, position lsn.Position) {
 	tx.before, tx.base, tx.schema, tx.position = before, before, before, position
-	tx.sliced, tx.ops, tx.supersededBytes, tx.sharedBytes, tx.arrivedBytes = nil, 0, 0, 0, 0
+	tx.sliced, tx.ops, tx.supersededBytes, tx.sharedBytes, tx.arrivedBytes, tx.fetchedBytes = nil, 0, 0, 0, 0, 0
 }
 
 func (tx *transaction) end() {
@@ -223,7 +224,12 @@ func (s *Store) prepare(e *entry.Entry) error {
 		tx.ops += len(ops)
 	}
 	for i := range tx.drafts {
-		if err := tx.settle(&tx.drafts[i], staged); err != nil {
+		d := &tx.drafts[i]
+		err := tx.settle(d, staged)
+		if tx.overflows(d, err) {
+			err = tx.settle(d, nil)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -240,7 +246,7 @@ func (tx *transaction) settle(d *draft, staged []*entry.Part) (err error) {
 		return err
 	}
 	if tx.schema != tx.before || !tx.stage.net(tx.schema, d, staged) {
-		if err := tx.net(d); err != nil {
+		if err := tx.net(d, true); err != nil {
 			return err
 		}
 	}
@@ -336,15 +342,7 @@ func (tx *transaction) setCatalog(c *catalog.Catalog) error {
 	return nil
 }
 
-// reinsert replaces a draft's ops with an insert of each row that they leave in the table.
-func (tx *transaction) reinsert(d *draft) error {
-	if err := tx.net(d); err != nil {
-		return err
-	}
-	return tx.insertAll(d)
-}
-
-// insertAll is reinsert for a draft that has its changes.
+// insertAll replaces the ops of a draft that has its changes with an insert of each row that they leave in the table.
 func (tx *transaction) insertAll(d *draft) error {
 	d.ops = nil
 	insert := func(row value.Row) { d.ops = append(d.ops, &entry.Op{Kind: entry.Insert, New: row}) }

@@ -44,7 +44,7 @@ func (tx *transaction) netExactly(d *draft) error {
 	}
 	d.ops = append(d.ops, ops...)
 	tx.replace(new(*v).beExact())
-	return tx.net(d)
+	return tx.net(d, false)
 }
 
 // addedClashes is how many more an exact table has after changes to its head.

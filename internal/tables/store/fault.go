@@ -119,7 +119,7 @@ func (tx *transaction) assess(d *draft) error {
 				return err
 			}
 			tx.replace(v.emptied())
-			if err := tx.net(d); err != nil {
+			if err := tx.net(d, false); err != nil {
 				return err
 			}
 			return tx.assess(d)

@@ -20,6 +20,8 @@ type fetching struct {
 	floor lsn.Position
 	rows  []savedRow
 	keys  batch
+	// cut is set if read has left some rows out.
+	cut bool
 }
 
 func newFetching(v *view, horizon lsn.Position) *fetching {
@@ -55,7 +57,9 @@ func (f *fetching) read(d *disk, maxBytes int) error {
 	slices.SortFunc(f.rows, func(a, b savedRow) int { return cmp.Compare(a.key, b.key) })
 	f.rows = slices.Compact(f.rows)
 	return d.read(func(from image.Image) (err error) {
+		wanted := len(f.rows)
 		f.rows, err = getRows(from, f.view.partial.Load().number, f.rows, maxBytes, d.logHelpers)
+		f.cut = len(f.rows) < wanted
 		return err
 	})
 }
@@ -131,16 +135,27 @@ func (s *Store) fetch(runs int, run func(i int) []entry.Op) {
 	}
 }
 
-// fetchNow gives memory every row of a partial table that ops name. The writer's lock is held.
-func (s *Store) fetchNow(v *view, ops []*entry.Op) error {
+// fetchNow gives memory every row of a partial table that ops name, or fails with errOverflow and gives it none.
+// The writer's lock is held.
+func (s *Store) fetchNow(v *view, ops []*entry.Op, mayRewrite bool) error {
 	f := &s.tx.fetching
 	*f = fetching{view: v, floor: s.horizon, keys: batch{text: recycle(f.keys.text)}}
 	defer func() { f.view, f.rows = nil, nil }()
 	for _, op := range ops {
 		f.add(op)
 	}
-	if err := f.read(&s.disk, math.MaxInt); err != nil {
+	room := math.MaxInt
+	if mayRewrite && len(f.rows) > 0 {
+		room = s.roomToFetch(ops)
+	}
+	if err := f.read(&s.disk, room); err != nil {
 		return err
+	}
+	if f.cut {
+		return errOverflow
+	}
+	for _, saved := range f.rows {
+		s.tx.fetchedBytes += len(saved.row)
 	}
 	s.install(v.table, f.rows)
 	return nil

@@ -17,11 +17,11 @@ var (
 	errUnchanged    = errors.New("a key or an inserted column has no value")
 )
 
-// net turns a draft's ops into one change for each row that ends up different.
-func (tx *transaction) net(d *draft) (err error) {
+// net turns a draft's ops into one change for each row that ends up different. It fails with errOverflow only if mayRewrite.
+func (tx *transaction) net(d *draft, mayRewrite bool) (err error) {
 	v := tx.schema.views[d.table]
 	if v.partial.Load() != nil && !v.numbered {
-		if err := tx.store.fetchNow(v, d.ops); err != nil {
+		if err := tx.store.fetchNow(v, d.ops, mayRewrite && tx.store.canRewrite() && tx.isRewritable(d)); err != nil {
 			return err
 		}
 	}

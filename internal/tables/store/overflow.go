@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -23,9 +24,10 @@ func commitBytesFor(options Options) int64 {
 }
 
 // growth is what a commit's ops on one table would bring into memory.
-type growth struct{ inserts, updates, deletes, insertedBytes, updatedBytes int }
+type growth struct{ inserts, updates, deletes, insertedBytes, updatedBytes, oldBytes int }
 
 func (g *growth) add(op *entry.Op) {
+	g.oldBytes += len(op.Old)
 	switch op.Kind {
 	case entry.Insert:
 		g.inserts, g.insertedBytes = g.inserts+1, g.insertedBytes+len(op.New)
@@ -47,7 +49,7 @@ func (g *growth) bytes(v *view) (added, others int64) {
 	added = v.memoryFor(g.inserts, g.insertedBytes) + int64(max(0, g.updatedBytes-g.updates*stored))
 	others = int64(g.updates*fitted + g.deletes*(fitted-stored))
 	if cold := g.updates + g.deletes; v.partial.Load() != nil {
-		return 0, added + others + v.memoryFor(cold, cold*stored) + int64((cold+g.inserts)*transitBytes)
+		return 0, added + others + v.memoryFor(cold, max(cold*stored, g.oldBytes)) + int64((cold+g.inserts)*transitBytes)
 	}
 	return added, others
 }
@@ -81,14 +83,37 @@ func (s *Store) overflowing(e *entry.Entry) (tables []catalog.TableID) {
 	}
 	slices.SortStableFunc(ids, func(a, b catalog.TableID) int { return cmp.Compare(bytes[b], bytes[a]) })
 	// A rewrite takes as long as its table is large, and everyone waits. So it is the last resort for a small part of one.
-	mostBytes := max(s.commitBytes, s.history.maxBytes)
 	for _, id := range ids {
 		isMostOfIt := views[id] == nil || bytes[id] >= views[id].rowBytes.Load()
-		if total > mostBytes || isMostOfIt && bytes[id] > s.commitBytes && !s.history.prefersMemory(total) {
+		if total > s.mostBytes() || isMostOfIt && bytes[id] > s.commitBytes && !s.history.prefersMemory(total) {
 			tables, total = append(tables, id), total-bytes[id]
 		}
 	}
 	return tables
+}
+
+func (s *Store) mostBytes() int64 { return max(s.commitBytes, s.history.maxBytes) }
+
+// The log does not say how wide a cold row is, or what a Replay changes. So overflowing may miss a table, which its rows then show.
+var errOverflow = errors.New("the changed rows do not fit in memory")
+
+// roomToFetch is what more the transaction may read from the disk. An update makes a second copy of its row.
+func (s *Store) roomToFetch(ops []*entry.Op) int {
+	room := int(s.mostBytes())
+	if slices.ContainsFunc(ops, func(op *entry.Op) bool { return op.Kind == entry.Update }) {
+		room /= 2
+	}
+	// A few rows must not cost a rewrite because another table has taken the room.
+	return max(room-s.tx.fetchedBytes, room/keptShare)
+}
+
+// overflows has a draft's table rewritten if an error asks for that.
+func (tx *transaction) overflows(d *draft, err error) bool {
+	if !errors.Is(err, errOverflow) {
+		return false
+	}
+	tx.rewriting.tables = append(tx.rewriting.tables, d.table)
+	return true
 }
 
 func measure(e *entry.Entry) map[catalog.TableID]*growth {

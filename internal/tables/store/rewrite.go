@@ -41,9 +41,13 @@ var errAbandoned = errors.New("the tables are no longer wanted")
 // Abandon has a commit fail soon if it is rewriting a table, now or later. That can take minutes.
 func (s *Store) Abandon() { s.abandoned.Store(true) }
 
-// rewrites never holds for the backlog, whose rows the same commit may have to read.
 func (tx *transaction) rewrites(d *draft) bool {
-	return slices.Contains(tx.rewriting.tables, d.table) && tx.schema.views[d.table].divisible() && d.table != catalog.BacklogID
+	return slices.Contains(tx.rewriting.tables, d.table) && tx.isRewritable(d)
+}
+
+// isRewritable never holds for the backlog, whose rows the same commit may have to read.
+func (tx *transaction) isRewritable(d *draft) bool {
+	return tx.schema.views[d.table].divisible() && d.table != catalog.BacklogID
 }
 
 func (tx *transaction) takeNumber() tableNumber {
@@ -126,7 +130,12 @@ func (tx *transaction) rekey(next *view, d *draft) error {
 			return err
 		}
 	}
-	return tx.reinsert(d)
+	if err := tx.net(d, next.divisible()); tx.overflows(d, err) {
+		return tx.rewriteInto(next, d)
+	} else if err != nil {
+		return err
+	}
+	return tx.insertAll(d)
 }
 
 // rewriteInto gives an empty table the rows that a draft leaves in its own, and empties the draft.

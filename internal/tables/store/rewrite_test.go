@@ -68,6 +68,60 @@ func checkNothingSpare(t *testing.T, saved image.Image) {
 	}
 }
 
+func TestChangesToRowsThatProveWideBringNoneIntoMemory(t *testing.T) {
+	const narrow, wide, budget, copied = 3000, 40, 256 << 10, "5:5:"
+	rekeyed := documents(1)
+	rekeyed.Tables[0].Key = []int{1, 0}
+	cases := map[string][]entry.Op{}
+	for n := range wide {
+		op := update(document(n, 1, value.Unchanged))
+		cases["updates"] = append(cases["updates"], op)
+		cases["deletes"] = append(cases["deletes"], entry.Op{Kind: entry.Delete, Table: jobs, Old: document(n, 0, value.Null)})
+		cases["a replay"] = append(cases["a replay"], entry.Defer(&op, lsn.Position(n+1), 0, 9))
+	}
+	cases["a replay"] = append(cases["a replay"], entry.NewReplay(jobs, copied, copied, 0), entry.Op{Kind: entry.SetCatalog, Catalog: documents(1)})
+	cases["another key"] = append(slices.Clone(cases["updates"]), entry.Op{Kind: entry.SetCatalog, Catalog: rekeyed})
+	for n := range 60 {
+		cases["slices"] = append(cases["slices"], update(document(wide+n, 1, value.Null)))
+	}
+	cases["slices"] = slices.Concat(cases["slices"], cases["updates"], cases["slices"], cases["deletes"][:5])
+	for name, ops := range cases {
+		t.Run(name, func(t *testing.T) {
+			seed := []entry.Op{{Kind: entry.SetCatalog, Catalog: documents(1)}}
+			if name == "a replay" {
+				seed[0].Catalog = documents(1).Marking([]catalog.TableID{jobs})
+			}
+			for n := range narrow + wide {
+				body := value.Null
+				if n < wide {
+					body = value.Text(fmt.Sprintf("%10000d", n))
+				}
+				seed = append(seed, insert(document(n, 0, body)))
+			}
+			whole := New(Options{})
+			commit(t, whole, seed...)
+			saved := newImage(t, whole, vfs.NewMemory())
+			s := load(t, saved, Options{MaxBytes: budget})
+			e := &entry.Entry{Position: s.Head() + 1, Ops: ops}
+			if s.commitBytes = budget / 2; name == "slices" {
+				s.wholeBytes, e = 8<<10, packed(e, 20)
+			}
+			_, err := s.Apply(e)
+			testkit.Check(t, err)
+			if held := s.schema.Load().views[jobs].slabs.usedBytes; held > budget {
+				t.Errorf("%d bytes came into memory", held)
+			}
+			commit(t, whole, ops...)
+			saveHead(t, s, saved)
+			for _, s := range []*Store{s, load(t, saved, Options{MaxBytes: budget})} {
+				if !sameRows(allRows(t, s, jobs), allRows(t, whole, jobs)) {
+					t.Error("the rows are wrong")
+				}
+			}
+		})
+	}
+}
+
 func TestAHugeCommitBringsNoRowIntoMemory(t *testing.T) {
 	const rows, budget = 600, 8 << 10
 	rekeyed := jobsCatalog()

@@ -72,7 +72,9 @@ func (s *Store) writeSlice(d *draft) error {
 	if tx.rewrites(d) {
 		return tx.filePending(d)
 	}
-	if err := tx.settle(d, nil); err != nil {
+	if err := tx.settle(d, nil); tx.overflows(d, err) {
+		return tx.filePending(d)
+	} else if err != nil {
 		return err
 	}
 	s.followDrafts()
