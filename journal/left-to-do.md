@@ -5,7 +5,7 @@
 ## Not built
 
 - Tests that are expected to fail, for the README's bugs that no `testkit.KnownBug` names.
-- No fix was built for known-29 and known-40, nor for most of the harm to the database and the resets that are still listed. Their files have what was weighed.
+- No fix was built for known-40, nor for most of the harm to the database and the resets that are still listed. Their files have what was weighed.
 - The upgrade test does not assert that nobody is reset.
 
 ## Not run
@@ -20,10 +20,9 @@
 
 - Once, after a failover that lost `ALTER ROLE … BYPASSRLS`, the right result had not come after 30 s. It could be a stall or a leak. Over 130 more tries were clean. A reading of the fence found no way to a leak: a role's version covers that attribute, and the first look at another server describes everything.
 - On saturated cores, the recorder's seed 910272 had a result 2.47 s old without a mark, and a slot that stood for 4 s.
-- Bulk updates took a node of 256 MiB to 401. One of 512 MiB refused 20 of 25 results of 1 MB beside them.
-- Sorting a wide table without a key by an expression got `54000` on a node of 1 GiB.
+- Wide rows that are inserted during a table's copy are [replayed 1,024 at a time](bug-operator-update-during-copy-kills-node.md), which may not fit in memory.
+- Visitors with eight different costly queries count as eight late users, and may make a quiet node unready.
 - Three queries of views and definer's functions were 6 to 9 times as slow after the check of plans, in single runs.
-- `Engine.Lag` counts a scope of visitors as one user.
 - In the TypeScript client, a worker that gets `53000` may start afresh, and a saved error failed a new subscription once. It sends `-0` as `0`, and replaces a lone surrogate.
 - With no node ready, HAProxy's example may keep choosing a paused one.
 
