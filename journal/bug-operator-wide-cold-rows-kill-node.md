@@ -9,4 +9,4 @@ Whole commits, slices and new keys all pass through that. The estimate also coun
 
 **Cost.** Those reads are lost, and the rewrite takes as long as the table is large. The tester's script now passes with a peak of 360 MiB, in one run.
 
-**Test.** `TestChangesToRowsThatProveWideBringNoneIntoMemory`.
+**Test.** `TestChangesToRowsThatProveWideBringNoneIntoMemory`. Its updates, replay and slices fail without the fix. Its deletes and new key pass either way.

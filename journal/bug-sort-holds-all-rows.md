@@ -20,4 +20,4 @@
 
 **Wrong guess.** That emptying a keyless table's unread columns would do. It would only have moved the bound to where `narrow` meets it.
 
-**Tests.** `TestASortOfMoreThanItsUserMayHoldIsAnswered` and `TestASortThatOutgrowsWhatItsUserMayHoldGoesOn`. A quarter of `TestRandomQueries`'s seeds use the operator wherever it can stand.
+**Tests.** `TestASortOfMoreThanItsUserMayHoldIsAnswered` and `TestASortThatOutgrowsWhatItsUserMayHoldGoesOn`. Two of `TestRandomQueries`'s seeds use the operator wherever it can stand.

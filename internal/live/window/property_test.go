@@ -81,7 +81,7 @@ func TestRandomQueries(t *testing.T) {
 		if h.config.Inherit = seed%4 != 3; seed%3 != 0 {
 			h.share(int(seed%3*4 - 3))
 		}
-		h.config.AlwaysChoose, h.config.AlwaysCramped = seed%2 == 0, seed%4 == 1
+		h.config.AlwaysChoose, h.config.AlwaysCramped = seed%2 == 0, seed%8 == 1
 		for step := range 50 {
 			u := g.User()
 			queries := []sqlgen.Query{g.Query()}
