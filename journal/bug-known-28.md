@@ -19,4 +19,7 @@ Where the cast of an array fails, its elements are now cast and checked in turn.
 **Open.** PostgreSQL has more reasons not to expand a function, such as an `IMMUTABLE` one with a stable body, or an argument that its cost model finds dear. It then computes the unread arguments.
 `TestAnUnreadArgumentOfAMislabelledFunctionFails` shows that. A parameter that cannot be read also comes after a denial, since a plan is made without parameters.
 
+Another 100 seeds of each test on 18 (from 2100000) and on 15 (from 2500000) made 97,176 queries, before these fixes. Two seeds differed, and in both each side failed.
+Fanlight gave `23514` for a constant argument's domain, and PostgreSQL `22P02` (2100067) or `22001` (2500060). No fix was tried for those.
+
 **Test.** `domain-results.sql` and `icu.sql` in `TestAnswersOnPostgres`, `TestAFailingConstantComesBeforeADenial` and `TestTheFirstErrorIsPostgreSQLs`.

@@ -1,10 +1,12 @@
 package planner_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/sqltest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // wantRows takes queries, each with the VALUES that it gives in that order.
@@ -92,6 +94,44 @@ func TestAUnionHasItsSidesInTurnBesideAHiddenKey(t *testing.T) {
 		"SELECT string_agg(access, ' ') FROM either": "('deny allow')",
 		"SELECT 'z' UNION ALL SELECT 'y' UNION ALL TABLE mine UNION ALL (SELECT 'b' UNION ALL SELECT 'a')": "('z'), ('y'), ('deny'), ('b'), ('a')",
 	})
+}
+
+func TestARepeatedUnionOverATableWithoutAKeyHasItsSidesInTurn(t *testing.T) {
+	db := sqltest.Open(t, `
+		CREATE TABLE overrides (access text);
+		CREATE TABLE docs (id int PRIMARY KEY);
+		INSERT INTO overrides VALUES ('deny');
+		INSERT INTO docs VALUES (1);
+		GRANT SELECT ON overrides, docs TO authenticated;
+		ALTER TABLE docs ENABLE ROW LEVEL SECURITY;
+		CREATE POLICY allowed ON docs USING ((SELECT access FROM overrides UNION ALL SELECT 'allow' LIMIT 1) = 'allow')`)
+	wantRows(t, db, map[string]string{
+		"SELECT count(n) FROM (SELECT count(*) OVER () n FROM docs) d":                        "(0)",
+		"WITH x AS (TABLE overrides UNION ALL SELECT 'allow' LIMIT 1) SELECT * FROM x a, x b": "('deny', 'deny')",
+	})
+}
+
+func TestTiesRankNothingThatIsShownOnlyInPart(t *testing.T) {
+	for _, body := range []string{
+		"WITH x AS (SELECT name, salary, row_number() OVER () n FROM staff) SELECT upper(name), n, (SELECT salary FROM x WHERE name = 'a') FROM x",
+		"WITH x AS (SELECT salary, name, row_number() OVER () n FROM staff) SELECT upper(x.name), x.n, me.salary FROM x, x me WHERE me.name = 'a'",
+		"SELECT upper(tag), 0, 0 FROM staff, jsonb_array_elements(doc) item, jsonb_array_elements_text(item -> 1) tag",
+	} {
+		db := sqltest.Open(t, `CREATE TABLE staff (id int PRIMARY KEY, salary int, name text, doc jsonb);
+			INSERT INTO staff SELECT n, n, substr('cfahdbge', n, 1) FROM generate_series(1, 8) n;
+			UPDATE staff SET doc = jsonb_build_array(jsonb_build_array(salary, jsonb_build_array(name)));
+			CREATE VIEW v (name, n, mine) AS `+body+`; GRANT SELECT ON v TO authenticated`)
+		wantRows(t, db, map[string]string{"SELECT string_agg(name, '' ORDER BY n) = 'CFAHDBGE' FROM v": "(false)"})
+	}
+}
+
+func TestTwoReadersOfAUnionWithoutAKeySeeTheSameRows(t *testing.T) {
+	db := sqltest.Open(t, "CREATE TABLE t (a int, b int); INSERT INTO t VALUES (1, 9), (2, 8); GRANT SELECT ON t TO authenticated")
+	var wrong error
+	if outcome(db, "WITH x AS (TABLE t UNION ALL TABLE t OFFSET 3) SELECT p.a + q.b = 10 FROM x p, x q") != outcome(db, "SELECT true") {
+		wrong = errors.New("the readers get different rows")
+	}
+	testkit.KnownBug(t, "core-with-read-twice-mixes-rows", wrong)
 }
 
 func TestNtileCountsFromItsFirstArgumentThatIsNotNull(t *testing.T) {

@@ -47,7 +47,8 @@ func (s *chooserSearch) rel(r logical.Rel, results []expr, above logical.Set) {
 	switch r := r.(type) {
 	case *logical.Scan:
 		if s.whole {
-			own = []expr{r.Policy}
+			// A search of its own, so that what the statement repeats has no say in a policy's rows.
+			(&chooserSearch{Binder: s.Binder, whole: true}).rel(&logical.Select{}, []expr{r.Policy}, nil)
 		}
 	case *logical.Limit:
 		c := s.note(&r.Ties, r.Input, above)
@@ -58,7 +59,9 @@ func (s *chooserSearch) rel(r logical.Rel, results []expr, above logical.Set) {
 			inputs = append(inputs, r.Input)
 		}
 	case *logical.Group:
-		s.note(&r.Ties, r.Input, logical.Set{}.With(r.Listed()...))
+		if listed := r.Listed(); listed != nil {
+			s.note(&r.Ties, r.Input, logical.Set{}.With(listed...))
+		}
 	}
 	above = above.With(own...)
 	for _, input := range inputs {
@@ -91,8 +94,12 @@ func windowArguments(r *logical.Window) []expr {
 	return slices.Concat(logical.Each(r.Calls, func(c plan.WindowCall) []expr { return c.Args })...)
 }
 
-// pair makes twins of the choosers of two copies.
-func (b *Binder) pair(first, second []*chooser) {
+// pair makes twins of the choosers of the first copy and those of another.
+func (b *Binder) pair(first []*chooser, other *query) {
+	if len(first) == 0 {
+		return
+	}
+	second := b.choosersOf(other)
 	for i, c := range first[:min(len(first), len(second))] {
 		if b.budget.Spend(len(c.twins)); !slices.Contains(c.twins, second[i]) && len(c.input.Exposed()) == len(second[i].input.Exposed()) {
 			all := slices.Concat(c.twins, second[i].twins)
@@ -120,7 +127,10 @@ func (b *Binder) settleTies(result *logical.Query) {
 	hidesKey := func(c *chooser) bool { return logical.HidesKey(c.input) }
 	for _, c := range b.choosers {
 		copied := len(c.twins) > 1
-		if c == c.twins[0] && ((copied || c.repeated) && logical.LacksKey(c.input) || copied && slices.ContainsFunc(c.twins, hidesKey)) {
+		if c != c.twins[0] || !copied && !c.repeated {
+			continue
+		}
+		if logical.LacksKey(c.input) && !logical.HasParts(c.input) || copied && slices.ContainsFunc(c.twins, hidesKey) {
 			b.tieAlike(c.twins, read())
 		}
 	}
@@ -149,22 +159,17 @@ func (b *Binder) noteRead(read logical.Set, e expr) expr {
 	})
 }
 
-// tieAlike orders rows by as much of their key as any twin shows, then by all else that one shows, and then by a hash of the rest.
+// tieAlike orders rows by as much of their key as all twins show, then by all else that they all show, and then by a hash of the rest.
+// What only one shows must not be ranked, since that may show it for a single row.
 func (b *Binder) tieAlike(twins []*chooser, read logical.Set) {
 	first := twins[0].input
-	taken, shown := logical.Set{}, logical.Set{}
-	var computed []expr
+	taken, shown := logical.Set{}, logical.SetOf(first.Exposed())
 	for _, c := range twins {
-		inFirst, own := renaming(c.input, first), logical.Set{}
-		for v, same := range inFirst {
+		readable := logical.Readable(c.input)
+		for v, same := range renaming(c.input, first) {
 			same := same.(*logical.Var)
-			own[v] = c.Taken[v] && (read == nil || read[v])
-			taken[same], shown[same] = taken[same] || own[v] && !b.mayFail(v), shown[same] || !v.Secret
-		}
-		for _, e := range b.disclosed {
-			if sum := b.reuse(1, e); sum.Plain() && sum.Reads.Within(own) && !b.mayFail(e) {
-				computed = append(computed, logical.Substitute(e, inFirst))
-			}
+			taken[same] = taken[same] || c.Taken[v] && (read == nil || read[v]) && !b.mayFail(v)
+			shown[same] = shown[same] && readable[v]
 		}
 	}
 	by := keyOf(first, nil)
@@ -180,7 +185,7 @@ func (b *Binder) tieAlike(twins []*chooser, read logical.Set) {
 			hidden = append(hidden, v)
 		}
 	}
-	if by = append(by, computed...); hidden != nil {
+	if hidden != nil {
 		by = append(by, logical.Scrambled(hidden...))
 	}
 	for _, c := range twins {

@@ -94,7 +94,7 @@ func (s *scope) define(c *cte, recursive bool) func() *query {
 		if first = nil; q == nil {
 			refuseIf(volatile, "reading a volatile WITH query twice")
 			q, materialized = s.withQuery(definition, recursive, s.query), materialized || hint != pg.CTEMaterialize_CTEMaterializeNever
-			s.pair(choosers, s.choosersOf(q))
+			s.pair(choosers, q)
 		} else {
 			s.denial.add(c.denied)
 		}

@@ -28,6 +28,22 @@ func HidesKey(r Rel) bool {
 	})
 }
 
+// HasParts reports whether the rows of r come from a union or a list, whose order only their identity holds.
+func HasParts(r Rel) (found bool) {
+	switch r.(type) {
+	case *Union, *Values:
+		return true
+	}
+	parts{rel: func(input Rel) { found = found || HasParts(input) }, expr: func(Expr) {}}.visit(r)
+	return found
+}
+
+// Readable gives the columns of r that the user may surely read. One that a view computes can come from a secret without being marked.
+func Readable(r Rel) Set {
+	stored := storedIn(r)
+	return SetOf(slices.DeleteFunc(slices.Clone(r.Exposed()), func(v *Var) bool { return v.Secret || v.Withheld && !stored[v] }))
+}
+
 func anyScan(r Rel, test func(*Scan) bool) (found bool) {
 	if scan, ok := r.(*Scan); ok {
 		return test(scan)

@@ -32,6 +32,8 @@ func (l *Lowerer) visible(r logical.Rel, need logical.Set) (shown []expr) {
 	numbers, arguments := logical.Expansions(r)
 	if len(numbers) > 0 && logical.HidesKey(r) {
 		columns = logical.InTurnOfRows(r)
+		readable := logical.Readable(r)
+		maps.DeleteFunc(arguments, func(v *logical.Var, _ bool) bool { return !readable[v] })
 	} else {
 		numbers, arguments = nil, nil
 	}
