@@ -74,6 +74,7 @@ var partCases = [][]string{
 	{"public.visits_31", "CREATE TABLE visits_31 PARTITION OF visits FOR VALUES IN (2031)"},
 	{"public.a public.b", newBranch},
 	{"early.teams", "CREATE TABLE early.teams (id int PRIMARY KEY)"},
+	{"", "ALTER SCHEMA public RENAME TO x; ALTER SCHEMA x RENAME TO public"},
 	{".teams public.teams", "ALTER SCHEMA public RENAME TO x", "ALTER SCHEMA x RENAME TO public"},
 
 	// Each of these ends as one above does, but had a third state.
