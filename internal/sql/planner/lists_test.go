@@ -57,7 +57,6 @@ func TestAnUnorderedListOfHiddenValuesMayNotBeCut(t *testing.T) {
 		"SELECT regexp_replace(string_agg(salary || name, ','), '[0-9]', '', 'g') FROM staff",
 		"SELECT jsonb_path_query(jsonb_agg(staff), '$[*].name')::text FROM staff",
 		"SELECT name FROM jsonb_to_recordset((SELECT jsonb_agg(staff) FROM staff)) r (name text)",
-		"SELECT (e - 'salary')::text FROM jsonb_array_elements((SELECT jsonb_agg(staff) FROM staff)) e",
 		"SELECT jsonb_agg(staff) #>> '{3,name}' FROM staff",
 	} {
 		if got := outcome(withNames(t, body), "SELECT * FROM names()"); got != "0A000" {

@@ -97,6 +97,7 @@ func TestADeniedBodyFailsThoughNothingReadsItsValue(t *testing.T) {
 		"SELECT EXISTS (SELECT sum(peek()) FILTER (WHERE id > 5) FROM t)",
 		"SELECT id FROM t WHERE id > 0 OR n = peek()",
 		"SELECT t.id FROM t JOIN t u ON u.id > 0 OR u.n < peek() + 1",
+		"SELECT t.id FROM t JOIN t u ON t.id + u.id > 0 OR t.n + u.n = peek()",
 		"SELECT id FROM t WHERE true OR n = peek()",
 		"SELECT id FROM t WHERE id + 0 > 0 OR n = (SELECT peek())",
 		"SELECT id FROM t WHERE CASE WHEN id > 5 THEN n = peek() END",

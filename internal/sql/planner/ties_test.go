@@ -88,7 +88,10 @@ func TestAUnionHasItsSidesInTurnBesideAHiddenKey(t *testing.T) {
 		CREATE VIEW either AS SELECT access FROM overrides UNION ALL SELECT 'allow';
 		GRANT SELECT ON mine, either TO authenticated;
 		CREATE FUNCTION my_access() RETURNS text LANGUAGE sql STABLE SECURITY DEFINER AS $$ SELECT access FROM overrides UNION ALL SELECT 'allow' LIMIT 1 $$`)
+	db.Exec(`CREATE TABLE scores (id int PRIMARY KEY, n int); INSERT INTO scores VALUES (1, 5); GRANT SELECT (id) ON scores TO authenticated;
+		CREATE FUNCTION best() RETURNS int LANGUAGE sql STABLE SECURITY DEFINER AS 'SELECT max(n) FROM scores GROUP BY n UNION ALL SELECT 0 LIMIT 1'`)
 	wantRows(t, db, map[string]string{
+		"SELECT best()":                              "(5)",
 		"SELECT my_access()":                         "('deny')",
 		"TABLE either LIMIT 1":                       "('deny')",
 		"SELECT string_agg(access, ' ') FROM either": "('deny allow')",
@@ -132,6 +135,15 @@ func TestTwoReadersOfAUnionWithoutAKeySeeTheSameRows(t *testing.T) {
 		wrong = errors.New("the readers get different rows")
 	}
 	testkit.KnownBug(t, "core-with-read-twice-mixes-rows", wrong)
+}
+
+func TestALateralUnionHasItsSidesInTurnBesideAHiddenKey(t *testing.T) {
+	db := sqltest.Open(t, "CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t VALUES (1, 1, 9); GRANT SELECT (a, b) ON t TO authenticated")
+	var wrong error
+	if outcome(db, "SELECT n FROM t, LATERAL (SELECT b UNION ALL SELECT a) u (n) LIMIT 1") != outcome(db, "SELECT 9") {
+		wrong = errors.New("the second side comes first")
+	}
+	testkit.KnownBug(t, "refix-ties-still-wrong", wrong)
 }
 
 func TestNtileCountsFromItsFirstArgumentThatIsNotNull(t *testing.T) {

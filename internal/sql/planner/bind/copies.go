@@ -176,6 +176,9 @@ func (b *Binder) tieAlike(twins []*chooser, read logical.Set) {
 	if at := slices.IndexFunc(by, func(e expr) bool { return !logical.Summarize(e).Reads.Within(shown) }); at >= 0 {
 		by = by[:at]
 	}
+	for _, v := range logical.WindowResults(first) { // To order by one would keep a limit from passing its window.
+		delete(taken, v)
+	}
 	var hidden []expr
 	numbers, _ := logical.Expansions(first)
 	for _, v := range logical.InTurnOfRows(first) {

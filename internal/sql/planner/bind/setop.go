@@ -28,7 +28,7 @@ func (s *scope) setOperation(stmt *pg.SelectStmt) *query {
 		q.Rel = s.groupBy(q.Rel, q.columns)
 	case s.own.scans > 0 && logical.SummarizeRel(q.Rel).Volatile: // Sorting again would compute all rows before the first is written.
 	default:
-		s.orderSides(q, []*query{left, right}, logical.HidesKey(q.Rel))
+		s.orderSides(q, []*query{left, right}, logical.HidesColumn(q.Rel))
 	}
 	for _, c := range q.columns {
 		c.operand = c.exported()

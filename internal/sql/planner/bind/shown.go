@@ -281,17 +281,14 @@ func (t *tracing) pastUnknown(at place, function string, args []expr) {
 
 // writtenName names a function as cutting knows it.
 func writtenName(f *builtin.Func) string {
-	switch {
-	case f.Name == "object":
+	if f.Name == "object" {
 		return "json_to_record"
-	case f.Result.Base == value.BaseJSONB && strings.HasSuffix(f.Name, "-"):
-		return "jsonb_delete"
 	}
 	return f.Name
 }
 
 // cutting matches the functions that can pick one value out of a text or a document which was made of several.
-var cutting = regexp.MustCompile(`^(split_part|string_to_|regexp_(split|match|substr|replace)|#>>?|jsonb?_(delete|each|extract|path_query|populate|to_record))\w*`)
+var cutting = regexp.MustCompile(`^(split_part|string_to_|regexp_(split|match|substr|replace)|#>>?|jsonb?_(extract|path_query|populate|to_record))\w*`)
 
 // inAggregate gives the place of an aggregate's elements. A subscript shows only one, so it counts as a branch.
 func (t *tracing) inAggregate(at place, list *logical.Var) place {

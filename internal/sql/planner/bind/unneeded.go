@@ -62,7 +62,7 @@ func (s *scope) deniedInEstimate(condition expr) error {
 		case *plan.And, *plan.Or, *plan.Not:
 			err = s.deniedInEstimate(operand)
 		case *plan.Compare, *plan.Quantified:
-			if logical.Summarize(operand).Raises && len(logical.Summarize(operands...).Reads) > 0 {
+			if logical.Summarize(operand).Raises && len(logical.Summarize(operands...).Reads) == 1 {
 				_, err = s.fold(operand)
 			}
 		}

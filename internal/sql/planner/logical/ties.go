@@ -44,6 +44,20 @@ func Readable(r Rel) Set {
 	return SetOf(slices.DeleteFunc(slices.Clone(r.Exposed()), func(v *Var) bool { return v.Secret || v.Withheld && !stored[v] }))
 }
 
+// WindowResults gives the columns that the windows in r add.
+func WindowResults(r Rel) (columns []*Var) {
+	parts{rel: func(input Rel) { columns = append(columns, WindowResults(input)...) }, expr: func(Expr) {}}.visit(r)
+	if window, ok := r.(*Window); ok {
+		columns = append(columns, window.Vars...)
+	}
+	return columns
+}
+
+// HidesColumn reports whether the rows of r come from a table that has a Secret.
+func HidesColumn(r Rel) bool {
+	return anyScan(r, func(s *Scan) bool { return SetOf(s.Vars).HasSecret() })
+}
+
 func anyScan(r Rel, test func(*Scan) bool) (found bool) {
 	if scan, ok := r.(*Scan); ok {
 		return test(scan)
