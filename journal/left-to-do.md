@@ -6,7 +6,6 @@
 
 - Tests that are expected to fail, for the README's bugs that no `testkit.KnownBug` names.
 - No fix was built for known-40, nor for most of the harm to the database and the resets that are still listed. Their files have what was weighed.
-- The upgrade test does not assert that nobody is reset.
 
 ## Not run
 

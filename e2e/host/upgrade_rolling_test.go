@@ -3,17 +3,23 @@ package host
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // Release 0.2.0 kept and sent its checkpoint as one stream.
 func TestARollingUpgradeCopiesNothingFromTheDatabase(t *testing.T) {
-	t.Parallel()
+	withEachRecentRelease(t, upgradeUnnoticed)
+}
+
+func upgradeUnnoticed(t *testing.T, old string) {
 	s := newSite(t, `CREATE TABLE bulk (id int PRIMARY KEY, body text); GRANT SELECT ON bulk TO authenticated;
 		INSERT INTO bulk SELECT i, md5(i::text) FROM generate_series(1, 5000) i`)
 	current := s.binary
-	s.binary = buildReleased(t, optionsInSchema)
+	s.binary = old
 	s.start(3)
 	const slots = "SELECT string_agg(slot_name, ' ') FROM pg_replication_slots WHERE NOT temporary"
 	bulk, slot := s.view("SELECT count(*), md5(string_agg(body, '' ORDER BY id)) FROM bulk"), s.sql(slots)
@@ -35,6 +41,11 @@ func TestARollingUpgradeCopiesNothingFromTheDatabase(t *testing.T) {
 		if check(t, err); strings.Contains(string(log), "taking a checkpoint from a peer") != emptied {
 			t.Errorf("%s should take a checkpoint only for an empty directory:\n%s", node.Name, log)
 		}
+	}
+	if sent, resets := bulk.history(); slices.Equal(resets, []string{"schema"}) && s.majorVersion() == 15 && strings.HasSuffix(t.Name(), optionsInSchema[:8]) {
+		testkit.KnownBug(t, "upgrade-on-15-resets", fmt.Errorf("the subscriber got the resets %q", resets))
+	} else if len(resets) > 0 || len(sent) != 1+len(s.cluster.Nodes) {
+		t.Errorf("the subscriber got %q, with the resets %q", sent, resets)
 	}
 	if got := s.sql(slots); got != slot {
 		t.Errorf("the slot %s became %s", slot, got)
