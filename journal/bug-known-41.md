@@ -1,5 +1,9 @@
 # After a wait, the stand-in stored another value or found another partner
 
+**The fix below was taken back, and the bug is open.** It is the commit "Keep a locked row's partners and values as PostgreSQL does".
+In one full run, its refusal of a wait that led to no recheck failed the last statement of `TestConcurrentTotalsMissNoItem`, which used to work.
+Thirty-eight runs by itself passed. Without that refusal (`Locking.Late`), the rest may be sound. [An earlier entry](bug-standin-small-differences.md) has the first attempts.
+
 **Found by** a review of the documents, by models. It was the listed cost of [two](bug-standin-reruns.md) [fixes](bug-standin-small-differences.md).
 
 | showed | cause | fix |

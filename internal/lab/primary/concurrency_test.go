@@ -191,30 +191,6 @@ func TestAVolatileFunctionSeesTheCommitThatOvertookItsStatement(t *testing.T) {
 	}
 }
 
-func TestALockingReadThatCannotFollowAnotherTransactionIsRefused(t *testing.T) {
-	db := open(t, vfs.NewMemory())
-	expect(t, db, "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE u (n int); INSERT INTO t VALUES (1, 0); INSERT INTO u VALUES (1)", "",
-		"CREATE FUNCTION total() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM u'", "")
-	for sql, held := range map[string]string{
-		"SELECT l.n FROM t LEFT JOIN LATERAL (SELECT coalesce(u.n + t.n, 0) AS n FROM u) l ON true FOR UPDATE OF t": "UPDATE t SET n = n + 1 RETURNING n",
-		"INSERT INTO u SELECT total() FROM t FOR UPDATE":                                                            "SELECT n FROM t FOR UPDATE",
-	} {
-		holder, waiter, done := connect(t, db), connect(t, db), make(chan error, 1)
-		number(t, holder, "BEGIN; "+held)
-		go func() { _, err := waiter.Exec(sql); done <- err }()
-		for db.Waiting() == 0 && len(done) == 0 {
-			runtime.Gosched()
-		}
-		number(t, holder, "COMMIT; SELECT 1")
-		if err := <-done; err == nil || sqlerr.From(err).Code != sqlerr.FeatureNotSupported {
-			t.Errorf("%s gives %v after its wait", sql, err)
-		}
-		if _, err := waiter.Exec(sql); err != nil {
-			t.Errorf("%s gives %v by itself", sql, err)
-		}
-	}
-}
-
 // crowd has eight sessions run a transaction 50 times each. None may fail.
 func crowd(t *testing.T, db *DB, statements ...string) {
 	t.Helper()

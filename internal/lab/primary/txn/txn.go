@@ -69,8 +69,6 @@ type Tx struct {
 	shapesOf *catalog.Catalog
 	// steps are those of the running statement.
 	steps []*plan.Step
-	// rowWaits counts its waits for rows.
-	rowWaits int
 	state
 }
 

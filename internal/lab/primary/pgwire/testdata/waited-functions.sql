@@ -128,26 +128,3 @@ CREATE FUNCTION anons() RETURNS bigint LANGUAGE sql AS $$SELECT count(*) FROM pg
 => CREATE FUNCTION
 UPDATE orders SET n = anons() WHERE id = 2 RETURNING n
 => UPDATE 1 (1)
-
--- If the other transaction only locked the row, the value from before the wait stands.
-BEGIN; INSERT INTO items VALUES (1); SELECT id FROM orders WHERE id = 1 FOR UPDATE
-=> SELECT 1 (1)
-b& UPDATE orders SET n = total(id) WHERE id = 1 RETURNING total(id) - n
-COMMIT
-=> COMMIT
-b<
-=> UPDATE 1 (1)
-BEGIN; INSERT INTO items VALUES (1); SELECT id FROM orders WHERE id = 1 FOR UPDATE
-=> SELECT 1 (1)
-b& SELECT total(id) - steady(id) FROM orders WHERE id = 1 FOR UPDATE
-COMMIT
-=> COMMIT
-b<
-=> SELECT 1 (0)
-BEGIN; INSERT INTO items VALUES (1); SELECT id FROM orders WHERE id = 1 FOR UPDATE
-=> SELECT 1 (1)
-b& SELECT total(1) - steady(1) FROM orders WHERE id < 3 ORDER BY id FOR UPDATE
-COMMIT
-=> COMMIT
-b<
-=> SELECT 2 (0) (1)
