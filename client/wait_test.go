@@ -65,9 +65,9 @@ func loseAPosition(t *testing.T, newHistory bool) {
 	session := n.Session()
 	gt.Expect[delivery.Subscription](session)
 	session.Sink.Flush(gt.History, 400, 0)
-	history := gt.History
+	history, position := gt.History, client.Position(400)
 	if newHistory {
-		history++
+		history, position = history+1, 300
 	} else {
 		c.expect(c.marks, "stale")
 		testkit.Eventually(t, "the client is live again", func() bool {
@@ -75,7 +75,7 @@ func loseAPosition(t *testing.T, newHistory bool) {
 			return len(c.marks) > 0
 		})
 	}
-	session.Sink.Flush(history, 400, 0)
+	session.Sink.Flush(history, position, 0)
 	for asked := (delivery.Subscription{}); asked.ID == 0; {
 		if asked, _ = gt.Expect[any](session).(delivery.Subscription); asked.After != 0 {
 			t.Fatalf("it still asks for a result after %s", asked.After)
@@ -91,7 +91,7 @@ func loseAPosition(t *testing.T, newHistory bool) {
 	go func() { waited <- c.WaitFor(t.Context(), 500) }()
 	go func() { waited <- c.Reach(t.Context(), 500) }()
 	testkit.Eventually(t, "both waits end", func() bool {
-		session.Sink.Flush(history, 400, 0)
+		session.Sink.Flush(history, position, 0)
 		return len(waited) == 2
 	})
 	for range 2 {

@@ -119,6 +119,12 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [load-generator](load-generator.md): The load generator
 - [peers](peers.md): Comparing with Zero and with polling
 - [one-queue](one-queue.md): One queue for all tests
+- [all-catalogs](all-catalogs.md): One table of all of PostgreSQL's catalogs
+- [earlier-measurements](earlier-measurements.md): Measurements of earlier builds
+- [leads-of-queries](leads-of-queries.md): The testers' leads on queries and values
+- [leads-of-tables](leads-of-tables.md): Leads on the tables, the engine and the cluster
+- [logins-that-get-no-answer](logins-that-get-no-answer.md): Results go stale if new connections fail while open ones work
+- [plan-audit](plan-audit.md): A check of each finished plan
 
 ## Bugs
 
@@ -165,7 +171,6 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [promises-2](bug-promises-2.md): An old grave reset its subscriptions again
 - [promises-3](bug-promises-3.md): See promises-2
 - [promises-8](bug-promises-8.md): Resets where nothing that the query depends on has changed
-- [reindexed-identity](bug-reindexed-identity.md): REINDEX CONCURRENTLY copies a table again if its identity is a plain index
 - [upstream-1](bug-upstream-1.md): A replication origin switched off the guard against migrations
 - [upstream-2](bug-upstream-2.md): Older minor releases of PostgreSQL sent an enum's old label
 - [upstream-3](bug-upstream-3.md): The heartbeat cancelled long queries on a hot standby
@@ -484,6 +489,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [app-standin-custom-settings](bug-app-standin-custom-settings.md): The stand-in dropped SET FROM CURRENT, and forgot custom settings
 - [app-standin-pgbench-init](bug-app-standin-pgbench-init.md): PostgreSQL 18's `pgbench -i` failed on the stand-in
 - [app-standin-second-grant-inherits](bug-app-standin-second-grant-inherits.md): On the stand-in, a second GRANT undid INHERIT FALSE
+- [bulk-updates-pass-memory](bug-bulk-updates-pass-memory.md): A run of bulk updates took a small node past its memory
 - [catalog-drop-then-add-copies](bug-catalog-drop-then-add-copies.md): Columns that go and come have their table copied (open)
 - [catalog-dropped-tenant-resets-others](bug-catalog-dropped-tenant-resets-others.md): A dropped table reset the readers of its namesakes
 - [catalog-extension-view-late-reset](bug-catalog-extension-view-late-reset.md): A view that joined an extension was reset later
@@ -512,36 +518,49 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [client-unchanged-row-is-new-object](bug-client-unchanged-row-is-new-object.md): Unchanged rows became new objects
 - [clients-after-of-lost-write-never-loads](bug-clients-after-of-lost-write-never-loads.md): A query with a lost write's position never loaded
 - [clients-closed-query-holds-up-writes](bug-clients-closed-query-holds-up-writes.md): A closed query held up every write
+- [clients-copy-keeps-guess-on-show](bug-clients-copy-keeps-guess-on-show.md): A guess stayed while a migration held up another result
 - [clients-failed-write-stays-on-show](bug-clients-failed-write-stays-on-show.md): `keepPrevious` kept a failed write's guess
 - [clients-go-hung-token-blocks-set-token](bug-clients-go-hung-token-blocks-set-token.md): A hung `RefreshToken` kept the Go client offline
+- [clients-go-worker-drowns-in-empty-items](bug-clients-go-worker-drowns-in-empty-items.md): A slow worker fell ever further behind a quiet query
 - [clients-keep-previous-crosses-tenants](bug-clients-keep-previous-crosses-tenants.md): `keepPrevious` kept one tenant's rows under another's token
 - [clients-kysely-hook-shows-half-transaction](bug-clients-kysely-hook-shows-half-transaction.md): A hook of Kysely showed half a transaction
 - [clients-kysely-pages-repeat-rows](bug-clients-kysely-pages-repeat-rows.md): An endless list of Kysely repeated a row
 - [clients-kysely-schema-cannot-resume](bug-clients-kysely-schema-cannot-resume.md): A query with `withSchema` could not use rows at hand
 - [clients-late-token-resets-worker](bug-clients-late-token-resets-worker.md): A late token made a worker miss transactions
+- [clients-lost-write-same-history](bug-clients-lost-write-same-history.md): A write that a failover lost stayed on show if the history went on
 - [clients-mapwith-keeps-old-values](bug-clients-mapwith-keeps-old-values.md): An inline `mapWith` that read a store kept its old values
 - [clients-migration-forgets-closed-queries](bug-clients-migration-forgets-closed-queries.md): A migration took closed queries out of the store for good
 - [clients-mounting-after-refresh-drops-patch](bug-clients-mounting-after-refresh-drops-patch.md): A new query dropped the patches after a harmless refresh
+- [clients-new-loop-ignores-set-token](bug-clients-new-loop-ignores-set-token.md): A worker's new loop ignored the token that was set
 - [clients-old-preload-hides-later-rows](bug-clients-old-preload-hides-later-rows.md): A hook without an answer kept an old preload on show for the others
 - [clients-old-tab-restores-revoked-row](bug-clients-old-tab-restores-revoked-row.md): A disconnected tab that closed a query brought a revoked row back
 - [clients-orm-parameter-differs-from-pg](bug-clients-orm-parameter-differs-from-pg.md): Some parameters found other rows than under `pg`
 - [clients-own-limit-erases-offline-screens](bug-clients-own-limit-erases-offline-screens.md): A recursion that went too deep erased all closed queries
+- [clients-pages-keep-cuts-of-old-order](bug-clients-pages-keep-cuts-of-old-order.md): An endless list repeated rows after a change of collation
 - [clients-patch-hits-other-query](bug-clients-patch-hits-other-query.md): A patch reached a select that it did not name
 - [clients-plain-refresh-drops-patches](bug-clients-plain-refresh-drops-patches.md): A plain refresh dropped all patches
+- [clients-prefetched-preload-undoes-write](bug-clients-prefetched-preload-undoes-write.md): A prefetched preload showed rows from before an awaited write
 - [clients-released-clients-rows-outlast-giving-up](bug-clients-released-clients-rows-outlast-giving-up.md): An earlier client's rows outlasted a refused token
 - [clients-reload-loses-large-save](bug-clients-reload-loses-large-save.md): A large last save before a reload was lost
 - [clients-respaced-named-query-resets](bug-clients-respaced-named-query-resets.md): A new line break in a named query made a worker miss transactions
 - [clients-scrolled-list-does-not-open-offline](bug-clients-scrolled-list-does-not-open-offline.md): A list that was scrolled far did not open offline
+- [clients-settled-add-returns](bug-clients-settled-add-returns.md): A patch went on after its `mutate` had resolved
 - [clients-tenant-round-trip-erases-screens](bug-clients-tenant-round-trip-erases-screens.md): A visit to another tenant erased the first one's closed queries
 - [clients-typed-json-parameter-finds-other-rows](bug-clients-typed-json-parameter-finds-other-rows.md): A generated function took an array for JSON, and found other rows
 - [clients-withdrawn-key-locks-clients-out](bug-clients-withdrawn-key-locks-clients-out.md): After a key was withdrawn, its users never asked for new tokens
 - [clients-write-reported-lost-too-soon](bug-clients-write-reported-lost-too-soon.md): A write to a new primary could be reported as lost
 - [core-heir-by-two-paths-doubles-rows](bug-core-heir-by-two-paths-doubles-rows.md): A table that inherits by two paths gave each row twice
 - [core-history-cut-at-small-load](bug-core-history-cut-at-small-load.md): A few large transactions cut the history of a node with memory to spare
+- [core-keyless-aggregates-pair-wrong-rows](bug-core-keyless-aggregates-pair-wrong-rows.md): Lists over a table without a key did not pair up
 - [core-left-joined-loop-panics](bug-core-left-joined-loop-panics.md): A looping set function under `LEFT JOIN LATERAL` gave `XX000`
 - [core-locked-empty-partition-resets](bug-core-locked-empty-partition-resets.md): A new empty partition resets its parent's readers if it is locked (open)
 - [core-long-name-in-function-refused](bug-core-long-name-in-function-refused.md): A table that a function names with over 63 bytes is not published
 - [core-lookup-by-id-quotes-hidden-row](bug-core-lookup-by-id-quotes-hidden-row.md): A function of one row in a view's `FROM` ran before its `WHERE`
+- [core-ntile-after-null](bug-core-ntile-after-null.md): `ntile` was NULL for a partition whose first argument was
+- [core-total-counts-other-rows](bug-core-total-counts-other-rows.md): A subquery that a plan computes twice chose other rows each time
+- [core-union-all-fallback-wins](bug-core-union-all-fallback-wins.md): A default beat an override in `UNION ALL … LIMIT 1`
+- [core-unnest-after-view-loses-order](bug-core-unnest-after-view-loses-order.md): Beside a hidden key, `unnest` gave its elements sorted
+- [core-with-read-twice-mixes-rows](bug-core-with-read-twice-mixes-rows.md): Two readers of one `WITH` query saw different rows
 - [crash-after-new-column-copies](bug-crash-after-new-column-copies.md): A crash just after a new column had its table copied
 - [design-function-column-shows-in-error](bug-design-function-column-shows-in-error.md): An error revealed what a definer's result masks
 - [design-generated-column-shows-in-error](bug-design-generated-column-shows-in-error.md): An error revealed the column behind a generated one
@@ -593,11 +612,13 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [known-8](bug-known-8.md): A dump with grants fails on a server without the nodes' role
 - [known-9](bug-known-9.md): A part of a dump takes one more option where Fanlight is not
 - [known-10](bug-known-10.md): A dump from under an earlier release does not restore with `--clean`
+- [known-16](bug-known-16.md): REINDEX CONCURRENTLY copied a table again if its identity was a plain index
 - [known-22](bug-known-22.md): A former primary stays live for 11 s after a listed standby is promoted
 - [known-23](bug-known-23.md): A former primary stays live while its successor refuses the login
 - [known-24](bug-known-24.md): A reload that is undone can have failed a query unseen
 - [known-25](bug-known-25.md): Another role's trigger runs as the superuser who reruns the setup
 - [known-26](bug-known-26.md): Withdrawn keys were trusted for as long as the key server failed
+- [known-27](bug-known-27.md): A denied body gave no error where nothing needs its value
 - [known-28](bug-known-28.md): Fresh seeds of the differential tests still gave differences
 - [known-29](bug-known-29.md): Hidden rows decide some verdicts on limits
 - [known-30](bug-known-30.md): An error quoted a view's constant
@@ -610,6 +631,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [known-37](bug-known-37.md): Vector distances had the digits of one build of pgvector
 - [known-38](bug-known-38.md): A library that tells no release, or a later one, was taken on trust
 - [known-39](bug-known-39.md): A query that loaded during a write counted it twice
+- [known-41](bug-known-41.md): After a wait, the stand-in stored another value or found another partner
 - [known-42](bug-known-42.md): Deleted rows stayed on the nodes' disks with no bound
 - [known-43](bug-known-43.md): One large transaction, or a first grant, ended every node
 - [known-44](bug-known-44.md): Nothing bounded the sum of a node's memory
@@ -645,6 +667,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [load-stand-in-fails-where-postgres-waits](bug-load-stand-in-fails-where-postgres-waits.md): The stand-in failed statements that PostgreSQL lets wait
 - [merged-reset-names-no-span](bug-merged-reset-names-no-span.md): A merged step with only a first result named no span
 - [node-log-damage](bug-node-log-damage.md): Damage to a node's log before its checkpoint discarded a usable copy
+- [operator-editor-files-fail-check](bug-operator-editor-files-fail-check.md): An editor's lock file failed the list of queries
 - [operator-foreign-timeline-never-ready](bug-operator-foreign-timeline-never-ready.md): A node with another cluster's directory ignores its peers' word on the primary
 - [operator-moved-address-refuses-login](bug-operator-moved-address-refuses-login.md): The address moves to a server that refuses the login, and the old one stays live
 - [operator-nodes-trigger-fails-restore](bug-operator-nodes-trigger-fails-restore.md): Nodes make their trigger during a restore, which then fails
@@ -656,9 +679,11 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [operator-slow-standby-promoted-unseen](bug-operator-slow-standby-promoted-unseen.md): A listed standby behind a slow link is promoted unseen
 - [operator-smart-shutdown-never-ends](bug-operator-smart-shutdown-never-ends.md): Nodes keep the primary from a smart shutdown
 - [operator-undo-drops-foreign-slot](bug-operator-undo-drops-foreign-slot.md): Nodes and `setup --undo` drop the application's slots
+- [operator-update-during-copy-kills-node](bug-operator-update-during-copy-kills-node.md): An update during a table's copy killed a node
 - [operator-upgrade-ends-subscriptions](bug-operator-upgrade-ends-subscriptions.md): Amid a rolling upgrade, upgraded nodes end subscriptions with `0A000`
 - [operator-upgrade-fails-a-dump](bug-operator-upgrade-fails-a-dump.md): The upgrade's setup spoils a dump that is under way
 - [operator-whole-restore-not-announced](bug-operator-whole-restore-not-announced.md): A late client was not told of a restore of every disk
+- [operator-wide-cold-rows-kill-node](bug-operator-wide-cold-rows-kill-node.md): An update of wide rows among narrow ones killed a node
 - [ops-going-back-publishes-left-out](bug-ops-going-back-publishes-left-out.md): The setup of 0.2.0 publishes what a later one left out
 - [ops-listed-former-primary-keeps-slot](bug-ops-listed-former-primary-keeps-slot.md): A listed former primary keeps its slot
 - [ops-moved-address-goes-unnoticed](bug-ops-moved-address-goes-unnoticed.md): The database's address moves, and the old server stays live
@@ -678,6 +703,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [pool-old-route-meets-new-type](bug-pool-old-route-meets-new-type.md): A change of a column's type ended the node
 - [pool-visitor-with-steady-cost-stalls-strangers](bug-pool-visitor-with-steady-cost-stalls-strangers.md): One visitor's steady cost made others 10 s late
 - [pool-visitors-share-one-memory-limit](bug-pool-visitors-share-one-memory-limit.md): Visitors ended each other's queries
+- [process-crash-keeps-stamp](bug-process-crash-keeps-stamp.md): The crash of one server process could hide a migration
 - [query-aggregates-pair-wrong-rows](bug-query-aggregates-pair-wrong-rows.md): Two aggregates paired wrong rows
 - [query-climb-runs-past-its-end](bug-query-climb-runs-past-its-end.md): A bounded climb failed on a cycle
 - [query-definer-argument-oracle](bug-query-definer-argument-oracle.md): A failing argument told whether a hidden row exists
@@ -693,10 +719,13 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [query-repeated-row-stalls-recursion](bug-query-repeated-row-stalls-recursion.md): A recursion escaped the limit on time
 - [query-set-function-confirms-guess](bug-query-set-function-confirms-guess.md): A set function's error confirmed a guess
 - [query-unreached-branch-raises](bug-query-unreached-branch-raises.md): A branch that is never reached raised its error
+- [reader-large-migration-resets-policies](bug-reader-large-migration-resets-policies.md): Under an owner's login, one large migration reset readers of tables with row security
 - [record-column-after-takeover](bug-record-column-after-takeover.md): A new column reset readers after a dropped one and a takeover
+- [record-column-comes-and-goes](bug-record-column-comes-and-goes.md): A column that came and went had its table copied
 - [record-distant-switchover](bug-record-distant-switchover.md): A clean switchover is missed at a round trip of 80 ms
 - [record-dropped-namesake](bug-record-dropped-namesake.md): Dropping another schema's table reset this one's readers
 - [record-open-grant-resets](bug-record-open-grant-resets.md): An open GRANT resets its role at other roles' changes (open)
+- [record-reset-reaches-back](bug-record-reset-reaches-back.md): After a takeover, a reset covers steps from long before its migration (open)
 - [record-revoked-role-resets-again](bug-record-revoked-role-resets-again.md): A revoked membership reset its role again
 - [record-switchover-after-migration](bug-record-switchover-after-migration.md): A clean switchover is missed while the stream is being opened
 - [record-takeover-after-large-commit](bug-record-takeover-after-large-commit.md): A takeover after a large transaction takes 8 s
@@ -705,6 +734,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [refix-audit-resets-everyone](bug-refix-audit-resets-everyone.md): The periodic comparison reset everyone for a temporary table
 - [refix-bulk-update-rewrites-table](bug-refix-bulk-update-rewrites-table.md): An update of 40,000 rows rewrote a table of 1.5 million
 - [refix-busy-server-taken-for-another](bug-refix-busy-server-taken-for-another.md): A server that is full of short sessions is taken for another
+- [refix-bytes-count-twice](bug-refix-bytes-count-twice.md): A result of 16 MB of `bytea` was refused
 - [refix-cast-in-join-key-quotes-hidden-row](bug-refix-cast-in-join-key-quotes-hidden-row.md): A view's cast in a join's key quoted a hidden row
 - [refix-closed-streams-hold-quota](bug-refix-closed-streams-hold-quota.md): Closed streams went on counting as connections
 - [refix-closing-tab-restores-revoked-row](bug-refix-closing-tab-restores-revoked-row.md): A disconnected tab's last save brought a revoked row back
@@ -724,6 +754,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [refix-new-tables-taken-for-left-out](bug-refix-new-tables-taken-for-left-out.md): Everyday new tables are taken for left-out ones
 - [refix-old-preload-hides-converted-rows](bug-refix-old-preload-hides-converted-rows.md): An old preload hid later rows that a hook had converted
 - [refix-open-migration-resets-everyone](bug-refix-open-migration-resets-everyone.md): An open migration reset everyone
+- [refix-pages-and-views-refused](bug-refix-pages-and-views-refused.md): The fixes for ties and hidden rows refused some queries
 - [refix-partitions-times-list-kill-node](bug-refix-partitions-times-list-kill-node.md): A list of keys over many partitions ended the node
 - [refix-refresh-hides-guess](bug-refix-refresh-hides-guess.md): A write just after a refresh showed no patch
 - [refix-refresh-turns-keep-previous-off](bug-refix-refresh-turns-keep-previous-off.md): A refresh with another claim turned `keepPrevious` off
@@ -736,9 +767,13 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [refix-sort-passes-refuse-query](bug-refix-sort-passes-refuse-query.md): A sort with a long list of keys was refused
 - [refix-stall-gives-up-sound-stream](bug-refix-stall-gives-up-sound-stream.md): The reader gives up a sound stream while a synchronous standby is down
 - [refix-stall-resets-policies](bug-refix-stall-resets-policies.md): A synchronous standby that is down resets the readers of tables with row security
+- [refix-ties-pass-union-sides](bug-refix-ties-pass-union-sides.md): Shared ties went ahead of a union's sides
+- [refix-ties-still-wrong](bug-refix-ties-still-wrong.md): More orders that a hidden key upsets
+- [refix-twin-ranks-hidden-column](bug-refix-twin-ranks-hidden-column.md): Shared ties ranked a column that one copy shows for one row
 - [refix-upgrade-resets-named-queries](bug-refix-upgrade-resets-named-queries.md): An upgrade reset the subscribers of named queries
 - [refix-views-and-definers-lose-probes](bug-refix-views-and-definers-lose-probes.md): The seals cost everyday queries their probes
 - [refix-watch-holds-standby-shutdown](bug-refix-watch-holds-standby-shutdown.md): The reader keeps a listed standby from a smart shutdown
+- [repair-fails-edit](bug-repair-fails-edit.md): The repair of a publication fails the operator's next edit of it
 - [report-closed-tab-keeps-revoked-rows](bug-report-closed-tab-keeps-revoked-rows.md): A revoked row that a closed tab saved stayed on the device
 - [report-dropped-partition-resets-again](bug-report-dropped-partition-resets-again.md): A dropped partition reset its parent's readers again
 - [report-kept-queries-fail-open-one](bug-report-kept-queries-fail-open-one.md): Closed queries failed the open one
@@ -762,10 +797,14 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [seeds-unreached-rows-raise](bug-seeds-unreached-rows-raise.md): A branch that was not taken raised its error
 - [seeds-varchar-taken-for-text](bug-seeds-varchar-taken-for-text.md): A varchar under a nondeterministic collation picked overloads as text
 - [seeds-view-for-others-shows-secret](bug-seeds-view-for-others-shows-secret.md): A view for administrators ran its subquery for anyone
+- [sort-holds-all-rows](bug-sort-holds-all-rows.md): The first three rows of a large table were refused
 - [stalled-commits-keep-lease](bug-stalled-commits-keep-lease.md): A reader whose commits do not pass keeps its lease
 - [suite-add-and-drop-column](bug-suite-add-and-drop-column.md): A test of migrations raced the reader's look
 - [suite-cold-rows](bug-suite-cold-rows.md): The long test of cold rows was off, and failed when it was on
 - [suite-dropped-table](bug-suite-dropped-table.md): A test looked for four digits that can occur by chance
 - [suite-restore-hang](bug-suite-restore-hang.md): A test of restores hung once
 - [suite-snapshot-race](bug-suite-snapshot-race.md): The race detector caught connections that part writing to one snapshot
+- [tests-that-fail-now-and-then](bug-tests-that-fail-now-and-then.md): Tests that failed now and then
+- [two-readers-of-one-socket](bug-two-readers-of-one-socket.md): A node could crash when its connection for the log failed early
+- [upgrade-on-15-resets](bug-upgrade-on-15-resets.md): On PostgreSQL 15, a rolling upgrade from 0.2.0 resets a subscriber (open)
 - [watch-gives-up-beside-dead-node](bug-watch-gives-up-beside-dead-node.md): `watch` gave up on a slow node because another was dead

@@ -1,7 +1,7 @@
 // The values of the `pg` driver, for which the schemas of Drizzle and Kysely are written.
 
 import { parseLocalDate } from "./timestamp.js";
-import { type Parsers, parseArray, parseBytes } from "./values.js";
+import { type Parsers, parseArray, parseBytes, toCell } from "./values.js";
 
 /** Gives a Buffer in a runtime that has them. */
 function parseBuffer(text: string): Uint8Array {
@@ -11,12 +11,17 @@ function parseBuffer(text: string): Uint8Array {
 
 /**
  * The driver sends a Buffer's bytes, which then count as a text or as a `bytea`. Parameters are text here, and bytes
- * that spell one without a backslash mean the same as either.
+ * that spell one without a backslash mean the same as either. With one, the node must choose by the type.
  */
 export function driverParameter(value: unknown): unknown {
   if (!(value instanceof Uint8Array)) return value;
-  const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(value);
-  return ["\\", "\0", "\ufffd"].some((special) => text.includes(special)) ? value : text;
+  if (value.includes(0)) return value;
+  try {
+    const text = new TextDecoder("utf-8", { ignoreBOM: true, fatal: true }).decode(value);
+    return text.includes("\\") ? `\0${toCell(value)}` : text;
+  } catch {
+    return value; // Bytes that are no text can only be a `bytea`.
+  }
 }
 
 /** Reads numbers between brackets and commas, and names them in order. */

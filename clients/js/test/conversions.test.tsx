@@ -497,11 +497,3 @@ test("an effect that loops on rows which cannot be compared ends with the remedy
   for (let task = 0; task < 2000 && !app.page.textContent; task++) await new Promise(setImmediate);
   assert.match(app.page.textContent, /useCallback/);
 });
-
-test("known bug clients-orm-parameter-differs-from-pg: a Buffer with a backslash counts only as bytea", () => {
-  const query = kysely
-    .selectFrom("jobs")
-    .selectAll()
-    .where("id", "=", Buffer.from("\\") as never);
-  assert.deepEqual(compile(query, { kysely }).params, ["\\x5c"], "it no longer shows: take it out of the known issues");
-});

@@ -119,8 +119,10 @@ for (const failover of ["a new history", "an outage"]) {
     else node.restore();
     node.step(reset(node.ids[0]!));
     await world.pass(10);
-    node.step();
-    await world.pass(10);
+    if (failover === "an outage") {
+      node.step();
+      await world.pass(10);
+    }
     assert.deepEqual([code, list.result.rows, node.after], ["08007", [], 0]);
     client.subscribe({ sql: "still later" }, { after: "0/99" });
     assert.equal(node.after, 0);

@@ -77,5 +77,5 @@ test("a Buffer of a library's query goes as what both a text and a bytea read al
     const query = new QueryBuilder().select({ one: drizzle`${Buffer.from(bytes, "latin1")}` }).from(drizzle`t`);
     return compile(query).params[0];
   };
-  assert.deepEqual(["pump", "\xc3\xa9", "\xe9", "\\", "\0"].map(sent), ["pump", "é", "\\xe9", "\\x5c", "\\x00"]);
+  assert.deepEqual(["pump", "\xc3\xa9", "\xe9", "\\", "\0"].map(sent), ["pump", "é", "\\xe9", "\0\\x5c", "\\x00"]);
 });

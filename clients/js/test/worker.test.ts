@@ -1,7 +1,14 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { createClient } from "../src/worker/index.js";
 import { fakeWorld, move, reset, tokenOf } from "./fake.js";
+
+function worker(t: TestContext) {
+  const world = fakeWorld(t);
+  const client = createClient({ url: "ws://a", token: "token", WebSocket: world.WebSocket });
+  t.after(() => client.close());
+  return { world, client };
+}
 
 test("a slow loop pauses its connection and misses nothing, and an idle one gets cursors", async (t) => {
   const world = fakeWorld(t);
@@ -31,9 +38,7 @@ test("a slow loop pauses its connection and misses nothing, and an idle one gets
 });
 
 test("an edit that gives a row another key is a removal and an addition", async (t) => {
-  const world = fakeWorld(t);
-  const client = createClient({ url: "ws://a", token: "token", WebSocket: world.WebSocket });
-  t.after(() => client.close());
+  const { world, client } = worker(t);
   const changes = client.changes({ sql: "q" }, { key: ["title"] });
   void changes.next();
   let node = await world.connect();
@@ -48,9 +53,7 @@ test("an edit that gives a row another key is a removal and an addition", async 
 });
 
 test("a long replay that comes before the loop has a turn is taken whole, on one connection", async (t) => {
-  const world = fakeWorld(t);
-  const client = createClient({ url: "ws://a", token: "token", WebSocket: world.WebSocket });
-  t.after(() => client.close());
+  const { world, client } = worker(t);
   const changes = client.changes({ sql: "q" });
   const first = changes.next();
   const node = await world.connect();
@@ -61,9 +64,7 @@ test("a long replay that comes before the loop has a turn is taken whole, on one
 });
 
 test("a loop hears that its token expired, though a new one has come meanwhile", async (t) => {
-  const world = fakeWorld(t);
-  const client = createClient({ url: "ws://a", token: "token", WebSocket: world.WebSocket });
-  t.after(() => client.close());
+  const { world, client } = worker(t);
   const changes = client.changes({ sql: "q" });
   const first = changes.next();
   let node = await world.connect();
@@ -77,9 +78,7 @@ test("a loop hears that its token expired, though a new one has come meanwhile",
 });
 
 test("a slow loop finds at most one item without changes ahead of a transaction", async (t) => {
-  const world = fakeWorld(t);
-  const client = createClient({ url: "ws://a", token: "token", WebSocket: world.WebSocket });
-  t.after(() => client.close());
+  const { world, client } = worker(t);
   const changes = client.changes({ sql: "q" });
   const first = changes.next();
   const node = await world.connect();

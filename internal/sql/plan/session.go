@@ -81,7 +81,7 @@ func (q *Query) subscriber(params []*string, role, claims string, now value.Valu
 			continue
 		}
 		var err error
-		if user.params[i], err = q.ParamStyle.Parse(q.Params[i], *text); err != nil {
+		if user.params[i], err = q.ParamStyle.ParseParameter(q.Params[i], *text); err != nil {
 			return nil, err
 		}
 		if err = meter.hold(user.params[i].Size()); err != nil {

@@ -32,6 +32,20 @@ func (s *Style) Parse(t Type, text string) (Value, error) {
 	return Fit(t, v)
 }
 
+// ParseParameter reads a subscriber's parameter. A zero byte, `\x` and hexadecimal digits are bytes
+// whose type the client does not know: a bytea's value, or another type's text.
+func (s *Style) ParseParameter(t Type, text string) (Value, error) {
+	digits, areBytes := strings.CutPrefix(text, "\x00\\x")
+	if !areBytes {
+		return s.Parse(t, text)
+	}
+	bytes, err := DecodeHex(digits)
+	if err != nil || t.Base == BaseBytea && !t.Array {
+		return bytes, err
+	}
+	return s.Parse(t, bytes.Str())
+}
+
 // CheckText refuses what no string may hold: a zero byte, or bytes that are not UTF-8.
 func CheckText(s string) error {
 	if strings.IndexByte(s, 0) >= 0 || !utf8.ValidString(s) {

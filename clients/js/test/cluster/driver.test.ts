@@ -126,3 +126,22 @@ test("bytea is a Buffer where the pg driver gives one", async () => {
   const [row] = await rowsOf(drizzle(pool).select().from(visits).orderBy(desc(visits.digest)).limit(1));
   assert.deepEqual([visit!.digest.toString("hex"), row!.digest], ["00ff", "00ff"]);
 });
+
+test("a Buffer finds the driver's rows, whether it meets a text or a bytea", async () => {
+  await write(`
+    CREATE TABLE paths (id int PRIMARY KEY, name text NOT NULL, bytes bytea NOT NULL);
+    GRANT SELECT ON paths TO authenticated`);
+  const names = ["plain", "C:\\files", "\\x41", "A", "\\\\", "\ufffd", "\ufeffé\\"];
+  for (const [id, name] of names.entries()) {
+    await pool.query("INSERT INTO paths VALUES ($1, $2, $3)", [id, name, Buffer.from(name)]);
+  }
+  await write("SELECT");
+  const paths = pgTable("paths", { id: integer() });
+  for (const [id, name] of names.entries()) {
+    for (const column of ["name", "bytes"]) {
+      const where = eq(sql.identifier(column), Buffer.from(name));
+      const query = db.select().from(paths).where(where);
+      assert.deepEqual([await rowsOf(query), await query], [[{ id }], [{ id }]], `${column} = ${name}`);
+    }
+  }
+});
