@@ -11,7 +11,8 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
-func TestHAProxyUsesAllNodesWhenNoneIsReady(t *testing.T) {
+func TestHAProxyUsesTheNodesThatRunWhenNoneIsReady(t *testing.T) {
+	const paused = 0
 	var checks [3]atomic.Int32
 	var nodes []*local.Node
 	for i := range checks {
@@ -20,11 +21,16 @@ func TestHAProxyUsesAllNodesWhenNoneIsReady(t *testing.T) {
 				checks[i].Add(1)
 				w.WriteHeader(http.StatusServiceUnavailable)
 			}
+			if i == paused {
+				<-r.Context().Done()
+			}
 		}))
 		t.Cleanup(server.Close)
 		nodes = append(nodes, &local.Node{URL: "ws://" + server.Listener.Addr().String()})
 	}
 	address := startBalancer(t, "haproxy", nodes)
-	testkit.Eventually(t, "all nodes are marked down", func() bool { return min(checks[0].Load(), checks[1].Load(), checks[2].Load()) > 2 })
-	check(t, exec.CommandContext(t.Context(), testkit.Need(t, "curl"), "-sf", "--noproxy", "*", "http://"+address).Run())
+	testkit.Eventually(t, "all nodes are marked down", func() bool { return min(checks[0].Load(), checks[1].Load(), checks[2].Load()) > 4 })
+	for range nodes {
+		check(t, exec.CommandContext(t.Context(), testkit.Need(t, "curl"), "-sf", "-m", "20", "--noproxy", "*", "http://"+address).Run())
+	}
 }

@@ -125,6 +125,7 @@ To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its to
 - [leads-of-tables](leads-of-tables.md): Leads on the tables, the engine and the cluster
 - [logins-that-get-no-answer](logins-that-get-no-answer.md): Results go stale if new connections fail while open ones work
 - [plan-audit](plan-audit.md): A check of each finished plan
+- [leads-of-clients](leads-of-clients.md): The testers' leads on the clients
 
 ## Bugs
 
@@ -489,6 +490,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [app-standin-custom-settings](bug-app-standin-custom-settings.md): The stand-in dropped SET FROM CURRENT, and forgot custom settings
 - [app-standin-pgbench-init](bug-app-standin-pgbench-init.md): PostgreSQL 18's `pgbench -i` failed on the stand-in
 - [app-standin-second-grant-inherits](bug-app-standin-second-grant-inherits.md): On the stand-in, a second GRANT undid INHERIT FALSE
+- [balancer-chooses-paused-node](bug-balancer-chooses-paused-node.md): With no node ready, HAProxy's example chose a paused one
 - [bulk-updates-pass-memory](bug-bulk-updates-pass-memory.md): A run of bulk updates took a small node past its memory
 - [catalog-drop-then-add-copies](bug-catalog-drop-then-add-copies.md): Columns that go and come have their table copied (open)
 - [catalog-dropped-tenant-resets-others](bug-catalog-dropped-tenant-resets-others.md): A dropped table reset the readers of its namesakes

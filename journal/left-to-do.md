@@ -10,7 +10,6 @@
 ## Not run
 
 - The recorder with all its faults at its default load, on idle cores, and on the code since the catalog's new design. Earlier runs had a subset each, and their violations were matched to bugs by symptom.
-- A reading of the manual against the code, by someone who wrote neither.
 - `pg_upgrade` from 15 to 18, which failed on the test machine without Fanlight too.
 - A search for the fix that [raised the p99](../docs/performance.md#on-postgresql-18). It rose most beside the 40,000-row transaction, so the fence's wait for possible migrations is the first suspect.
 - A tester's trial of the catalog's narrower doubts at takeovers and failovers, of the options' way through restores, of slow links, of `gateway/giveway.go`, and of the `refix` fixes.
@@ -22,8 +21,7 @@
 - Wide rows that are inserted during a table's copy are [replayed 1,024 at a time](bug-operator-update-during-copy-kills-node.md), which may not fit in memory.
 - Visitors with eight different costly queries count as eight late users, and may make a quiet node unready.
 - Three queries of views and definer's functions were 6 to 9 times as slow after the check of plans, in single runs.
-- In the TypeScript client, a worker that gets `53000` may start afresh, and a saved error failed a new subscription once. It sends `-0` as `0`, and replaces a lone surrogate.
-- With no node ready, HAProxy's example may keep choosing a paused one.
+- In the TypeScript client, a saved error failed a new subscription once.
 
 ## Work that is only in the history
 
