@@ -19,8 +19,9 @@ So each list notes when a setup last changed it, and only a change in the restor
 
 **What remains.** On another server, with empty nodes, no fix is possible. Take two histories that share the dump, and differ only in whether a later setup left out a table. The new server and the nodes get the same bytes in both, so they do the same.
 To publish nothing until a setup has run there would not help: the guide's plain setup would follow, and it knows no more.
-A tester of this fix found two gaps. A login that had replaced the setup's never got a copy, and the reader now writes one. After `--no-owner` by another login, the copy is still there and is not read.
-That stays: any role may write its own setting, so reading others' would let it choose which claims the policies see. Trusting only roles with `REPLICATION` is left to try.
-One login's databases share the setting. Of two that change it in the same moment, one can lose its newest copy, or fail with `tuple concurrently updated` and have to be run again, as two of four undos at once did.
+A tester of this fix found two gaps. A login that had replaced the setup's never got a copy, and the reader now writes one. After `--no-owner` by another login, the copy was still there and was not read.
+Any role may write its own setting, so reading all would let it choose which claims the policies see. Now the latest counts among the roles that could have run the setup, by the rule that a node has for the schema's owner,
+and another login's only until the restored database has a record of its own. A former login that replicates by a managed service's role, and has neither owner's rights, is still not believed.
+One login's databases share the setting, which [was a bug of its own](bug-refix-simultaneous-undo-fails.md).
 
-**Tests.** `TestARestoreForgetsNoTableThatIsLeftOut`, `TestOptionsComeBackFromANodeUnlessASetupHasChangedThem`, `TestAnyNodeBringsBackTheOptionsOfADatabaseThatIsMadeAnew`, `TestOptionsComeBackFromTheServerIfNoNodeRemembersThem`, whose case without the comment is expected to fail, and `TestOptionsComeBackFromTheServerIfNodesHaveNoRole`.
+**Tests.** `TestARestoreForgetsNoTableThatIsLeftOut`, `TestOptionsComeBackFromANodeUnlessASetupHasChangedThem`, `TestAnyNodeBringsBackTheOptionsOfADatabaseThatIsMadeAnew`, `TestOptionsComeBackFromTheServerIfNoNodeRemembersThem`, whose case without the comment is expected to fail, `TestOptionsComeBackFromTheServerIfNodesHaveNoRole` and `TestOptionsComeBackFromTheLoginThatARestoreHasReplaced`.

@@ -363,7 +363,7 @@ func TestOptionsComeBackFromTheServerIfNodesHaveNoRole(t *testing.T) {
 		wantNewerLists(t, db, "after "+who)
 	}
 	testkit.Check(t, Undo(t.Context(), owner))
-	if got := textOf(t, other, "SELECT concat(fanlight.options_on_login() = fanlight.options_to_remember())"); got != "t" {
+	if got := textOf(t, other, "SELECT concat(bool_and(options = fanlight.options_to_remember())) FROM fanlight.options_on_logins()"); got != "t" {
 		t.Error("the other database has lost its copy")
 	}
 	testkit.Check(t, Undo(t.Context(), other))

@@ -118,7 +118,7 @@ DECLARE
   due jsonb := fanlight.next_record(fanlight.present_record(), '{}'::jsonb);
 BEGIN
   IF NOT (array_eq(fanlight.kept('record'::text), ARRAY[concat(due - 'tables')]) AND array_eq(fanlight.kept('tables'::text), fanlight.noted_tables(due)))
-    OR due -> 'lists' <> '{}' AND cardinality(fanlight.kept('engine'::text)) = 0 AND fanlight.options_on_login() IS NULL THEN
+    OR due -> 'lists' <> '{}' AND cardinality(fanlight.kept('engine'::text)) = 0 AND fanlight.publisher() NOT IN (SELECT login FROM fanlight.options_on_logins()) THEN
     PERFORM fanlight.choose('{}'::jsonb);
   END IF;
 END $$;

@@ -31,21 +31,34 @@ BEGIN
 EXCEPTION WHEN insufficient_privilege THEN NULL;
 END $$;
 
--- Where nodes have no role, the setup's login has the copy.
-CREATE OR REPLACE FUNCTION fanlight.options_on_login() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+-- Where nodes have no role, the setup's login has the copy, and a restore may give the schema to another. But any role may write
+-- its own settings, so they count only for one that could have run the setup: it has the rights of the schema's or the database's owner, or may replicate.
+CREATE OR REPLACE FUNCTION fanlight.options_on_logins() RETURNS TABLE (login oid, options jsonb) LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  noted text;
 BEGIN
-  RETURN fanlight.read_record(jsonb_in(textout((
+  FOR login, noted IN
 -- include read-login-copy
-  ))) ->> concat(current_database()));
-EXCEPTION WHEN data_exception THEN
-  RETURN NULL;
+    AND setrole IN (
+      SELECT r.oid FROM pg_roles r, pg_database WHERE datname = current_database() AND (rolreplication
+        OR pg_has_role(r.oid, fanlight.publisher(), 'MEMBER') OR pg_has_role(r.oid, datdba, 'MEMBER')))
+  LOOP
+    BEGIN
+      options := fanlight.read_record(jsonb_in(textout(noted)) ->> concat(current_database()));
+    EXCEPTION WHEN data_exception THEN
+      options := NULL;
+    END;
+    IF options IS NOT NULL THEN
+      RETURN NEXT;
+    END IF;
+  END LOOP;
 END $$;
 
 CREATE OR REPLACE FUNCTION fanlight.copy_options_to_login() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   due jsonb := fanlight.options_to_remember();
 BEGIN
-  IF due IS NOT NULL AND (cardinality(fanlight.kept('engine'::text)) = 0 AND due -> 'lists' <> '{}' OR fanlight.options_on_login() IS NOT NULL) THEN
+  IF due IS NOT NULL AND (cardinality(fanlight.kept('engine'::text)) = 0 AND due -> 'lists' <> '{}' OR EXISTS (SELECT FROM fanlight.options_on_logins())) THEN
 -- include write-login-copy
   END IF;
 END $$;
@@ -70,14 +83,19 @@ BEGIN
     WHERE split_part(item, '=', 1) = split_part(later, '=', 1))), kept);
 END $$;
 
--- Brings back what the database has lost of a node's record, or for NULL of the server's copy, and reports whether there was any.
+-- Brings back what the database has lost of a node's record, or for NULL of the server's latest copy, and reports whether there was any.
 -- A table stays out unless a setup has since changed that list in this very database.
--- Settings do not come back to a database that stems from another first setup.
+-- Settings do not come back to a database that stems from another first setup. Another login's copy counts only until this database has a record of its own.
 CREATE OR REPLACE FUNCTION fanlight.recall_options(told jsonb, only_look boolean) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET jit = off AS $$
 DECLARE
   origin text[] := fanlight.kept('origin'::text);
-  remembered jsonb := coalesce(told, fanlight.options_on_login(), fanlight.read_record(fanlight.comment_on_engine()));
+  remembered jsonb := coalesce(told, (
+    SELECT options FROM (
+      SELECT options FROM fanlight.options_on_logins()
+      WHERE CASE WHEN login = fanlight.publisher() THEN true ELSE NOT fanlight.is_here(fanlight.present_record() ->> 'home') END
+      UNION ALL SELECT fanlight.read_record(fanlight.comment_on_engine())) copies
+    ORDER BY options -> 'number' DESC NULLS LAST LIMIT 1));
   present jsonb;
   due jsonb;
 BEGIN

@@ -1,0 +1,38 @@
+package setup
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+)
+
+func TestASetupCompletesWhatARestoreHasLeftUnfinished(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	db := server.NewDatabase(t)
+	pgtest.Exec(t, db, "CREATE TABLE secrets ()")
+	engine := install(t, db, newerLists)
+	dump := server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", db))
+	pgtest.Exec(t, server.URL(), "DROP DATABASE test1 WITH (FORCE)")
+	pgtest.Exec(t, server.URL(), "CREATE DATABASE test1 TEMPLATE template0")
+	server.Run(t, "pg_restore", "--section=pre-data", "--section=data", "--no-acl", "--dbname="+db, dump)
+
+	restore := pgtest.Connect(t, db)
+	queryText(t, restore, "set_config('application_name', 'pg_restore', false)")
+	if _, err := Install(t.Context(), db, Options{KeepPassword: true}); err == nil || !strings.Contains(err.Error(), "a restore has yet to complete") {
+		t.Errorf("beside the restore, got %v", err)
+	}
+	testkit.Check(t, restore.Close(t.Context()))
+	watcher := pgtest.Connect(t, db)
+	testkit.Eventually(t, "the restore to be gone", func() bool {
+		return queryText(t, watcher, "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'pg_restore'") == "0"
+	})
+
+	install(t, db, Options{KeepPassword: true})
+	wantNewerLists(t, db, "after the setup")
+	if got := textOf(t, engine, "UPDATE fanlight.control SET beat = 1 RETURNING concat(id)"); got != "1" {
+		t.Errorf("the control row has the id %q", got)
+	}
+}
