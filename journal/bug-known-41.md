@@ -1,9 +1,5 @@
 # After a wait, the stand-in stored another value or found another partner
 
-**The fix below was taken back, and the bug is open.** It is the commit "Keep a locked row's partners and values as PostgreSQL does".
-In one full run, its refusal of a wait that led to no recheck failed the last statement of `TestConcurrentTotalsMissNoItem`, which used to work.
-Thirty-eight runs by itself passed. Without that refusal (`Locking.Late`), the rest may be sound. [An earlier entry](bug-standin-small-differences.md) has the first attempts.
-
 **Found by** a review of the documents, by models. It was the listed cost of [two](bug-standin-reruns.md) [fixes](bug-standin-small-differences.md).
 
 | showed | cause | fix |
@@ -12,8 +8,13 @@ Thirty-eight runs by itself passed. Without that refusal (`Locking.Late`), the r
 | `UPDATE … SET n = total(id)` counted the items of a transaction that had only locked the row. | The function was called after the lock. | It is called before, and again only if the row was written. So is one in a locking `SELECT`'s list. |
 | Locked rows that had changed were sorted by their new keys. The script for the first fix found that. | The keys were taken with the columns. | They are those of the row as it was found. |
 
-Two forms get `0A000`, and only once they meet another transaction. One is a lateral subquery that computes a column from one that changed: PostgreSQL computes that again, from rows that the stand-in no longer has.
-The other is a locking subquery with a volatile call. Its calls must see the outer statement's writes, so they come after all its locks.
+One form gets `0A000`, and only once it meets another transaction: a lateral subquery that computes a column from one that changed. PostgreSQL computes that again, from rows that the stand-in no longer has.
+
+A locking subquery's volatile calls must see the outer statement's writes, so they come after all its locks. Each row now carries the position at which PostgreSQL would have made its calls,
+and they read that. They see a later commit only if the outer statement has met it, so no call sees less than an earlier one.
+
+**What failed.** The first fix refused such a subquery after any wait that led to no recheck, and was taken back. A commit is visible just before its locks are free, so a statement can wait
+for a writer that its snapshot already has. That failed `TestConcurrentTotalsMissNoItem` once in a full run, after 38 runs by itself had passed. [An earlier entry](bug-standin-small-differences.md) has the attempts before.
 
 **Cost.** A volatile function is called twice for a row that was written meanwhile, as in PostgreSQL.
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
@@ -19,13 +18,4 @@ func differsFromPostgreSQL(got, want int64) error {
 func TestAnEarlierCopyOfATableKeepsItsCollation(t *testing.T) {
 	s := connect(t, open(t, releasedDirectory(t, "copied-5b3f869")))
 	testkit.KnownBug(t, "user-8", differsFromPostgreSQL(number(t, s, "SELECT count(*) FROM copied WHERE upper(word) = word"), 1))
-}
-
-func TestALockedRowThatChangedFindsNoNewPartner(t *testing.T) {
-	db := open(t, vfs.NewMemory())
-	expect(t, db, "CREATE TABLE states (id int PRIMARY KEY); INSERT INTO states VALUES (1), (2)", "",
-		"CREATE TABLE tasks (id int PRIMARY KEY, state int); INSERT INTO tasks VALUES (1, 1)", "")
-	got := number(t, overtaken(t, db, "UPDATE tasks SET state = 2"),
-		"SELECT coalesce(states.id, 0) FROM tasks LEFT JOIN states ON states.id = state WHERE hook() FOR UPDATE OF tasks")
-	testkit.KnownBug(t, "known-41", differsFromPostgreSQL(got, 0))
 }

@@ -44,6 +44,13 @@ const (
 	RelationOID  = "relation oid"
 )
 
+// Moment and ReadAt name the database's functions for a Late step. Moment() stands for the commits that a Current scan sees.
+// After ReadAt of that, such scans see no others until ReadAt(0), unless the rest of the statement has met them.
+const (
+	Moment = "present moment"
+	ReadAt = "read at moment"
+)
+
 // FirstStepTable is the least ID that a Step's Output can have. No table of the stand-in has one as large.
 const FirstStepTable catalog.TableID = 0xffff0000
 
@@ -114,12 +121,24 @@ const (
 type Locking struct {
 	Strength           Strength
 	SkipLocked, NoWait bool
-	// Restart is set if Recheck cannot tell what becomes of a row whose target has changed.
-	Restart bool
+	// Partners has the outer joins, in order, whose conditions are checked again before Recheck.
+	Partners []Partner
+	// Fixed lists the target's columns from which a lateral subquery computes values that cannot be computed again.
+	Fixed []int
+	// SortKeys counts the last items of Returning, which give the rows' order. A row that changed keeps its place.
+	SortKeys int
+	// Late is set if volatile functions are called for the rows only after all have been locked, each at its row's Moment.
+	Late bool
 	// Count and Offset are as in a Limit, and count the rows that were locked. The last item of
 	// the step's Args is a placeholder for how many rows Source is to yield, where NULL is all.
 	// If skipped rows leave too few, run Source again for more.
 	Count, Offset Expr
+}
+
+// Partner is the right side of an outer join. A row that changed looks for no other: unless On still holds, these Columns become NULL.
+type Partner struct {
+	On      Expr
+	Columns []int
 }
 
 // Scalar is an expression over one row of a table.

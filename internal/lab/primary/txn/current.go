@@ -15,7 +15,8 @@ type currentView struct {
 }
 
 func (r *run) currentReader() access.Reader {
-	return &currentView{r, r.tx.writes.View(new(r.current), r.current.Catalog())}
+	seen := r.seenByCall()
+	return &currentView{r, r.tx.writes.View(&seen, seen.Catalog())}
 }
 
 // Read implements access.Reader.
@@ -35,6 +36,7 @@ func (r *run) catchUp(grant lock.Grant) error {
 	} else if grant.Written > r.current.Position() {
 		return errStale
 	}
+	r.followLock(grant)
 	return nil
 }
 

@@ -22,7 +22,7 @@ import (
 // make a deadlock. To give them back could starve the statement, so only its first attempts do.
 func (s *stepRun) lockSource(c candidate) (source value.Row, err error) {
 	mark := s.tx.owner.Held()
-	if s.Action == plan.Lock {
+	if s.rechecked = false; s.Action == plan.Lock {
 		source, err = s.lockWithKeys(c.source)
 	} else {
 		source, err = s.lockToChange(c)
@@ -42,10 +42,12 @@ func (s *stepRun) lockTarget(source, old value.Row) (value.Row, error) {
 		return "", err
 	case !written:
 		return source, nil
-	case current != old && s.Locking != nil && s.Locking.Restart:
-		return "", errStale
 	}
-	source = withTarget(source, current)
+	if source, s.rechecked = withTarget(source, current), true; s.Locking != nil && !s.replaced {
+		if source, err = s.rejoin(source, old); err != nil {
+			return "", err
+		}
+	}
 	if ok, err := s.holds(s.Recheck, source); !ok {
 		return "", err
 	}
@@ -228,38 +230,4 @@ func (r *run) claim(s *shape, row value.Row) error {
 	r.tx.claimed = append(r.tx.claimed, rowName(s.table, row))
 	_, err := r.tx.lock(r.ctx, s.identityLock(row), lock.Exclusive)
 	return err
-}
-
-// lockRows runs SELECT FOR UPDATE. It asks the source for more rows while skipped ones leave too few.
-func (s *stepRun) lockRows() error {
-	offset, count, err := (&plan.Limit{Count: s.Locking.Count, Offset: s.Locking.Offset}).Bounds(s.env)
-	if err != nil {
-		return err
-	}
-	locked, tried := 0, 0
-	for ask := offset + count; locked < offset+count; ask *= 2 {
-		s.env.Args[len(s.env.Args)-1] = value.Int(int64(ask))
-		var sources []value.Row
-		if err := s.readSource(func(source value.Row) error { sources = append(sources, source); return nil }); err != nil {
-			return err
-		}
-		for ; tried < len(sources) && locked < offset+count; tried++ {
-			source, err := s.lockSource(candidate{source: sources[tried]})
-			if source != "" && s.Locking.Strength == plan.ForUpdate {
-				err = s.claim(s.shape, s.targetOf(source))
-			}
-			if source != "" && err == nil {
-				if locked++; locked > offset {
-					err = s.done(source)
-				}
-			}
-			if err != nil {
-				return err
-			}
-		}
-		if len(sources) < ask {
-			break
-		}
-	}
-	return nil
 }

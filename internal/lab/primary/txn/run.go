@@ -33,6 +33,8 @@ type run struct {
 	// rowByRow is that of the plan. Its volatile functions then read current, which catchUp moves on.
 	rowByRow bool
 	current  store.Snapshot
+	late     lateCalls
+	steps    []*plan.Step
 	executor *exec.Executor
 	outputs  map[catalog.TableID]overlay.Rows
 

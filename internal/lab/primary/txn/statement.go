@@ -64,7 +64,7 @@ func (tx *Tx) planUnder(cat *catalog.Catalog, s *Statement, role string) (*plan.
 		cat.Tables = slices.Clone(cat.Tables)
 		cat.Tables[slices.Index(cat.Tables, t)] = &unforced
 	}
-	return planner.Write(cat, planner.Options{Role: role, Params: s.Params, Function: tx.host.Function}, s.Node)
+	return planner.Write(cat, planner.Options{Role: role, Params: s.Params, Function: tx.function}, s.Node)
 }
 
 // Call is one execution of a statement.
@@ -139,8 +139,8 @@ func (tx *Tx) attempt(ctx context.Context, s *Statement, call *Call) (Result, er
 	if r.catalog != s.catalog || len(p.Steps) > 0 && tx.fixed != nil && r.snapshot.Catalog() != tx.storage.Catalog() {
 		return Result{}, errStale
 	}
-	defer func(outer []*plan.Step) { tx.steps = outer }(tx.steps)
-	tx.steps = p.Steps
+	defer func(outer *run) { tx.running = outer }(tx.running)
+	tx.running, r.steps = r, p.Steps
 	return r.execute(p, call)
 }
 
@@ -193,7 +193,7 @@ func Prepare(sql string, params ...value.Type) (*Statement, error) {
 
 // Writes reports whether the running statement inserts or updates rows of a table that matches.
 func (tx *Tx) Writes(matches func(*catalog.Table) bool) bool {
-	return slices.ContainsFunc(tx.steps, func(step *plan.Step) bool {
+	return tx.running != nil && slices.ContainsFunc(tx.running.steps, func(step *plan.Step) bool {
 		return (step.Action == plan.Insert || step.Action == plan.Update) && matches(step.Table)
 	})
 }

@@ -17,6 +17,8 @@ type stepRun struct {
 	shape    *shape
 	count    int
 	returned []value.Row
+	// rechecked is set if the row that was locked last had been written since the snapshot.
+	rechecked bool
 }
 
 // candidate is a row of a step's source, with the row that an update makes of it.
@@ -142,12 +144,18 @@ func (s *stepRun) changeRow(c candidate) error {
 	if left, err := s.hasUnchangedCopy(key); !left {
 		return err
 	}
+	if s.rowByRow && s.Action == plan.Update { // A volatile function is called before the lock, as in PostgreSQL.
+		var err error
+		if c.updated, err = s.newRow(s.Row, c.source); err != nil {
+			return err
+		}
+	}
 	source, err := s.lockSource(c)
 	if source == "" {
 		return err
 	}
-	if s.changed[key]++; source != c.source {
-		if old, c.updated = s.targetOf(source), ""; s.changed[target{s.Table.ID, old}] > 0 {
+	if s.changed[key]++; s.rechecked {
+		if old, c.updated = s.targetOf(source), ""; source != c.source && s.changed[target{s.Table.ID, old}] > 0 {
 			return nil // An upsert in the statement has made it.
 		}
 	}

@@ -24,7 +24,6 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/primary/storage"
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
-	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/store"
@@ -67,8 +66,10 @@ type Tx struct {
 	// shapes caches what writes need of each table in shapesOf.
 	shapes   map[shapeKey]*shape
 	shapesOf *catalog.Catalog
-	// steps are those of the running statement.
-	steps []*plan.Step
+	// running is the innermost statement that runs, if any.
+	running *run
+	// waited is set by a wait for a lock, until catchUp has followed it.
+	waited bool
 	state
 }
 
@@ -178,6 +179,7 @@ func (tx *Tx) lock(ctx context.Context, name uint64, mode lock.Mode) (lock.Grant
 	if grant, ok := tx.locks.Try(&tx.owner, lock.Name(name), mode); ok {
 		return grant, nil
 	}
+	tx.waited = true
 	if timeout := tx.host.LockTimeout(); timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, timeout, sqlerr.New(lockNotAvailable, "canceling statement due to lock timeout"))

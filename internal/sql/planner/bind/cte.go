@@ -203,20 +203,63 @@ func (s *selection) lock(q *query, count, offset expr) *query {
 		Action: plan.Lock, Table: e.table, Source: rows, Order: q.Order, Target: e.row, Recheck: recheck(e.scan, rows.Where...),
 		Locking: &plan.Locking{
 			SkipLocked: wait == pg.LockWaitPolicy_LockWaitSkip, NoWait: wait == pg.LockWaitPolicy_LockWaitError, Count: count, Offset: offset,
-			Strength: strengths[clause.GetStrength()], Restart: s.dependsOn(rows, e.row),
+			Strength: strengths[clause.GetStrength()], SortKeys: len(q.Order),
 		},
 	}
-	if s.own.scans > 0 && logical.Summarize(exprsOf(q.columns)...).Volatile { // Each call is to see the rows written before it.
+	s.notePartners(step, rows)
+	if s.stmt != s.root && s.own.scans > 0 && logical.Summarize(exprsOf(q.columns)...).Volatile { // Each call is to see the rows written before it.
+		step.Locking.Late = true
 		return s.computedLater(q, step)
 	}
 	return s.output(s.addStep(step, q), q)()
 }
 
-// dependsOn reports whether an item of a join reads a row, as an outer join's condition or a lateral subquery may.
-func (b *Binder) dependsOn(rows *logical.Select, row []*logical.Var) bool {
-	return slices.ContainsFunc(rows.Items, func(item logical.Item) bool {
-		return b.reuse(1, &logical.Subquery{Rel: item.Rel}).Reads.Meets(logical.SetOf(row))
-	})
+// notePartners says what becomes of the other items of a join if the locked row has changed.
+// As in PostgreSQL each keeps its row, and only the conditions are checked again.
+func (b *Binder) notePartners(step *logical.Step, rows *logical.Select) {
+	changing, fixed := logical.SetOf(step.Target), logical.Set{}
+	for _, item := range rows.Items {
+		side := logical.Join(item.Rel)
+		for _, part := range side.Items {
+			if columns, ok := part.Rel.(*logical.Compute); ok && item.Outer && !columns.Barrier { // A subquery's conditions count as the join's.
+				inner := logical.Join(columns.Input)
+				side.Where = append(inner.Where, side.Where...)
+				part.Rel = &logical.Compute{Input: &logical.Select{Items: inner.Items}, Defs: columns.Defs, Guard: columns.Guard}
+			}
+			fixed = fixed.With(b.mergedInto(part.Rel)...)
+		}
+		if b.reuse(1, side.Where...).Reads.Meets(changing) {
+			step.Partners, changing = append(step.Partners, side), changing.With(logical.Exprs(side.Exposed())...)
+		}
+	}
+	for _, side := range slices.Backward(step.Partners) {
+		if fixed.Meets(logical.SetOf(side.Exposed())) {
+			fixed = fixed.With(side.Where...)
+		}
+	}
+	for i, v := range step.Target {
+		if fixed[v] {
+			step.Locking.Fixed = append(step.Locking.Fixed, i)
+		}
+	}
+}
+
+// mergedInto lists the expressions in r that PostgreSQL may merge into the join around it, and so compute again.
+func (b *Binder) mergedInto(r logical.Rel) (merged []expr) {
+	b.budget.Spend(1)
+	switch r := r.(type) {
+	case *logical.Compute:
+		if r.Barrier && !r.View {
+			return nil
+		}
+	case *logical.Select, *logical.Union, *logical.Values:
+	default:
+		return nil
+	}
+	logical.Rebuild(r,
+		func(input logical.Rel) logical.Rel { merged = append(merged, b.mergedInto(input)...); return input },
+		func(e expr) expr { merged = append(merged, e); return e })
+	return merged
 }
 
 func recheck(target *logical.Scan, conditions ...expr) expr {

@@ -105,6 +105,7 @@ func (s *scope) computedLater(q *query, step *logical.Step) *query {
 	reads := logical.Summarize(exprsOf(q.columns)...).Reads
 	vars := slices.DeleteFunc(slices.Clone(step.Source.Exposed()), func(v *logical.Var) bool { return !reads[v] })
 	inputs := &query{Query: q.Query, columns: logical.Each(vars, func(v *logical.Var) *column { return &column{operand: operand{expr: v}} })}
+	inputs.columns = append(inputs.columns, &column{operand: operand{expr: call(s.options.Function(plan.Moment, nil))}})
 	rows := s.output(s.addStep(step, inputs), inputs)()
 	if len(rows.Order) > 0 {
 		rows.Rel = &logical.Limit{Input: rows.Rel, Order: rows.Order}
@@ -112,6 +113,14 @@ func (s *scope) computedLater(q *query, step *logical.Step) *query {
 	named := &logical.Compute{Input: rows.Rel}
 	for i, v := range vars {
 		named.Defs = append(named.Defs, logical.Def{Var: v, Expr: rows.columns[i].expr})
+	}
+	readAt := s.options.Function(plan.ReadAt, []value.Type{value.Of(value.BaseInt8)})
+	begin, end := call(readAt, rows.columns[len(vars)].expr), call(readAt, &plan.Const{Value: value.Int(0)})
+	for _, c := range q.columns {
+		if logical.Summarize(c.expr).Volatile {
+			result := &logical.Var{}
+			c.expr = logical.After([]expr{begin}, &logical.Let{Var: result, Value: c.expr, Body: logical.After([]expr{end}, result)})
+		}
 	}
 	rows.Rel, rows.columns = computeVolatile(named, q.columns), q.columns
 	return rows

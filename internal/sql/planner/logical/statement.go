@@ -37,6 +37,8 @@ type Step struct {
 	Returning []Expr
 	Output    catalog.TableID
 	Unread    bool
+	// Partners has the right sides of the outer joins that become the Partners of Locking.
+	Partners []*Select
 }
 
 // Fail abandons planning with an error. Binding and lowering recurse through dozens of functions

@@ -128,3 +128,74 @@ CREATE FUNCTION anons() RETURNS bigint LANGUAGE sql AS $$SELECT count(*) FROM pg
 => CREATE FUNCTION
 UPDATE orders SET n = anons() WHERE id = 2 RETURNING n
 => UPDATE 1 (1)
+
+-- If the other transaction only locked the row, the value from before the wait stands.
+BEGIN; INSERT INTO items VALUES (1); SELECT id FROM orders WHERE id = 1 FOR UPDATE
+=> SELECT 1 (1)
+b& UPDATE orders SET n = total(id) WHERE id = 1 RETURNING total(id) - n
+COMMIT
+=> COMMIT
+b<
+=> UPDATE 1 (1)
+BEGIN; INSERT INTO items VALUES (1); SELECT id FROM orders WHERE id = 1 FOR UPDATE
+=> SELECT 1 (1)
+b& SELECT total(id) - steady(id) FROM orders WHERE id = 1 FOR UPDATE
+COMMIT
+=> COMMIT
+b<
+=> SELECT 1 (0)
+BEGIN; INSERT INTO items VALUES (1); SELECT id FROM orders WHERE id = 1 FOR UPDATE
+=> SELECT 1 (1)
+b& SELECT total(1) - steady(1) FROM orders WHERE id < 3 ORDER BY id FOR UPDATE
+COMMIT
+=> COMMIT
+b<
+=> SELECT 2 (0) (1)
+
+-- So it does in a subquery, whose calls also see what the statement has written.
+BEGIN; INSERT INTO items VALUES (1); SELECT id FROM orders WHERE id = 1 FOR UPDATE
+=> SELECT 1 (1)
+b& WITH locked AS (SELECT id, total(id) AS n FROM orders WHERE id = 1 FOR UPDATE) UPDATE orders SET n = locked.n FROM locked WHERE locked.id = orders.id RETURNING orders.n - steady(1), total(1) - steady(1)
+COMMIT
+=> COMMIT
+b<
+=> UPDATE 1 (0|1)
+BEGIN; INSERT INTO items VALUES (1); UPDATE orders SET n = n WHERE id = 1
+=> UPDATE 1
+b& WITH locked AS (SELECT id, total(id) AS n FROM orders WHERE id = 1 FOR UPDATE) UPDATE orders SET n = locked.n FROM locked WHERE locked.id = orders.id RETURNING orders.n - steady(1)
+COMMIT
+=> COMMIT
+b<
+=> UPDATE 1 (1)
+INSERT INTO orders VALUES (3, 0); DELETE FROM items; DELETE FROM copies
+=> DELETE 4
+BEGIN; INSERT INTO items VALUES (1); SELECT id FROM orders WHERE id = 2 FOR UPDATE
+=> SELECT 1 (2)
+b& INSERT INTO copies SELECT id, total(1) FROM orders ORDER BY id FOR UPDATE RETURNING *
+COMMIT
+=> COMMIT
+b<
+=> INSERT 0 3 (1|0) (2|0) (3|1)
+BEGIN; DELETE FROM copies; COMMIT; BEGIN; INSERT INTO items VALUES (1); UPDATE orders SET n = n WHERE id = 2
+=> UPDATE 1
+b& INSERT INTO copies SELECT id, total(1) FROM orders ORDER BY id FOR UPDATE RETURNING *
+COMMIT
+=> COMMIT
+b<
+=> INSERT 0 3 (1|1) (2|2) (3|2)
+BEGIN; INSERT INTO items VALUES (7), (7); SELECT id FROM orders WHERE id = 2 FOR UPDATE
+=> SELECT 1 (2)
+b& INSERT INTO items SELECT 7 + total(7) FROM orders ORDER BY id FOR UPDATE RETURNING *
+COMMIT
+=> COMMIT
+b<
+=> INSERT 0 3 (7) (8) (10)
+
+-- A wait of the outer statement counts for the later rows.
+BEGIN; DELETE FROM copies; COMMIT; BEGIN; INSERT INTO items VALUES (1); INSERT INTO copies VALUES (2, 0)
+=> INSERT 0 1
+b& INSERT INTO copies SELECT id, total(1) FROM orders ORDER BY id FOR UPDATE ON CONFLICT DO NOTHING RETURNING *
+COMMIT
+=> COMMIT
+b<
+=> INSERT 0 2 (1|2) (3|3)
