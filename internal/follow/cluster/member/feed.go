@@ -133,10 +133,10 @@ func (m *Member) Ended(id uint64, err error) {
 		m.fork(err.Error())
 	case errors.Is(err, chain.ErrRetold):
 		m.logger.Info("this node's log ends with an earlier reader's doubts, so it will fetch the tables from a peer")
-		m.retold = retold{head: m.head.Position, keepUntil: m.awake + dropAfter}
+		m.retold = retold{history: m.history, head: m.head.Position, keepUntil: m.awake + dropAfter}
 		m.setAside()
 	case kind == Reopen:
-		m.spare = 0
+		m.spare, m.retold = 0, retold{}
 	case kind == Copy && errors.Is(err, ErrRefused) && !m.hadData:
 		m.host.Stop(err)
 	case kind == Copy:

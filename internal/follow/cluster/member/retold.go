@@ -11,14 +11,20 @@ import (
 
 // retold is about a replica that was set aside for an earlier reader's doubts.
 type retold struct {
-	head lsn.Position
+	history lsn.History
+	head    lsn.Position
 	// It is of no use after keepUntil, since the reader then confirms without it.
 	keepUntil time.Duration
 }
 
+// isWithin reports whether a peer at some position leaves the replica nothing to add. Positions of another history do not compare.
+func (r retold) isWithin(history lsn.History, position lsn.Position) bool {
+	return history != r.history || position >= r.head
+}
+
 // keepsRetold reports whether the node must not fetch yet: only one peer has as much as it would give up, and another is getting there.
 func (m *Member) keepsRetold() bool {
-	if m.awake >= m.retold.keepUntil {
+	if m.awake >= m.retold.keepUntil || m.retold.history != m.wantedHistory() {
 		return false
 	}
 	hasAsMuch := func(p *peer) bool { return m.hasHistory(p) && (p.Leading || p.Disk.Durable >= m.retold.head) }

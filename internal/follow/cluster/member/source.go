@@ -27,7 +27,7 @@ func (m *Member) Fetched(id uint64, bytes int) {
 // sources gives the peers whose checkpoint would help.
 func (m *Member) sources() []*peer {
 	return m.livePeers(func(p *peer) bool {
-		return m.hasHistory(p) && (p.History != m.history || p.Head > m.head.Position) && (m.spare == 0 || p.Head >= m.retold.head)
+		return m.hasHistory(p) && (p.History != m.history || p.Head > m.head.Position) && m.retold.isWithin(p.History, p.Head)
 	})
 }
 

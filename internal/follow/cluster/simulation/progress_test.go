@@ -314,3 +314,20 @@ func TestTheHistoryOutlastsAReaderThatWentOnAlone(t *testing.T) {
 	}
 	testkit.KnownBug(t, "known-59", copied)
 }
+
+// A node sets its tables aside, and then the database is restored to long before their head.
+func TestTablesThatWereSetAsideHoldUpNoFetchOfAnotherHistory(t *testing.T) {
+	w := running(t, 1, 2)
+	other := w.machines[1-w.reader().place]
+	restore := restorePrimary.begin(w, nil)
+	w.run(30 * second)
+	other.node.member.Ended(other.node.feed.ID, chain.ErrRetold)
+	wake := w.pause(other.node.process)
+	restore()
+	w.run(8 * second)
+	if w.primary.copies != 2 {
+		t.Fatalf("%d copies", w.primary.copies)
+	}
+	wake()
+	w.settle(5 * second)
+}
