@@ -76,26 +76,33 @@ func (c *coverage) finish(h *harness) {
 // Every window equals the plain executor after every commit, for any schema, policy and query.
 func TestRandomQueries(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64, c *coverage) {
-		g, r := sqlgen.New(seed), rand.New(rand.NewPCG(seed, 0))
-		h := newHarness(t, g.Schema()...)
-		if h.config.Inherit = seed%4 != 3; seed%3 != 0 {
-			h.share(int(seed%3*4 - 3))
+		followRandomQueries(t, seed, seed%4 == 1, c)
+		if seed%8 == 5 { // No other run has a node's own configuration.
+			followRandomQueries(t, seed, false, c)
 		}
-		h.config.AlwaysChoose, h.config.AlwaysCramped = seed%2 == 0, seed%8 == 1
-		for step := range 50 {
-			u := g.User()
-			queries := []sqlgen.Query{g.Query()}
-			if step%3 == 0 {
-				queries = g.Family()
-			}
-			for _, q := range queries {
-				c.open(h, u, q)
-			}
-			c.closeSome(h, r, 24)
-			h.commit(g.Transaction()...)
-		}
-		c.finish(h)
 	})
+}
+
+func followRandomQueries(t *testing.T, seed uint64, cramped bool, c *coverage) {
+	g, r := sqlgen.New(seed), rand.New(rand.NewPCG(seed, 0))
+	h := newHarness(t, g.Schema()...)
+	if h.config.Inherit = seed%4 != 3; seed%3 != 0 {
+		h.share(int(seed%3*4 - 3))
+	}
+	h.config.AlwaysChoose, h.config.AlwaysCramped = seed%2 == 0, cramped
+	for step := range 50 {
+		u := g.User()
+		queries := []sqlgen.Query{g.Query()}
+		if step%3 == 0 {
+			queries = g.Family()
+		}
+		for _, q := range queries {
+			c.open(h, u, q)
+		}
+		c.closeSome(h, r, 24)
+		h.commit(g.Transaction()...)
+	}
+	c.finish(h)
 }
 
 // The random schemas have small tables. Here limits are far shorter than their ranges, and access
