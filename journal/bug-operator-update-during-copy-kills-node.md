@@ -6,6 +6,6 @@
 
 **Fix and cost.** Those of [the wide cold rows](bug-operator-wide-cold-rows-kill-node.md). Each such step rewrites the table. The tester's script now passes with a peak of 432 MiB, in one run.
 
-**Not fixed.** The backlog's own rows are still read 1,024 at a time. From the code, wide rows that are *inserted* during a copy should therefore take too much. That was not run. The reader would have to bound its steps in bytes.
+Wide rows that are *inserted* during a copy were [fixed later](bug-insert-during-copy-kills-node.md).
 
 **Test.** The replay in `TestChangesToRowsThatProveWideBringNoneIntoMemory`.

@@ -20,8 +20,8 @@ import (
 const (
 	// An attempt that failed, or must wait for writers, is followed by another after a pause between these.
 	minRecopyPause, maxRecopyPause = 5 * time.Millisecond, 5 * time.Second
-	// The backlog of a table that waits is looked at once in trimEvery, and dropped if it is over trimOps.
-	trimEvery, trimOps = 250 * time.Millisecond, 4 * stepOps
+	// The backlog of a table that waits is looked at once in trimEvery, and dropped if it is over trimSteps.
+	trimEvery, trimSteps = 250 * time.Millisecond, 4
 )
 
 // gate is what the recopier needs of the fence.
@@ -46,9 +46,27 @@ type recopier struct {
 	jobs map[catalog.TableID]*job
 
 	mu sync.Mutex
-	// backlog counts each table's changes that wait, leaving out those from before the stream. It
-	// only sizes the steps.
-	backlog map[catalog.TableID]int
+	// backlog has each table's changes that wait, leaving out those from before the stream. It
+	// only sizes the steps: the tables bound the memory of a step of any size.
+	backlog map[catalog.TableID]volume
+}
+
+// volume is the number and the size of some ops.
+type volume struct{ ops, bytes int }
+
+func (v volume) with(ops ...entry.Op) volume {
+	for i := range ops {
+		v.ops, v.bytes = v.ops+1, v.bytes+len(ops[i].New)
+	}
+	return v
+}
+
+// exceeds reports whether the volume is over that of some steps.
+func (v volume) exceeds(steps int) bool { return v.ops > steps*stepOps || v.bytes > steps*stepBytes }
+
+// opsIn gives about how many of the ops make up some steps.
+func (v volume) opsIn(steps int) int {
+	return steps * min(stepOps, max(1, stepBytes*v.ops/max(1, v.bytes)))
 }
 
 // job is the copy that one mark asks for.
@@ -74,7 +92,7 @@ type largeEnd struct {
 }
 
 func newRecopier(s *Source, fence gate) *recopier {
-	return &recopier{source: s, fence: fence, backlog: map[catalog.TableID]int{}}
+	return &recopier{source: s, fence: fence, backlog: map[catalog.TableID]volume{}}
 }
 
 // observe takes the entries that the stream has handed on.
@@ -86,20 +104,23 @@ func (r *recopier) observe(entries []*entry.Entry) (err error) {
 			switch {
 			case op.Kind == entry.SetCatalog && len(r.backlog) > 0:
 				copying := op.Catalog.Copying()
-				maps.DeleteFunc(r.backlog, func(id catalog.TableID, _ int) bool { return !slices.Contains(copying, id) })
+				maps.DeleteFunc(r.backlog, func(id catalog.TableID, _ volume) bool { return !slices.Contains(copying, id) })
 			case op.Table == catalog.BacklogID:
-				r.backlog[entry.DeferredTable(op.New)]++
+				table := entry.DeferredTable(op.New)
+				r.backlog[table] = r.backlog[table].with(*op)
 			}
 		})
 	}
 	return err
 }
 
-// subtract notes that changes have left a table's backlog, and gives the number that wait.
-func (r *recopier) subtract(table catalog.TableID, changes int) int {
+// subtract notes that changes have left a table's backlog, and gives what waits. It takes them to be of the mean size.
+func (r *recopier) subtract(table catalog.TableID, changes int) (waiting volume) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	waiting := max(0, r.backlog[table]-changes)
+	if before := r.backlog[table]; before.ops > changes {
+		waiting = volume{before.ops - changes, before.bytes - before.bytes/before.ops*changes}
+	}
 	r.backlog[table] = waiting
 	return waiting
 }
@@ -167,8 +188,8 @@ func (r *recopier) nextDue(busy bool) <-chan time.Time {
 // yet to come, and will have those changes.
 func (r *recopier) trimBacklogs(ctx context.Context) {
 	for _, j := range r.jobs {
-		if waiting := r.subtract(j.table.ID, 0); !j.running && waiting > trimOps && r.replayStep(ctx, j.table, "", waiting) == nil {
-			r.subtract(j.table.ID, waiting)
+		if waiting := r.subtract(j.table.ID, 0); !j.running && waiting.exceeds(trimSteps) && r.replayStep(ctx, j.table, "", waiting.ops) == nil {
+			r.subtract(j.table.ID, waiting.ops)
 		}
 	}
 }

@@ -25,6 +25,8 @@ import (
 const (
 	// One commit has at most stepRows, or about stepOps changes. Another commit can be behind stepsUnderWay of them.
 	stepRows, stepOps, stepsUnderWay = 4096, 1024, 2
+	// stepBytes is about the most that its changes take, or its small tables.
+	stepBytes = 4 << 20
 	// stepTextBytes is about the most of a table's text that goes into one step.
 	stepTextBytes = 320 << 10
 	// smallBytes is the size on disk up to which a table goes in one step.
@@ -36,32 +38,40 @@ const (
 func (r *recopier) copySmall(ctx context.Context, jobs []*job) {
 	var steps []fence.Step
 	var sent []*job
-	ops := 0
+	var batch volume
 	for i, j := range jobs {
 		if step, err := r.readSmall(ctx, j.table); err != nil {
 			j.settle(ctx, err)
 		} else {
-			steps, sent, ops = append(steps, step), append(sent, j), ops+len(step.Ops)
+			steps, sent, batch = append(steps, step), append(sent, j), batch.with(step.Ops...)
 		}
-		// A commit that clears a mark carries a whole catalog, so these are larger than others.
-		if len(steps) > 0 && (ops >= 8*stepOps || i == len(jobs)-1) {
+		// A commit that clears a mark carries a whole catalog, so these have more ops than others.
+		if len(steps) > 0 && (batch.ops >= 8*stepOps || batch.bytes > stepBytes || i == len(jobs)-1) {
 			err := r.send(ctx, steps...)
 			for _, j := range sent {
 				j.settle(ctx, err)
 			}
-			steps, sent, ops = nil, nil, 0
+			steps, sent, batch = nil, nil, volume{}
 		}
 	}
 }
 
 func (r *recopier) readSmall(ctx context.Context, table *catalog.Table) (fence.Step, error) {
-	if r.subtract(table.ID, 0) > stepOps {
+	if r.subtract(table.ID, 0).exceeds(1) {
 		return fence.Step{}, errLarge
 	}
 	ops := []entry.Op{{Kind: entry.Truncate, Table: table.ID}}
+	var size volume
+	// Compressed values and defaults can make a table far larger than it is on disk.
+	tooLarge := func() bool { return size.bytes > stepBytes }
 	found, err := r.source.read(ctx, tableRead{table: table, maxBytes: smallBytes, chunking: chunking{stepTextBytes, 1}, take: func(rows []value.Row) {
-		ops = append(ops, inserts(table.ID, rows)...)
+		if more := inserts(table.ID, rows); !tooLarge() {
+			ops, size = append(ops, more...), size.with(more...)
+		}
 	}})
+	if err == nil && tooLarge() {
+		err = errLarge
+	}
 	return lastStep(table, found, ops...), err
 }
 
@@ -161,13 +171,14 @@ func (r *recopier) sendRows(ctx context.Context, table *catalog.Table, parts *qu
 
 // replay works off the backlog, and ends the copy with what is left when that is little.
 func (r *recopier) replay(ctx context.Context, table *catalog.Table, found findings) error {
-	for limit, waiting := stepOps, r.subtract(table.ID, 0); waiting > limit; {
+	for steps, waiting := 1, r.subtract(table.ID, 0); waiting.exceeds(steps); {
+		limit := waiting.opsIn(steps)
 		if err := r.replayStep(ctx, table, found.snapshot, limit); err != nil {
 			return err
 		}
 		before := waiting
-		if waiting = r.subtract(table.ID, limit); waiting >= before {
-			limit *= 2 // The table is written faster than this.
+		if waiting = r.subtract(table.ID, limit); waiting.ops >= before.ops {
+			steps *= 2 // The table is written faster than this.
 		}
 	}
 	return r.send(ctx, lastStep(table, found))

@@ -138,6 +138,7 @@ type transaction struct {
 	fetchedBytes         int
 	fetching             fetching
 	rewriting            rewriting
+	replaying            replaying
 	drafts               []draft
 	scratch              batch
 	sides                []uint32              // the change that each row of each op belongs to
@@ -167,7 +168,7 @@ type draft struct {
 }
 
 func (tx *transaction) begin(before *schema, position lsn.Position) {
-	tx.before, tx.base, tx.schema, tx.position = before, before, before, position
+	tx.before, tx.base, tx.schema, tx.position, tx.replaying = before, before, before, position, replaying{}
 	tx.sliced, tx.ops, tx.supersededBytes, tx.sharedBytes, tx.arrivedBytes, tx.fetchedBytes = nil, 0, 0, 0, 0, 0
 }
 
@@ -211,12 +212,12 @@ func (s *Store) prepare(e *entry.Entry) error {
 		if e.Packed() && err == nil {
 			staged, err = nil, s.makeRoom()
 		}
-		if err == nil && slices.ContainsFunc(ops, isReplay) {
-			staged = nil
-			ops, err = s.withReplays(ops)
-		}
 		for i := 0; i < len(ops) && err == nil; i++ {
-			err = tx.add(&ops[i])
+			if ops[i].Kind == entry.Replay {
+				staged, err = nil, s.replay(&ops[i])
+			} else {
+				err = tx.add(&ops[i])
+			}
 		}
 		if err != nil {
 			return err
@@ -269,6 +270,9 @@ func (tx *transaction) add(op *entry.Op) error {
 	}
 	if err := v.check(op); err != nil {
 		return fmt.Errorf("table %s: %w", v.definition.Name, err)
+	}
+	if op.Table == catalog.BacklogID {
+		tx.replaying.note(op)
 	}
 	d.ops, d.bytes = append(d.ops, op), d.bytes+draftOpBytes+len(op.Old)+len(op.New)
 	return nil

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/access"
@@ -9,92 +11,111 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-func isReplay(op entry.Op) bool { return op.Kind == entry.Replay }
+// A Replay op does not say how many bytes it stands for. So the backlog is read a page at a time, and its changes
+// go the way of a packed entry's: in slices, and into a rewrite once they prove too large.
 
-// withReplays gives the transaction's next ops with ordinary ones in place of each Replay: deletes from
-// the backlog, and the changes that those rows held.
-func (s *Store) withReplays(ops []entry.Op) ([]entry.Op, error) {
+const (
+	replayPageBytes = 1 << 20
+	// replayCopies is about how often an op's row is in memory before it has been written.
+	replayCopies = 2
+)
+
+// replaying is what a transaction has done to the backlog.
+type replaying struct {
+	// unwritten lists the tables whose rows in the backlog have ops in its draft.
+	unwritten []catalog.TableID
+	// bytes has what replays have added to each table's draft, and total their sum.
+	bytes map[catalog.TableID]int64
+	total int64
+}
+
+// note takes an op on the backlog.
+func (r *replaying) note(op *entry.Op) {
+	if table := entry.DeferredTable(cmp.Or(op.New, op.Old)); !slices.Contains(r.unwritten, table) {
+		r.unwritten = append(r.unwritten, table)
+	}
+}
+
+// replay adds the ops that a Replay stands for: deletes from the backlog, and the changes that those rows held.
+func (s *Store) replay(op *entry.Op) error {
 	tx := &s.tx
-	for i := range tx.drafts {
-		if d := &tx.drafts[i]; d.table == catalog.BacklogID { // Earlier parts of a packed entry have changed it.
-			if err := s.writeSlice(d); err != nil {
-				return nil, err
-			}
-		}
-	}
-	r := replayer{head: Snapshot{s, tx.schema, tx.position}, taken: map[value.Row]bool{}}
-	r.stored = r.head.Catalog().Table(catalog.BacklogID) != nil
-	for i := range ops {
-		if err := r.add(&ops[i]); err != nil {
-			return nil, err
-		}
-	}
-	return r.ops, nil
-}
-
-// replayer follows the backlog through one run of ops, which may stand for many commits.
-type replayer struct {
-	head Snapshot
-	// The backlog is the head's rows if stored is set, and then added, without taken.
-	stored bool
-	added  []value.Row
-	taken  map[value.Row]bool
-	ops    []entry.Op
-}
-
-func (r *replayer) add(op *entry.Op) error {
-	switch {
-	case op.Kind == entry.Replay:
-		return r.replay(op)
-	case op.Kind == entry.SetCatalog && op.Catalog.Table(catalog.BacklogID) == nil:
-		r.stored, r.added = false, nil
-	case op.Kind == entry.Insert && op.Table == catalog.BacklogID:
-		r.added = append(r.added, op.New)
-	}
-	r.ops = append(r.ops, *op)
-	return nil
-}
-
-func (r *replayer) replay(op *entry.Op) error {
-	replaying, err := op.Replaying()
-	if err != nil {
+	wanted, err := op.Replaying()
+	if err != nil || tx.schema.views[catalog.BacklogID] == nil {
 		return err
 	}
-	rows, err := r.first(op.Table, replaying.Limit)
-	if err != nil {
+	if err := s.writeBacklogOf(op.Table); err != nil {
 		return err
 	}
-	for _, row := range rows {
-		change, transaction, err := entry.Deferred(row)
-		if err != nil || replaying.Limit > 0 && !replaying.Settled.Sees(transaction) {
+	var last value.Row
+	for left := cmp.Or(wanted.Limit, math.MaxInt); left > 0; {
+		rows, err := s.backlogPage(op.Table, last, left)
+		if err != nil || len(rows) == 0 {
 			return err
 		}
-		r.taken[row], r.ops = true, append(r.ops, entry.Op{Kind: entry.Delete, Table: catalog.BacklogID, Old: row})
-		if !replaying.Copied.Sees(transaction) {
-			r.ops = append(r.ops, change)
+		for _, row := range rows {
+			change, transaction, err := entry.Deferred(row)
+			if err != nil || wanted.Limit > 0 && !wanted.Settled.Sees(transaction) {
+				return err
+			}
+			err = tx.addReplayed(&entry.Op{Kind: entry.Delete, Table: catalog.BacklogID, Old: row})
+			if err == nil && !wanted.Copied.Sees(transaction) {
+				err = tx.addReplayed(&change)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		last, left = rows[len(rows)-1], left-len(rows)
+		if err := s.makeRoom(); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// first gives a table's oldest rows in the backlog, or all of them if limit is 0.
-func (r *replayer) first(table catalog.TableID, limit int) (rows []value.Row, err error) {
-	more := func() bool { return limit == 0 || len(rows) < limit }
-	offer := func(row value.Row) bool {
-		if more() && entry.DeferredTable(row) == table && !r.taken[row] {
-			rows = append(rows, row)
-		}
-		return more()
+// writeBacklogOf lets a read see what the transaction has done so far to one table's rows in the backlog.
+func (s *Store) writeBacklogOf(table catalog.TableID) error {
+	tx := &s.tx
+	if !slices.Contains(tx.replaying.unwritten, table) {
+		return nil
 	}
-	if r.stored {
-		err = r.head.readUnlocked(r.head.schema.views[catalog.BacklogID], &access.Request{
-			Table:  catalog.BacklogID,
-			Ranges: []access.Range{{Equal: []access.Equal{{Column: catalog.BacklogTable, Value: value.Int(int64(table))}}}},
-			Order:  []value.Order{{Column: catalog.BacklogPosition}, {Column: catalog.BacklogPlace}},
-		}, math.MaxInt, offer)
+	tx.replaying.unwritten = nil
+	d := tx.draft(catalog.BacklogID)
+	if err := s.writeSlice(d); err != nil || !tx.rewrites(d) {
+		return err
 	}
-	for _, row := range r.added {
-		offer(row)
+	return tx.settle(d, nil)
+}
+
+// backlogPage gives up to limit of a table's oldest rows in the backlog. They follow last, if that is a row.
+func (s *Store) backlogPage(table catalog.TableID, last value.Row, limit int) (rows []value.Row, err error) {
+	request := &access.Request{
+		Table:  catalog.BacklogID,
+		Ranges: []access.Range{{Equal: []access.Equal{{Column: catalog.BacklogTable, Value: value.Int(int64(table))}}}},
+		Order:  []value.Order{{Column: catalog.BacklogPosition}, {Column: catalog.BacklogPlace}},
 	}
+	if last != "" {
+		request.After = []value.Value{last.Value(catalog.BacklogPosition), last.Value(catalog.BacklogPlace)}
+	}
+	head, room := Snapshot{s, s.tx.schema, s.tx.position}, min(replayPageBytes, s.wholeBytes)
+	err = head.readUnlocked(head.schema.views[catalog.BacklogID], request, 0, func(row value.Row) bool {
+		rows, room = append(rows, row), room-draftOpBytes-len(row)
+		return room > 0 && len(rows) < limit
+	})
 	return rows, err
+}
+
+// addReplayed has an op's table rewritten if the replays have come to too much, and that table to a good part of it.
+func (tx *transaction) addReplayed(op *entry.Op) error {
+	s, r := tx.store, &tx.replaying
+	if r.bytes == nil {
+		r.bytes = map[catalog.TableID]int64{}
+	}
+	bytes := int64(draftOpBytes + replayCopies*(len(op.Old)+len(op.New)))
+	r.bytes[op.Table], r.total = r.bytes[op.Table]+bytes, r.total+bytes
+	if most := s.mostBytes(); s.canRewrite() && r.total > most && r.bytes[op.Table] > most/keptShare && !slices.Contains(tx.rewriting.tables, op.Table) {
+		tx.rewriting.tables = append(tx.rewriting.tables, op.Table)
+	}
+	tx.ops++
+	return tx.add(op)
 }

@@ -21,7 +21,7 @@ var (
 func (tx *transaction) net(d *draft, mayRewrite bool) (err error) {
 	v := tx.schema.views[d.table]
 	if v.partial.Load() != nil && !v.numbered {
-		if err := tx.store.fetchNow(v, d.ops, mayRewrite && tx.store.canRewrite() && tx.isRewritable(d)); err != nil {
+		if err := tx.store.fetchNow(v, d.ops, mayRewrite && tx.store.canRewrite() && v.divisible()); err != nil {
 			return err
 		}
 	}

@@ -94,7 +94,7 @@ func (s *Store) overflowing(e *entry.Entry) (tables []catalog.TableID) {
 
 func (s *Store) mostBytes() int64 { return max(s.commitBytes, s.history.maxBytes) }
 
-// The log does not say how wide a cold row is, or what a Replay changes. So overflowing may miss a table, which its rows then show.
+// The log does not say how wide a cold row is. So overflowing may miss a table, which its rows then show.
 var errOverflow = errors.New("the changed rows do not fit in memory")
 
 // roomToFetch is what more the transaction may read from the disk. An update makes a second copy of its row.

@@ -42,12 +42,7 @@ var errAbandoned = errors.New("the tables are no longer wanted")
 func (s *Store) Abandon() { s.abandoned.Store(true) }
 
 func (tx *transaction) rewrites(d *draft) bool {
-	return slices.Contains(tx.rewriting.tables, d.table) && tx.isRewritable(d)
-}
-
-// isRewritable never holds for the backlog, whose rows the same commit may have to read.
-func (tx *transaction) isRewritable(d *draft) bool {
-	return tx.schema.views[d.table].divisible() && d.table != catalog.BacklogID
+	return slices.Contains(tx.rewriting.tables, d.table) && tx.schema.views[d.table].divisible()
 }
 
 func (tx *transaction) takeNumber() tableNumber {
