@@ -3,6 +3,8 @@ package dburl
 import (
 	"context"
 	"errors"
+	"net"
+	"strconv"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
@@ -20,4 +22,20 @@ func PassOverStandby(_ context.Context, conn *pgconn.PgConn) error {
 		return ErrStandby
 	}
 	return nil
+}
+
+// EachHost gives the hosts of a login in their order, and for each a login that goes only there and takes any server.
+func EachHost(all *pgconn.Config) (hosts []string, logins map[string]*pgconn.Config) {
+	logins = map[string]*pgconn.Config{}
+	for _, w := range waysOf(all) {
+		host := net.JoinHostPort(w.Host, strconv.Itoa(int(w.Port)))
+		if login := logins[host]; login != nil {
+			login.Fallbacks = append(login.Fallbacks, w)
+			continue
+		}
+		login := all.Copy()
+		login.Host, login.Port, login.TLSConfig, login.Fallbacks, login.ValidateConnect = w.Host, w.Port, w.TLSConfig, nil, nil
+		logins[host], hosts = login, append(hosts, host)
+	}
+	return hosts, logins
 }

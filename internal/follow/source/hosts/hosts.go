@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/choice"
@@ -78,18 +79,8 @@ type List struct {
 
 // New does not connect.
 func New(config Config) *List {
-	l := &List{logins: map[string]*pgconn.Config{}, passwords: config.Passwords, withdrawn: config.Withdrawn, choosing: semaphore.NewWeighted(1)}
-	all := config.Login
-	for _, way := range slices.Insert(slices.Clone(all.Fallbacks), 0, &pgconn.FallbackConfig{Host: all.Host, Port: all.Port, TLSConfig: all.TLSConfig}) {
-		host := net.JoinHostPort(way.Host, strconv.Itoa(int(way.Port)))
-		if login := l.logins[host]; login != nil {
-			login.Fallbacks = append(login.Fallbacks, way)
-			continue
-		}
-		login := all.Copy()
-		login.Host, login.Port, login.TLSConfig, login.Fallbacks, login.ValidateConnect = way.Host, way.Port, way.TLSConfig, nil, nil
-		l.logins[host], l.rule.Hosts = login, append(l.rule.Hosts, host)
-	}
+	l := &List{passwords: config.Passwords, withdrawn: config.Withdrawn, choosing: semaphore.NewWeighted(1)}
+	l.rule.Hosts, l.logins = dburl.EachHost(config.Login)
 	l.rule.Fenced = config.Fenced
 	l.record = l.rule.Recall(config.Stored)
 	return l

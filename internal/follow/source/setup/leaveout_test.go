@@ -2,6 +2,7 @@ package setup
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -370,4 +371,19 @@ func TestOptionsComeBackFromTheServerIfNodesHaveNoRole(t *testing.T) {
 	if got := textOf(t, db, "SELECT concat(array_agg(setconfig)) FROM pg_db_role_setting"); got != "" {
 		t.Errorf("undoing both setups has left %s", got)
 	}
+}
+
+func TestOptionsOutlastADumpOfTheReleaseWithEventTriggers(t *testing.T) {
+	t.Parallel()
+	released, err := os.ReadFile("testdata/4179e33.sql")
+	testkit.Check(t, err)
+	server := pgtest.Start(t)
+	db := server.NewDatabase(t)
+	pgtest.Exec(t, db, "CREATE TABLE secrets ();"+string(released))
+	dump := server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", db))
+	install(t, db, newerLists)
+	pgtest.Exec(t, server.URL(), "DROP DATABASE test1 WITH (FORCE)")
+	server.Run(t, "pg_restore", "--create", "--dbname="+server.URL(), dump)
+	install(t, db, Options{})
+	wantNewerLists(t, db, "after the setup")
 }

@@ -61,6 +61,9 @@ func connect(ctx context.Context, ownerURL string) (*pgx.Conn, dburl.Address, er
 	dburl.SetAtLogin(&config.Config, map[string]string{
 		"default_transaction_read_only": "off", "client_encoding": "UTF8", "statement_timeout": "0", "idle_session_timeout": "0",
 	})
+	if err := checkOnePrimary(ctx, &config.Config); err != nil {
+		return nil, server, err
+	}
 	conn, err := pgx.ConnectConfig(ctx, boundSilence(config))
 	return conn, server, dburl.ExplainLogin(err)
 }

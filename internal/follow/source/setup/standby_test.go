@@ -11,17 +11,45 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
+func hostOf(t *testing.T, server *pgtest.Server) string {
+	t.Helper()
+	address, err := url.Parse(server.URL())
+	testkit.Check(t, err)
+	return address.Host
+}
+
+func TestTheToolsRefuseTwoPrimaries(t *testing.T) {
+	t.Parallel()
+	former := pgtest.Start(t)
+	successor := former.NewStandby(t)
+	successor.Promote(t)
+	beside := func(host string) string {
+		return strings.Replace(former.URL(), hostOf(t, former), hostOf(t, former)+","+host, 1)
+	}
+	both := beside(hostOf(t, successor))
+	_, bySetup := Install(t.Context(), both, Options{})
+	_, byCheck := Describe(t.Context(), both)
+	for _, err := range []error{bySetup, byCheck, Undo(t.Context(), both)} {
+		if !errors.Is(err, errTwoPrimaries) || !strings.Contains(err.Error(), hostOf(t, successor)) {
+			t.Errorf("got %v, want a refusal that names both hosts", err)
+		}
+	}
+	successor.Stop(t)
+	proxy, err := url.Parse(pgtest.Proxy(t, former.URL(), func(map[string]string) {}))
+	testkit.Check(t, err)
+	for _, db := range []string{both, beside(proxy.Host)} {
+		if installed, err := Installed(t.Context(), db); installed || err != nil {
+			t.Errorf("with one primary got %v and %v", installed, err)
+		}
+	}
+}
+
 func TestTheToolsPassOverAStandby(t *testing.T) {
 	t.Parallel()
 	primary := pgtest.Start(t)
 	standby := primary.NewStandby(t)
-	hostOf := func(server *pgtest.Server) string {
-		address, err := url.Parse(server.URL())
-		testkit.Check(t, err)
-		return address.Host
-	}
-	hosts := hostOf(standby) + "," + hostOf(primary)
-	db := strings.Replace(primary.URL(), hostOf(primary), hosts, 1)
+	hosts := hostOf(t, standby) + "," + hostOf(t, primary)
+	db := strings.Replace(primary.URL(), hostOf(t, primary), hosts, 1)
 
 	testkit.Check(t, Check(t.Context(), db))
 	engineURL, err := Install(t.Context(), db, Options{})

@@ -3,7 +3,8 @@
 
 -- Where and when a setup found nothing of Fanlight's. Whatever nodes remember from before that is void.
 SELECT fanlight.set_option('origin', ARRAY[fanlight.here(), concat(fanlight.number_at(statement_timestamp()))])
-WHERE to_regclass('fanlight.control') IS NULL AND NOT EXISTS (SELECT FROM fanlight.publications);
+WHERE to_regclass('fanlight.control') IS NULL AND NOT EXISTS (SELECT FROM fanlight.publications)
+  AND current_setting('fanlight.replaced_setup', true) IS DISTINCT FROM 'on';
 
 -- What nodes remember. A later one has a higher number.
 CREATE OR REPLACE FUNCTION fanlight.options_to_remember() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$

@@ -13,6 +13,7 @@ BEGIN
   IF EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name LIKE 'fanlight node %') THEN
     RAISE object_in_use USING MESSAGE = 'nodes of the last release are connected: stop them all first';
   END IF;
+  SET LOCAL fanlight.replaced_setup = on;
   DROP EVENT TRIGGER IF EXISTS fanlight_before_ddl, fanlight_after_ddl, fanlight_after_drop, fanlight_before_rewrite;
   SELECT rolname INTO engine FROM fanlight.state JOIN pg_roles ON rolname = state.engine;
   DROP PUBLICATION IF EXISTS fanlight;
