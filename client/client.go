@@ -76,7 +76,7 @@ type Client struct {
 	subscriptions map[uint32]*Subscription
 	lastID        uint32
 	waiters       []waiter
-	interrupted   time.Time // when it last turned live again or entered another history, as after a failover
+	interrupted   time.Time // when it last turned live again, entered another history or found a write lost, as after a failover
 	askingAgain   bool
 	expiry        *time.Timer // nil until watchExpiry needs it
 	tokens        tokens

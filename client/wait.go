@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -11,6 +12,9 @@ import (
 
 // askAgainAfter is half the usual time between a cluster's heartbeats.
 const askAgainAfter = 50 * time.Millisecond
+
+// formerPrimaryTime is how long after a promotion nodes may still get heartbeats from the former primary.
+const formerPrimaryTime = 2 * time.Second
 
 // ErrLostPosition ends a wait for a position that the database no longer has, as after a failover to a standby that was behind.
 var ErrLostPosition = &Error{Code: "08007", Message: "the database lacks this position, so a failover may have lost the write"}
@@ -28,7 +32,7 @@ type waiter struct {
 //
 // It also waits for a heartbeat that began after the call, which the node brings forward. A position
 // alone proves nothing after a failover, when the client may still be in a history that has ended.
-// If a client that has been stale, or seen a new history, is still short of the position then, it gives ErrLostPosition.
+// If the client stays live and short of the position, it gives ErrLostPosition.
 func (c *Client) WaitFor(ctx context.Context, position Position) error {
 	return c.wait(ctx, waiter{position: position, needsProof: true})
 }
@@ -86,6 +90,9 @@ func (c *Client) releaseWaiters() {
 	c.waiters = slices.DeleteFunc(c.waiters, func(w waiter) bool {
 		if c.hasLost(w) {
 			w.outcome <- ErrLostPosition
+			if c.interrupted.IsZero() {
+				c.doubtPositions()
+			}
 			return true
 		}
 		if !c.hasReached(w.position) {
@@ -102,9 +109,10 @@ func (c *Client) releaseWaiters() {
 
 func (c *Client) isFreshFor(w waiter) bool { return !w.needsProof || c.freshness.covers(w.called) }
 
-// hasLost needs a heartbeat from after the interruption, since a new primary may be the one which took the write.
+// hasLost needs a heartbeat from after any failover, since a new primary may be the one which took the write.
 func (c *Client) hasLost(w waiter) bool {
-	return !c.interrupted.IsZero() && c.position < w.position && c.freshness.covers(w.called) && c.freshness.covers(c.interrupted)
+	failedOver := cmp.Or(c.interrupted, w.called.Add(formerPrimaryTime))
+	return c.position < w.position && c.freshness.covers(w.called) && c.freshness.covers(failedOver)
 }
 
 // doubtPositions asks again for what waits for a position that a failover may have lost. A first result

@@ -520,6 +520,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [client-unchanged-row-is-new-object](bug-client-unchanged-row-is-new-object.md): Unchanged rows became new objects
 - [clients-after-of-lost-write-never-loads](bug-clients-after-of-lost-write-never-loads.md): A query with a lost write's position never loaded
 - [clients-closed-query-holds-up-writes](bug-clients-closed-query-holds-up-writes.md): A closed query held up every write
+- [clients-closing-tabs-lose-saved-rows](bug-clients-closing-tabs-lose-saved-rows.md): Tabs that closed together could leave no saved rows
 - [clients-copy-keeps-guess-on-show](bug-clients-copy-keeps-guess-on-show.md): A guess stayed while a migration held up another result
 - [clients-failed-write-stays-on-show](bug-clients-failed-write-stays-on-show.md): `keepPrevious` kept a failed write's guess
 - [clients-go-hung-token-blocks-set-token](bug-clients-go-hung-token-blocks-set-token.md): A hung `RefreshToken` kept the Go client offline
@@ -529,6 +530,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [clients-kysely-pages-repeat-rows](bug-clients-kysely-pages-repeat-rows.md): An endless list of Kysely repeated a row
 - [clients-kysely-schema-cannot-resume](bug-clients-kysely-schema-cannot-resume.md): A query with `withSchema` could not use rows at hand
 - [clients-late-token-resets-worker](bug-clients-late-token-resets-worker.md): A late token made a worker miss transactions
+- [clients-lost-write-reported-as-done](bug-clients-lost-write-reported-as-done.md): A wait resolves for a write that a failover lost (open)
 - [clients-lost-write-same-history](bug-clients-lost-write-same-history.md): A write that a failover lost stayed on show if the history went on
 - [clients-mapwith-keeps-old-values](bug-clients-mapwith-keeps-old-values.md): An inline `mapWith` that read a store kept its old values
 - [clients-migration-forgets-closed-queries](bug-clients-migration-forgets-closed-queries.md): A migration took closed queries out of the store for good
@@ -539,9 +541,11 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [clients-orm-parameter-differs-from-pg](bug-clients-orm-parameter-differs-from-pg.md): Some parameters found other rows than under `pg`
 - [clients-own-limit-erases-offline-screens](bug-clients-own-limit-erases-offline-screens.md): A recursion that went too deep erased all closed queries
 - [clients-pages-keep-cuts-of-old-order](bug-clients-pages-keep-cuts-of-old-order.md): An endless list repeated rows after a change of collation
+- [clients-pages-stay-failed-after-migration](bug-clients-pages-stay-failed-after-migration.md): An endless list stayed failed after a label was renamed
 - [clients-patch-hits-other-query](bug-clients-patch-hits-other-query.md): A patch reached a select that it did not name
 - [clients-plain-refresh-drops-patches](bug-clients-plain-refresh-drops-patches.md): A plain refresh dropped all patches
 - [clients-prefetched-preload-undoes-write](bug-clients-prefetched-preload-undoes-write.md): A prefetched preload showed rows from before an awaited write
+- [clients-quick-failover-keeps-guess](bug-clients-quick-failover-keeps-guess.md): After a quick failover, a lost write stayed on show
 - [clients-released-clients-rows-outlast-giving-up](bug-clients-released-clients-rows-outlast-giving-up.md): An earlier client's rows outlasted a refused token
 - [clients-reload-loses-large-save](bug-clients-reload-loses-large-save.md): A large last save before a reload was lost
 - [clients-respaced-named-query-resets](bug-clients-respaced-named-query-resets.md): A new line break in a named query made a worker miss transactions
@@ -608,6 +612,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [go-late-marks](bug-go-late-marks.md): The Go client announced stale marks late
 - [go-lost-position](bug-go-lost-position.md): The Go client waited for a position that a failover had lost
 - [haproxy-refuses-when-all-are-late](bug-haproxy-refuses-when-all-are-late.md): HAProxy's example refused everyone when all nodes were late
+- [insert-during-copy-kills-node](bug-insert-during-copy-kills-node.md): Wide rows that were inserted during a copy killed a node
 - [known-1](bug-known-1.md): Updates fail after a key is dropped, and an index build then costs a copy of all tables
 - [known-5](bug-known-5.md): `CREATE INDEX CONCURRENTLY` waits for a copy
 - [known-7](bug-known-7.md): A table that had a left-out name between two looks is published
@@ -749,6 +754,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [refix-fallible-where-quotes-hidden-row](bug-refix-fallible-where-quotes-hidden-row.md): A join's key quoted a hidden row if the hiding `WHERE` could fail too
 - [refix-guess-crosses-tenants](bug-refix-guess-crosses-tenants.md): A guess passed to the next tenant after an outage
 - [refix-index-budget-refuses-join](bug-refix-index-budget-refuses-join.md): A narrow table's fifth automatic index was refused
+- [refix-interrupted-restore-fails-setup](bug-refix-interrupted-restore-fails-setup.md): After an interrupted restore, the setup fails with 42P10
 - [refix-large-result-erases-offline-screens](bug-refix-large-result-erases-offline-screens.md): One large result erased all closed queries
 - [refix-list-comments](bug-refix-list-comments.md): Prose passed for a query that was commented out
 - [refix-long-migration-ends-subscriptions](bug-refix-long-migration-ends-subscriptions.md): One long migration ends all subscriptions of its table
@@ -765,6 +771,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [refix-rewrites-multiply-disk](bug-refix-rewrites-multiply-disk.md): Each rewrite left a copy of its table on the disk
 - [refix-saved-rows-blank-preloaded-page](bug-refix-saved-rows-blank-preloaded-page.md): One hook's saved rows sent a preload's other hooks to `loading`
 - [refix-settled-swap-repeats-row](bug-refix-settled-swap-repeats-row.md): A settled patch that sorts repeated a row
+- [refix-simultaneous-undo-fails](bug-refix-simultaneous-undo-fails.md): Two undos at once under one login fail
 - [refix-slow-commit-resets-bystanders](bug-refix-slow-commit-resets-bystanders.md): A harmless migration with a slow COMMIT reset bystanders
 - [refix-sort-passes-refuse-query](bug-refix-sort-passes-refuse-query.md): A sort with a long list of keys was refused
 - [refix-stall-gives-up-sound-stream](bug-refix-stall-gives-up-sound-stream.md): The reader gives up a sound stream while a synchronous standby is down
@@ -799,6 +806,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [seeds-unreached-rows-raise](bug-seeds-unreached-rows-raise.md): A branch that was not taken raised its error
 - [seeds-varchar-taken-for-text](bug-seeds-varchar-taken-for-text.md): A varchar under a nondeterministic collation picked overloads as text
 - [seeds-view-for-others-shows-secret](bug-seeds-view-for-others-shows-secret.md): A view for administrators ran its subquery for anyone
+- [set-aside-tables-hold-up-fetch](bug-set-aside-tables-hold-up-fetch.md): Tables that were set aside kept a node from a new history
 - [sort-holds-all-rows](bug-sort-holds-all-rows.md): The first three rows of a large table were refused
 - [stalled-commits-keep-lease](bug-stalled-commits-keep-lease.md): A reader whose commits do not pass keeps its lease
 - [suite-add-and-drop-column](bug-suite-add-and-drop-column.md): A test of migrations raced the reader's look

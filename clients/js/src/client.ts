@@ -9,7 +9,7 @@ import { type Compiled, compile, type Query, type RowOf, type RowOptions } from 
 import { awaitPosition } from "./requests.js";
 import { Results } from "./results.js";
 import { LiveQuery, type Subscription } from "./subscription.js";
-import { clearTimer, type Moment, now, setTimer, type Timer } from "./time.js";
+import { clearTimer, type Moment, now, plus, setTimer, type Timer } from "./time.js";
 
 export interface ClientOptions extends ConnectionOptions, RowOptions {
   /**
@@ -37,6 +37,8 @@ interface Waiter {
 
 /** Half the usual time between a cluster's heartbeats. */
 const askAgainAfterMs = 50;
+/** For so long after a promotion, nodes may still get heartbeats from the former primary. */
+const formerPrimaryMs = 2000;
 
 /** A browser's signs that the device has woken or changed networks. */
 const wakeEvents = ["online", "visibilitychange", "pageshow"];
@@ -133,7 +135,7 @@ export class Client {
    *
    * It also waits for a heartbeat that began after the call, which the node brings forward. A position
    * alone proves nothing after a failover, when the client may still be in a history that has ended.
-   * If a client that has been stale, or seen a new history, is still short of the position then, it rejects with `08007`.
+   * If the client stays live and short of the position, it rejects with `08007`.
    */
   waitFor(position: Position, { signal }: { signal?: AbortSignal } = {}): Promise<void> {
     return this.wait(position, signal);
@@ -271,12 +273,15 @@ export class Client {
     if (this.waiters.size === 0) return;
     const { results } = this;
     const { freshness, interrupted } = results;
-    // A new primary may be the one that took the write, so it takes a heartbeat of that.
-    const mayHaveLost = interrupted && freshness.covers(interrupted);
     for (const { position, called, settle, heldUp } of this.waiters) {
       if (!freshness.covers(called) || results.reached(position)) continue;
-      if (position <= results.place.position) heldUp?.(results.lacking(position).map(({ query }) => query.sql));
-      else if (mayHaveLost) settle(lostWriteError());
+      if (position <= results.place.position) {
+        heldUp?.(results.lacking(position).map(({ query }) => query.sql));
+      } else if (freshness.covers(interrupted ?? plus(called, formerPrimaryMs))) {
+        // A new primary may be the one that took the write, so only a heartbeat of that shows a loss.
+        settle(lostWriteError());
+        if (!results.interrupted) results.doubtPositions();
+      }
     }
     const passed = [...this.waiters].filter(({ position }) => results.reached(position));
     const reached = passed.filter(({ called }) => freshness.covers(called));

@@ -35,11 +35,9 @@ interface Layout {
   readonly cuts: readonly unknown[];
   read(): Result<unknown>[];
   stop(): void;
-  /** Set once all of its pages have had rows. */
-  worked?: true;
 }
 
-/** Whether the error is one that a cut gives after a migration has changed its type. */
+/** Whether the error is one that a cut gives, to the pages on both its sides, after a migration has changed its type. */
 const mayBlameCut = ({ error }: Result<unknown>): boolean => /^22/.test((error as FanlightError)?.code);
 
 /**
@@ -72,6 +70,8 @@ export class Pages {
   #wantsMore = false;
   /** Past this, the list gives up its last pages, or it would have to hold every row that comes before them. */
   #maxCuts = sparePages;
+  /** Set from when cuts are dropped for an error until others work. An error that comes again is the query's own. */
+  #startedAgain = false;
   /** Set while the list is watched. */
   #changed: (() => void) | undefined;
 
@@ -162,11 +162,13 @@ export class Pages {
 
   /** Splits the pages that have grown, joins those that have shrunk, and adds one if that is wanted. */
   #recut(results: readonly Result<unknown>[]): unknown[] | undefined {
-    const shown = this.#shown!;
-    const old = shown.cuts;
-    if (shown.worked && old.length > 0 && results.some(mayBlameCut)) return [];
+    const old = this.#shown!.cuts;
+    if (!this.#startedAgain && results.slice(0, -1).some(mayBlameCut)) {
+      this.#startedAgain = true;
+      return [];
+    }
     if (results.some(({ state }) => state === "loading" || state === "error")) return undefined;
-    shown.worked = true;
+    this.#startedAgain &&= old.length === 0;
     const ordered = pagesInOrder(results);
     if (ordered < results.length) return old.slice(0, ordered);
     const cuts: unknown[] = [];

@@ -27,7 +27,7 @@ export class Results implements Registry {
   private owner: Claims = "";
   /** The last in which a node has served the client. That of restored rows may have ended long ago. */
   servedHistory = 0n;
-  /** When the client last turned live again or entered another history, as after a failover. */
+  /** When the client last turned live again, entered another history or found a write lost, as after a failover. */
   interrupted: Moment | undefined;
   /** The latest position of this history for which a wait has resolved. */
   awaited = 0n;
@@ -205,7 +205,7 @@ export class Results implements Registry {
   }
 
   /** A failover may have lost an `after`. A subscribe holds every commit before it all the same. */
-  private doubtPositions(): void {
+  doubtPositions(): void {
     this.interrupted = now();
     for (const subscription of this.all.filter(({ after }) => after > this.place.position)) {
       this.remove(subscription);

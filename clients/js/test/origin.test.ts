@@ -102,7 +102,7 @@ test("a write is not lost only because a new history has yet to catch up", async
   assert.equal(outcome, "reached");
 });
 
-for (const failover of ["a new history", "an outage"]) {
+for (const failover of ["a new history", "an outage", "a failover that never shows"]) {
   test(`${failover} ends the waits for a position that the database then lacks`, async (t) => {
     const world = fakeWorld(t);
     const client = world.client();
@@ -116,10 +116,15 @@ for (const failover of ["a new history", "an outage"]) {
     client.subscribe({ sql: "later" }, { after: "0/99" });
     await world.pass(10);
     if (failover === "an outage") await world.pass(2000);
-    else node.restore();
+    else if (failover === "a new history") node.restore();
     node.step(reset(node.ids[0]!));
     await world.pass(10);
     if (failover === "an outage") {
+      node.step();
+      await world.pass(10);
+    }
+    for (let second = 0; second < 3 && failover === "a failover that never shows"; second++) {
+      await world.pass(1000);
       node.step();
       await world.pass(10);
     }

@@ -23,8 +23,8 @@ function listOf(size: number, answer: (page: Page<number>) => number[] | Error) 
     },
   };
   const pages = new Pages(views as unknown as Views, (page) => ({ sql: "q", params: [page] }), size);
-  pages.watch(() => {});
-  return { pages, changed: () => [...watched.keys()][0]!() };
+  const hide = pages.watch(() => {});
+  return { pages, hide, changed: () => [...watched.keys()][0]!() };
 }
 
 const pageOf = (order: number[], { after, through, limit }: Page<number>) =>
@@ -58,15 +58,30 @@ test("a list repeats no row when a migration changes its order", () => {
   assert.deepEqual([pages.result.rows, pages.result.hasMore], [order, false]);
 });
 
-test("a list starts again if its cuts stop being values, but a new page's error shows", () => {
-  let renamed = 0;
-  const { pages, changed } = listOf(2, (page) =>
-    page.after === renamed ? new FanlightError("22P02", "invalid input") : pageOf([1, 2, 3, 4, 5], page),
-  );
-  pages.result.loadMore();
-  renamed = 2;
-  changed();
-  assert.deepEqual([pages.result.state, pages.result.rows], ["live", [1, 2]]);
-  pages.result.loadMore();
-  assert.equal(pages.result.state, "error");
+const invalid = new FanlightError("22P02", "invalid input");
+
+for (const when of ["on show", "hidden", "loading more"]) {
+  test(`a list starts again if a cut stops being a value while it is ${when}`, () => {
+    let renamed = 0;
+    const { pages, changed, hide } = listOf(2, (page) =>
+      [page.after, page.through].includes(renamed) ? invalid : pageOf([1, 2, 3, 4, 5, 6, 7], page),
+    );
+    pages.result.loadMore();
+    if (when === "hidden") hide();
+    renamed = when === "loading more" ? 4 : 2;
+    if (when === "hidden") pages.watch(() => {});
+    else if (when === "on show") changed();
+    else pages.result.loadMore();
+    assert.deepEqual([pages.result.state, pages.result.rows], ["live", [1, 2]]);
+  });
+}
+
+test("a list shows the error of a new page, and that of cuts which never work", () => {
+  const late = listOf(2, (page) => (page.after === 2 ? invalid : pageOf([1, 2, 3], page))).pages;
+  late.result.loadMore();
+  assert.equal(late.result.error, invalid);
+  const never = listOf(2, (page) => (page.after || page.through ? invalid : [1, 2, 3])).pages;
+  never.result.loadMore();
+  never.result.loadMore();
+  assert.equal(never.result.error, invalid);
 });

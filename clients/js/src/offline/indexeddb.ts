@@ -75,6 +75,7 @@ export const indexedDBStore: Store = {
     withCopy(key, (copies) => copies.removeItem(key));
     return transact("readwrite", (table) => putParts(table, key, value));
   },
+  setItems: (entries) => transact("readwrite", (table) => entries.map((entry) => putParts(table, ...entry)).at(-1)!),
   setIfMissing: (key, value) =>
     transact("readwrite", (table) => {
       const request = table.get(key);

@@ -6,6 +6,8 @@ import { ownerOf, userOf } from "../owner.js";
 import type { Column, Place } from "../records.js";
 import type { Statement } from "../requests.js";
 
+type Entry = [key: string, value: string];
+
 /** Texts by key, as React Native's `AsyncStorage` has them. Each method may return a promise. */
 export interface Store {
   getItem(key: string): string | null | undefined | Promise<string | null | undefined>;
@@ -16,6 +18,8 @@ export interface Store {
   peek?(key: string): string | null | undefined;
   /** @internal Looks and writes in one step, so that tabs which open an empty store together agree. */
   setIfMissing?(key: string, value: string): unknown;
+  /** @internal Writes in one step, so that no other tab's write comes between. */
+  setItems?(entries: Entry[]): unknown;
 }
 
 export interface SavedResult extends Statement {
@@ -125,10 +129,10 @@ export class Shelf {
       if (number < this.#saves && this.store.peek) return; // A later one may have gone ahead.
       const text = `{"era":${JSON.stringify(this.#era)},${fields}}`;
       this.#checksum = checksum(text);
-      await Promise.all([
-        this.#setPlace(claims, place, since),
-        this.#set(`rows/${owner}`, `${this.#checksum} ${text}`),
-      ]);
+      const placed = this.#placeEntry(claims, place, since);
+      const rows: Entry = [`rows/${owner}`, `${this.#checksum} ${text}`];
+      // The place goes ahead, to outdate earlier rows if these are cut short. It goes with them too, as another tab's may be there by then.
+      await Promise.all([this.#set(...placed), this.store.setItems ? this.#setAll(rows, placed) : this.#set(...rows)]);
     };
     const atOnce = news && this.#era && this.store.peek?.(`${this.#prefix}era`) === this.#era ? put() : undefined;
     atOnce?.catch(() => {}); // It is awaited in its turn.
@@ -147,7 +151,7 @@ export class Shelf {
     let stands = false;
     await this.#write(owner, false, async () => {
       stands = Number.parseInt(await this.#get(`rows/${owner}`), 10) === this.#checksum;
-      if (stands && saves === this.#saves) await this.#setPlace(claims, place);
+      if (stands && saves === this.#saves) await this.#set(...this.#placeEntry(claims, place));
     });
     return stands;
   }
@@ -227,6 +231,10 @@ export class Shelf {
     await this.store.setItem(this.#prefix + key, value);
   }
 
+  async #setAll(...entries: Entry[]): Promise<void> {
+    await this.store.setItems!(entries.map(([key, value]) => [this.#prefix + key, value]));
+  }
+
   async #getPlace(
     owner: string,
   ): Promise<{ at: number; user?: string; checksum: number; place: PrintedPlace; since?: PrintedPlace } | undefined> {
@@ -238,9 +246,9 @@ export class Shelf {
     }
   }
 
-  async #setPlace(claims: Claims, place: Place, since = place): Promise<void> {
+  #placeEntry(claims: Claims, place: Place, since = place): Entry {
     const entry = { at: Date.now(), user: userOf(claims), checksum: this.#checksum, place: printPlace(place) };
-    await this.#set(`place/${ownerOf(claims)}`, JSON.stringify({ ...entry, since: printPlace(since) }));
+    return [`place/${ownerOf(claims)}`, JSON.stringify({ ...entry, since: printPlace(since) })];
   }
 
   async #erase(owner: string): Promise<void> {
