@@ -20,6 +20,8 @@
 
 **Wrong guess.** That moving the button of access would be enough. On a phone the whole board lies above it, and its rows differ in height.
 
+A later tester saw the dashboard's tables still scroll between 1,024 and 1,200 px, so rows are now cards below 1,280. That tester's second tap, a second later, assigned the job that had slid into the place. That is meant: the row had stood there for over 0.8 s.
+
 **Cost.** Each update of a list measures all rows.
 
 **Tests.** `TestDemoKeepsItsControlsInPlaceAndInView`, `TestDemoOnPostgreSQLSaysWhyItWaits`, `TestDemoNamesTheNodeWithTheLongerLog`, `TestDemoInABrowser` and `TestTheDashboardInABrowser`.
