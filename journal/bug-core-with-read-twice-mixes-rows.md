@@ -9,8 +9,16 @@
 **Fix.** `bind/copies.go` pairs the limits, windows and groups of the copies. Once the statement is bound, each pair gets one list: the key and the other columns that all copies show, and a hash of the rest that is read.
 The union of the needs was the first plan. It is not enough, since a view discloses a column only in the copy that it selects it from.
 
-**Cost.** Such a copy reads its twins' columns too. Rows that differ only in a column whose computation can fail still tie by each copy's own needs.
+**Second fix.** Three ways were left.
 
-**Open.** So do those of [a union or partitions without a key](bug-refix-ties-pass-union-sides.md), as `TestTwoReadersOfAUnionWithoutAKeySeeTheSameRows` shows. To try: put the shared ties after the number of the side.
+| left | now |
+|---|---|
+| A union or partitions without a key [had no shared ties](bug-refix-ties-pass-union-sides.md). | They have, after [the number of the side](bug-refix-ties-still-wrong.md). |
+| Rows that differ only in a column whose computation can fail tied by each copy's needs. | They tie by what it is computed from (`bind/digest.go`). To compute it would raise one reader's errors in another. |
+| `(SELECT a FROM x LIMIT 1), (SELECT b FROM x LIMIT 1)` chose outside the copies. | Limits, windows and lists that each take a copy's rows alone are paired too. |
 
-**Test.** `TestAllReadersOfAWithQueryOrAGroupSeeTheSameRows`.
+To compute the query once was not tried, since no condition could then enter it, and it would hold all its rows.
+
+**Cost.** Such a copy reads its twins' columns too.
+
+**Tests.** `TestAllReadersOfAWithQueryOrAGroupSeeTheSameRows`, `TestTwoReadersOfAUnionWithoutAKeySeeTheSameRows` and `TestTwoReadersOfColumnsThatCanFailSeeTheSameRows`.

@@ -14,11 +14,15 @@ The tracing first stopped at `jsonb_array_elements`. It now follows that, `->`, 
 An unordered aggregate behind one gets `0A000` if it mixes a secret with another column and its key is hidden. The error asks for an `ORDER BY`. `TestAnUnorderedListOfHiddenValuesMayNotBeCut` shows it.
 The first version stopped at an `upper` or a cast around such a function.
 
-**Open.** Behind `substr`, `right` and other functions the hash still decides, as it does where part of a single column is shown. It ranks nothing, but one who knows the body can test guesses against the order.
-Which part of a value an expression keeps cannot be computed in general, and those functions also just shorten a list. `TestHiddenValuesDecideNoOrderOfATextThatIsTakenApart` shows it.
+**Fourth fix.** `bind/restate.go` needs no knowledge of a function. Of a subquery's value or a list's element, the same function of each inner row is exactly what that row would show, so rows tie by that.
+This serves `jsonb_to_recordset` and `split_part` of an element again. Of a whole list, the function of a list of that one row is only a guess, so its hash goes ahead of the columns'. That is right for `translate`, `replace` or `right`.
+A function with an argument of the user's is not restated, since they could test each row with it. The cost is two more calls for each row.
+
+**Open.** A hash of hidden values still decides behind a cut by position, such as `substr`, and where a function mixes several values. So does a hash of the key, where nothing is shown of the row before a lateral subquery.
+One who knows the body can test guesses against the order, and serial keys are easy to guess. `TestHiddenValuesDecideNoOrderOfATextThatIsTakenApart` shows it.
 
 | option | why not |
 |---|---|
 | Refuse where the tracing stops | That refuses `left(string_agg(name, ', '), 100)` too. |
-| A hash with a secret | All nodes would have to share one for good. The order would still tell when a hidden value changes. |
+| A hash with a secret | All nodes would have to share one for good, and the catalog has none. The order would still tell when a hidden value changes. |
 | Sort the set function's rows by what is shown | That loses an order which is defined, as in `ARRAY[first] \|\| array_agg(…)`, and does nothing for a pick by position. |

@@ -6,6 +6,6 @@
 
 **Cause.** The shared ties come before the identity, which alone held the sides' order. And a policy counted as repeated if its table was.
 
-**Fix.** A keyless input with a union or a list gets no shared ties, and each policy is searched by itself. Cost: two readers of a limit over such an input can still break ties differently.
+**Fix.** A keyless input with a union or a list gets no shared ties, and each policy is searched by itself. Two readers of a limit over such an input could then break ties differently, so it [has them again](bug-refix-ties-still-wrong.md), after the number of the side.
 
 **Test.** `TestARepeatedUnionOverATableWithoutAKeyHasItsSidesInTurn`.

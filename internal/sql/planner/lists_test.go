@@ -41,6 +41,13 @@ func TestHiddenValuesDecideNoOrderOfAListThatIsTakenApart(t *testing.T) {
 		"SELECT name FROM jsonb_to_recordset((SELECT jsonb_agg(staff ORDER BY name) FROM staff)) r (name text)",
 		"SELECT split_part(string_agg(name, ','), ',', 3) FROM staff",
 		"SELECT left(string_agg(name, ', '), 10) FROM staff",
+		"SELECT upper(split_part(e, ':', 2)) FROM unnest((SELECT array_agg(salary || ':' || name) FROM staff)) e",
+		"SELECT name FROM jsonb_to_recordset((SELECT jsonb_agg(staff) FROM staff)) r (name text)",
+		"SELECT right(e, 1) FROM unnest((SELECT array_agg(salary || name) FROM staff)) e",
+		"SELECT upper(e ->> 'name') FROM (SELECT json_agg(staff) l FROM staff) s, json_array_elements(l) e",
+		"SELECT right((SELECT salary || name FROM staff LIMIT 1 OFFSET 2), 1)",
+		"SELECT translate(string_agg(salary || name, ''), '0123456789', '') FROM staff",
+		"SELECT right(string_agg(salary || name, ''), 1) FROM staff",
 		"SELECT (SELECT DISTINCT ON (salary > 0) name FROM staff)",
 		"SELECT DISTINCT ON (salary > 0) upper(name) FROM staff",
 	} {
@@ -53,10 +60,8 @@ func TestHiddenValuesDecideNoOrderOfAListThatIsTakenApart(t *testing.T) {
 func TestAnUnorderedListOfHiddenValuesMayNotBeCut(t *testing.T) {
 	for _, body := range []string{
 		"SELECT split_part(e, ':', 2) FROM regexp_split_to_table((SELECT string_agg(salary || ':' || name, ',') FROM staff), ',') e",
-		"SELECT upper(split_part(e, ':', 2)) FROM unnest((SELECT array_agg(salary || ':' || name) FROM staff)) e",
 		"SELECT regexp_replace(string_agg(salary || name, ','), '[0-9]', '', 'g') FROM staff",
 		"SELECT jsonb_path_query(jsonb_agg(staff), '$[*].name')::text FROM staff",
-		"SELECT name FROM jsonb_to_recordset((SELECT jsonb_agg(staff) FROM staff)) r (name text)",
 		"SELECT jsonb_agg(staff) #>> '{3,name}' FROM staff",
 	} {
 		if got := outcome(withNames(t, body), "SELECT * FROM names()"); got != "0A000" {
@@ -67,7 +72,7 @@ func TestAnUnorderedListOfHiddenValuesMayNotBeCut(t *testing.T) {
 
 func TestHiddenValuesDecideNoOrderOfATextThatIsTakenApart(t *testing.T) {
 	testkit.KnownBug(t, "query-definer-order-ranks-hidden-value",
-		orderByHidden(t, "SELECT right(e, 1) FROM unnest((SELECT array_agg(salary || name) FROM staff)) e"))
+		orderByHidden(t, "SELECT substr(string_agg(100 + salary || name, ''), 12, 1) FROM staff"))
 }
 
 func TestAnOuterJoinPadsTheRowsOfALoop(t *testing.T) {

@@ -1,12 +1,12 @@
 package planner_test
 
 import (
-	"errors"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/sqltest"
-	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/sql/plan"
 )
 
 // wantRows takes queries, each with the VALUES that it gives in that order.
@@ -28,6 +28,8 @@ func TestAllReadersOfAWithQueryOrAGroupSeeTheSameRows(t *testing.T) {
 			"WITH x AS (SELECT name, phone FROM people ORDER BY team LIMIT 1) SELECT lower(a.name) AS name, b.phone FROM x a, x b",
 			"WITH x AS (SELECT name, phone FROM people LIMIT 1), y AS (TABLE x) SELECT a.name, b.phone FROM y a, x b, y c",
 			"WITH x AS (SELECT array_agg(name) l, array_agg(phone) m FROM people) SELECT a.l[1] AS name, b.m[1] phone FROM x a, x b",
+			"WITH x AS (SELECT name, phone FROM people) SELECT (SELECT name FROM x LIMIT 1) AS name, (SELECT phone FROM x LIMIT 1) phone",
+			"WITH x AS (SELECT name, phone FROM people ORDER BY team) SELECT unnest(ARRAY(SELECT name FROM x)) AS name, unnest(ARRAY(SELECT phone FROM x)) phone",
 			"SELECT unnest(array_agg(name)) AS name, unnest(array_agg(phone)) phone FROM people",
 		} {
 			db := sqltest.Open(t, `CREATE TABLE people (id int `+key+`, team int, name text, phone text);
@@ -130,24 +132,96 @@ func TestTiesRankNothingThatIsShownOnlyInPart(t *testing.T) {
 
 func TestTwoReadersOfAUnionWithoutAKeySeeTheSameRows(t *testing.T) {
 	db := sqltest.Open(t, "CREATE TABLE t (a int, b int); INSERT INTO t VALUES (1, 9), (2, 8); GRANT SELECT ON t TO authenticated")
-	var wrong error
-	if outcome(db, "WITH x AS (TABLE t UNION ALL TABLE t OFFSET 3) SELECT p.a + q.b = 10 FROM x p, x q") != outcome(db, "SELECT true") {
-		wrong = errors.New("the readers get different rows")
+	for _, rows := range []string{"TABLE t UNION ALL TABLE t OFFSET 3", "TABLE t UNION ALL VALUES (0, 10), (10, 0) LIMIT 1"} {
+		wantRows(t, db, map[string]string{"WITH x AS (" + rows + ") SELECT p.a + q.b FROM x p, x q": "(10)"})
 	}
-	testkit.KnownBug(t, "core-with-read-twice-mixes-rows", wrong)
 }
 
-func TestALateralUnionHasItsSidesInTurnBesideAHiddenKey(t *testing.T) {
-	db := sqltest.Open(t, "CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t VALUES (1, 1, 9); GRANT SELECT (a, b) ON t TO authenticated")
-	var wrong error
-	if outcome(db, "SELECT n FROM t, LATERAL (SELECT b UNION ALL SELECT a) u (n) LIMIT 1") != outcome(db, "SELECT 9") {
-		wrong = errors.New("the second side comes first")
+func TestTwoReadersOfColumnsThatCanFailSeeTheSameRows(t *testing.T) {
+	const body = "WITH x AS (SELECT a::int, b::int FROM t UNION ALL SELECT 0, 0 LIMIT 1) SELECT p.a + q.b FROM x p, x q"
+	db := sqltest.Open(t, `CREATE TABLE t (a text, b text); INSERT INTO t SELECT n, 10 - n FROM generate_series(1, 9) n;
+		CREATE VIEW v AS `+body+`; GRANT SELECT ON v TO authenticated`)
+	wantRows(t, db, map[string]string{"TABLE v": "(10)"})
+	db.Exec("GRANT SELECT ON t TO authenticated")
+	wantRows(t, db, map[string]string{body: "(10)", "TABLE v": "(10)"})
+}
+
+func TestTwoLimitedReadersOfANumberedQuerySeeTheSameRows(t *testing.T) {
+	for _, key := range []string{"PRIMARY KEY", ""} {
+		db := sqltest.Open(t, `CREATE TABLE t (id int `+key+`, g int, a int, b int); INSERT INTO t SELECT n, n % 2, n, 100 - n FROM generate_series(1, 12) n;
+			CREATE VIEW v AS WITH x AS (SELECT a, b, row_number() OVER (ORDER BY g) r FROM t)
+				SELECT p.a + 0 a, q.b FROM (SELECT a, r FROM x ORDER BY r LIMIT 2) p JOIN (SELECT b, r FROM x ORDER BY r LIMIT 3) q USING (r);
+			GRANT SELECT ON v TO authenticated`)
+		wantRows(t, db, map[string]string{"SELECT a + b FROM v": "(100), (100)"})
 	}
-	testkit.KnownBug(t, "refix-ties-still-wrong", wrong)
+}
+
+func TestUnionsListsAndFunctionsKeepTheirOrderInsideEachOther(t *testing.T) {
+	db := sqltest.Open(t, `CREATE TABLE t (id int PRIMARY KEY, a int, b int, l int[]); INSERT INTO t VALUES (2, 1, 9, '{7,3,5}'), (1, 2, 8, '{6,4}');
+		GRANT SELECT (a, b, l) ON t TO authenticated`)
+	for sql, rows := range map[string]string{
+		"SELECT n FROM t, LATERAL (SELECT b UNION ALL SELECT a UNION ALL SELECT 5) u (n) WHERE a = 1":    "9,1,5",
+		"SELECT n FROM t, LATERAL (VALUES (b), (a)) u (n) WHERE a = 1 LIMIT 1":                           "9",
+		"SELECT n FROM t, LATERAL (VALUES ((SELECT b)), (a)) u (n) WHERE a = 1":                          "9,1",
+		"SELECT b FROM t WHERE a = 1 UNION ALL VALUES (3), (1), (2)":                                     "9,3,1,2",
+		"SELECT 8 UNION ALL (SELECT 6 UNION ALL SELECT unnest(l) FROM t WHERE a = 1) UNION ALL SELECT 0": "8,6,7,3,5,0",
+		"SELECT n FROM t, unnest(l) n UNION ALL SELECT 0 LIMIT 4":                                        "6,4,7,3",
+	} {
+		wantRows(t, db, map[string]string{
+			sql: "(" + strings.ReplaceAll(rows, ",", "), (") + ")",
+			"WITH x (n) AS (" + sql + "), y AS (SELECT string_agg(n::text, ',') s FROM x) SELECT p.s, q.s FROM y p, y q": "('" + rows + "', '" + rows + "')",
+		})
+	}
+}
+
+func TestWhatNobodyReadsBreaksNoTies(t *testing.T) {
+	db := sqltest.Open(t, "CREATE TABLE t (a int); INSERT INTO t VALUES (3), (4); GRANT SELECT ON t TO authenticated")
+	wantRows(t, db, map[string]string{
+		"SELECT cardinality(p) FROM (SELECT array_agg(a) p, array_agg(z) q FROM (SELECT a, 1 / (a - 3) z FROM t UNION ALL SELECT 1, 1) y) w": "(3)",
+	})
+}
+
+func TestWindowsOverWindowsArePlanned(t *testing.T) {
+	sql := "SELECT 1::numeric AS n"
+	for range 18 {
+		sql = "WITH x AS (" + sql + ") SELECT sum(n) OVER () AS n FROM x"
+	}
+	wantRows(t, sqltest.Open(t), map[string]string{sql: "(1)"})
 }
 
 func TestNtileCountsFromItsFirstArgumentThatIsNotNull(t *testing.T) {
 	wantRows(t, sqltest.Open(t), map[string]string{
 		"SELECT ntile(nullif(n, 1)) OVER (ORDER BY n) FROM generate_series(1, 4) n": "(NULL), (1), (1), (2)",
 	})
+}
+
+func TestTiesMakeNoPageHoldItsTable(t *testing.T) {
+	cat := sqltest.Open(t, `CREATE TABLE big (id int PRIMARY KEY, g int, at int, body text); CREATE TABLE small (id int PRIMARY KEY, label text);
+		CREATE TABLE public_big (id int PRIMARY KEY, g int);
+		CREATE VIEW some_of AS SELECT g, at FROM big;
+		CREATE VIEW twice AS SELECT id, label FROM small UNION ALL SELECT id, label FROM small;
+		CREATE VIEW latest AS SELECT DISTINCT ON (g) g, at, upper(body) AS body FROM big ORDER BY g, id DESC;
+		CREATE VIEW labels AS SELECT l.label FROM big, LATERAL (SELECT label FROM small WHERE id > big.g ORDER BY label LIMIT 2) l;
+		CREATE VIEW joined AS SELECT label FROM public_big JOIN small ON small.id + 1 = g;
+		CREATE VIEW tested AS SELECT big.id FROM big JOIN small ON small.id = g AND body::int IN (SELECT id FROM small) WHERE body::int > (SELECT min(id) FROM small);
+		GRANT SELECT ON public_big, some_of, twice, latest, labels, joined, tested TO authenticated`).Catalog()
+	for _, sql := range []string{
+		"SELECT b.id, label FROM public_big b LEFT JOIN twice ON twice.id = g LIMIT 3",
+		"WITH x AS (SELECT *, row_number() OVER (ORDER BY at DESC) FROM some_of ORDER BY at DESC LIMIT 3) SELECT *, (SELECT max(at) FROM x) FROM x",
+		"TABLE labels LIMIT 3",
+		"TABLE joined LIMIT 3",
+	} {
+		if live(t, cat, sql).Scans[0].Order == nil {
+			t.Errorf("%s reads its first table to the end", sql)
+		}
+	}
+	const body = 3
+	for _, sql := range []string{"SELECT at FROM public_big LEFT JOIN latest USING (g)", "WITH x AS (TABLE latest) SELECT at FROM x"} {
+		if slices.ContainsFunc(live(t, cat, sql).Scans, func(s *plan.Scan) bool { return slices.Contains(s.Reads, body) }) {
+			t.Errorf("%s holds a column that nothing reads", sql)
+		}
+	}
+	if text := plan.Explain(live(t, cat, "TABLE tested")); !strings.Contains(text, "attempt (error of evaluated(plan 1()))") {
+		t.Errorf("a subquery that reads no row is tried for each:\n%s", text)
+	}
 }

@@ -16,10 +16,10 @@ func (s *scope) carriedOrder(left, right source) []logical.Sort {
 	}
 	turns := ordinals(left.rel)
 	if reads := s.reuse(1, &logical.Subquery{Rel: right.rel}).Reads; reads.Meets(logical.SetOf(left.rel.Exposed())) {
-		descending := logical.Descends(left.order)
+		descending, row := logical.Descends(left.order), logical.SetOf(left.rel.Exposed())
 		for _, e := range left.entries {
 			for _, key := range s.turnKeys(e, reads) {
-				turns = append(turns, logical.Sort{Expr: key, Descending: descending, NullsFirst: descending})
+				turns = append(turns, logical.Sort{Expr: key, Descending: descending, NullsFirst: descending, Among: &row})
 			}
 		}
 	}
@@ -27,19 +27,21 @@ func (s *scope) carriedOrder(left, right source) []logical.Sort {
 }
 
 // callOrder gives the order in which a function's rows come for each of some rows in turn. Where those
-// have a secret key, veil gives the keys that stand for it.
-func callOrder(rows logical.Rel, order []logical.Sort, function *query, veil func(key []expr) []expr) []logical.Sort {
+// have a secret key, it goes by what they give first, if that is known.
+func callOrder(rows logical.Rel, order []logical.Sort, function *query, gives ...expr) []logical.Sort {
 	if function == nil || len(function.Order) == 0 {
 		return order
 	}
 	key := keyOf(rows, logical.SummarizeRel(function.Rel).Reads)
-	if logical.Summarize(key...).Reads.HasSecret() {
-		key = veil(key)
+	row := logical.SetOf(rows.Exposed())
+	among := &row
+	if len(gives) > 0 && logical.Summarize(key...).Reads.HasSecret() {
+		key, among = append(gives, key...), nil
 	}
 	turns := logical.Each(key, func(e expr) logical.Sort {
 		v, isVar := e.(*logical.Var)
 		down := logical.Descends(order) && (!isVar || !v.Ordinal)
-		return logical.Sort{Expr: e, Descending: down, NullsFirst: down}
+		return logical.Sort{Expr: e, Descending: down, NullsFirst: down, Among: among}
 	})
 	turns = slices.DeleteFunc(turns, func(turn logical.Sort) bool { return slices.Contains(logical.Keys(order), turn.Expr) })
 	return slices.Concat(order, turns, function.Order)
@@ -113,24 +115,15 @@ func (s *selection) windowGuards() (ofAll, ofPartitions []expr) {
 type turns struct {
 	key   logical.Sort
 	count int
-	// unwritten is set on a union that has no such key yet, with its sides.
-	unwritten *query
-	sides     []*query
 }
 
-// orderSides has a UNION ALL give its sides in turn. The rows' identity does that by itself, unless it holds a secret.
-// Then the turns are written out, also those of the unions among its sides.
-func (b *Binder) orderSides(q *query, sides []*query, written bool) {
-	for _, side := range sides {
-		if inner := side.turns.unwritten; written && inner != nil && len(side.Order) == 0 {
-			b.orderSides(inner, side.turns.sides, true)
-			side.Order, side.turns = inner.Order, inner.turns
-		}
-	}
-	q.turns = turns{unwritten: q, sides: sides}
-	if q.Order = b.inTurn(q.Rel.(*logical.Union), sides, written); q.Order != nil {
+// orderSides has a UNION ALL give its sides in turn, each in its order.
+func (b *Binder) orderSides(q *query, sides []*query) {
+	union := q.Rel.(*logical.Union)
+	if q.Order = b.inTurn(union, sides, false); q.Order != nil {
 		q.turns = turns{key: q.Order[0], count: max(sides[0].turns.count, 1) + 1}
 	}
+	b.numberSides(union)
 }
 
 // inTurn gives the order in which a union has the rows of each part in turn, and in that part's order.
@@ -147,7 +140,7 @@ func (b *Binder) inTurn(union *logical.Union, parts []*query, written bool) []lo
 			keys[i], turn = []expr{&plan.Const{Value: value.Int(int64(turn))}}, turn+1
 		}
 		for _, key := range own {
-			column := logical.Sort{Descending: key.Descending, NullsFirst: key.NullsFirst}
+			column := logical.Sort{Descending: key.Descending, NullsFirst: key.NullsFirst, Among: key.Among}
 			for len(keys[i]) < len(order) && order[len(keys[i])] != column {
 				keys[i] = append(keys[i], logical.Null)
 			}
@@ -170,6 +163,7 @@ func (b *Binder) inTurn(union *logical.Union, parts []*query, written bool) []lo
 			if j == len(keys[i]) {
 				keys[i] = append(keys[i], logical.Null)
 			}
+			v.Secret = v.Secret || order[j].Among != nil && logical.Summarize(keys[i][j]).Reads.HasSecret()
 			b.standFor(v, keys[i][j])
 			union.Branches[i].Exprs = append(union.Branches[i].Exprs, keys[i][j])
 		}

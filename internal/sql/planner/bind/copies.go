@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -27,65 +26,115 @@ type chooser struct {
 // chooserSearch lists choosers in an order that is the same for all copies, and notes what is read above each.
 type chooserSearch struct {
 	*Binder
-	// whole is set for the search of the whole statement.
-	whole bool
+	// seen is set for the search of the whole statement, which alone knows what is read.
+	seen map[*chooser]bool
+	// twice is set below a window whose totals may be computed apart.
+	twice bool
 	found []*chooser
 }
 
 func (b *Binder) choosersOf(q *query) []*chooser {
 	s := chooserSearch{Binder: b}
-	s.rel(q.Rel, append(exprsOf(q.columns), logical.Keys(q.Order)...), nil)
+	s.query(q.Rel, append(exprsOf(q.columns), logical.Keys(q.Order)...)...)
 	return s.found
 }
 
-func (s *chooserSearch) rel(r logical.Rel, results []expr, above logical.Set) {
+func (s *chooserSearch) query(r logical.Rel, results ...expr) {
+	s.subqueries(results...)
+	s.rel(r, logical.Set{}.With(results...))
+}
+
+// rel goes from the top, and adds what r reads to what is read above it.
+func (s *chooserSearch) rel(r logical.Rel, read logical.Set) {
 	var inputs []logical.Rel
 	var own []expr
 	logical.Rebuild(r, func(r logical.Rel) logical.Rel { inputs = append(inputs, r); return r }, func(e expr) expr { own = append(own, e); return e })
-	above = above.With(results...)
-	s.budget.Spend(1 + len(above)/16)
+	s.budget.Spend(1 + len(own)/16)
+	used := own
 	switch r := r.(type) {
 	case *logical.Scan:
-		if s.whole {
+		if s.seen != nil {
 			// A search of its own, so that what the statement repeats has no say in a policy's rows.
-			(&chooserSearch{Binder: s.Binder, whole: true}).rel(&logical.Select{}, []expr{r.Policy}, nil)
+			(&chooserSearch{Binder: s.Binder, seen: map[*chooser]bool{}}).query(&logical.Select{}, r.Policy)
 		}
+	case *logical.Compute:
+		used = []expr{r.Guard}
+		for _, d := range r.Defs {
+			if read[d.Var] {
+				used = append(used, d.Expr)
+			}
+		}
+	case *logical.Union:
+		s.union(r, read)
+		used, inputs = nil, nil
 	case *logical.Limit:
-		c := s.note(&r.Ties, r.Input, above)
-		c.repeated = c.repeated || s.whole && slices.Index(s.found, c) < len(s.found)-1
+		c := s.note(&r.Ties, r.Input, read)
+		if s.seen != nil {
+			c.repeated, s.seen[c] = c.repeated || s.twice || s.seen[c], true
+		}
 	case *logical.Window:
-		s.note(&r.Ties, r.Input, above.With(windowArguments(r)...))
-		if s.whole && slices.ContainsFunc(r.Totals, func(total *builtin.Aggregate) bool { return total != nil }) { // Those may be computed apart.
-			inputs = append(inputs, r.Input)
-		}
+		maps.Copy(read, logical.Summarize(windowArguments(r)...).Reads)
+		s.note(&r.Ties, r.Input, read)
+		defer func(outer bool) { s.twice = outer }(s.twice)
+		s.twice = s.twice || slices.ContainsFunc(r.Totals, func(total *builtin.Aggregate) bool { return total != nil })
 	case *logical.Group:
-		if listed := r.Listed(); listed != nil {
-			s.note(&r.Ties, r.Input, logical.Set{}.With(listed...))
+		if r.Listed() != nil {
+			needed := &logical.Group{Aggregates: slices.DeleteFunc(r.Lists(), func(a logical.Aggregate) bool { return !read[a.Var] })}
+			s.note(&r.Ties, r.Input, logical.Summarize(needed.Listed()...).Reads)
 		}
 	}
-	above = above.With(own...)
-	for _, input := range inputs {
-		s.rel(input, nil, above)
+	s.subqueries(own...)
+	maps.Copy(read, logical.Summarize(used...).Reads)
+	for _, input := range slices.Backward(inputs) { // An item of a join reads those before it.
+		s.rel(input, read)
 	}
-	logical.Replace(logical.Force(append(own, results...)...), func(e expr) expr {
+}
+
+// union searches each branch by itself, since they may share a relation.
+func (s *chooserSearch) union(r *logical.Union, read logical.Set) {
+	all := logical.Set{}
+	for _, branch := range r.Branches {
+		var used []expr
+		for i, v := range r.Vars {
+			if read[v] {
+				used = append(used, branch.Exprs[i])
+			}
+		}
+		own := logical.Set{}.With(used...)
+		s.rel(branch.Rel, own)
+		s.budget.Spend(len(own) / 16)
+		maps.Copy(all, own)
+	}
+	maps.Copy(read, all)
+}
+
+func (s *chooserSearch) subqueries(exprs ...expr) {
+	logical.Replace(logical.Force(exprs...), func(e expr) expr {
 		s.budget.Spend(1)
 		sub, ok := e.(*logical.Subquery)
 		if !ok {
 			return nil
 		}
-		s.rel(sub.Rel, []expr{sub.Result}, nil)
+		s.query(sub.Rel, sub.Result)
 		return e
 	})
 }
 
-func (s *chooserSearch) note(ties **logical.Ties, input logical.Rel, taken logical.Set) *chooser {
-	if *ties = cmp.Or(*ties, &logical.Ties{}); s.choosers[*ties] == nil {
+func (s *chooserSearch) note(ties **logical.Ties, input logical.Rel, read logical.Set) *chooser {
+	if *ties = cmp.Or(*ties, &logical.Ties{}); s.chooserOf[*ties] == nil {
 		c := &chooser{Ties: *ties, input: input}
-		c.Taken, c.twins, s.choosers[*ties] = logical.Set{}, []*chooser{c}, c
+		c.Taken, c.twins, s.chooserOf[*ties] = logical.Set{}, []*chooser{c}, c
+		s.choosers = append(s.choosers, c)
 	}
-	c := s.choosers[*ties]
-	maps.Copy(c.Taken, taken)
-	s.budget.Spend(len(s.found) / 64)
+	c := s.chooserOf[*ties]
+	columns := input.Exposed()
+	s.budget.Spend(len(columns) / 16)
+	for _, v := range columns {
+		// The readers in a statement that writes are not searched, so there all that a WITH query gives counts.
+		if read[v] && (s.seen != nil || s.mode == Writing) {
+			c.Taken[v] = true
+		}
+	}
 	s.found = append(s.found, c)
 	return c
 }
@@ -96,80 +145,77 @@ func windowArguments(r *logical.Window) []expr {
 
 // pair makes twins of the choosers of the first copy and those of another.
 func (b *Binder) pair(first []*chooser, other *query) {
-	if len(first) == 0 {
+	if b.repeats = b.repeats || len(first) > 0 || logical.LacksKey(other.Rel) || logical.HidesKey(other.Rel); len(first) == 0 {
 		return
 	}
 	second := b.choosersOf(other)
 	for i, c := range first[:min(len(first), len(second))] {
-		if b.budget.Spend(len(c.twins)); !slices.Contains(c.twins, second[i]) && len(c.input.Exposed()) == len(second[i].input.Exposed()) {
-			all := slices.Concat(c.twins, second[i].twins)
-			for _, twin := range all {
-				twin.twins = all
+		b.makeTwins(c, second[i])
+	}
+}
+
+func (b *Binder) makeTwins(c, other *chooser) {
+	if b.budget.Spend(len(c.twins)); !slices.Contains(c.twins, other) && len(c.input.Exposed()) == len(other.input.Exposed()) {
+		all := slices.Concat(c.twins, other.twins)
+		for _, twin := range all {
+			twin.twins = all
+		}
+	}
+}
+
+// copyOf is one reader's copy of a WITH query.
+type copyOf struct {
+	query   *cte
+	columns []*logical.Var
+}
+
+// pairReaders makes twins of the choosers that each take the rows of a copy alone, so that all meet them in one order.
+func (b *Binder) pairReaders() {
+	first := map[*cte]*chooser{}
+	for _, c := range b.choosers {
+		columns := c.input.Exposed()
+		if len(columns) == 0 {
+			continue
+		}
+		for _, read := range b.copies[columns[0]] {
+			if other := cmp.Or(first[read.query], c); slices.Equal(columns, read.columns) {
+				if first[read.query] = other; other.input.Exposed()[0] != columns[0] {
+					b.makeTwins(other, c)
+				}
 			}
 		}
 	}
 }
 
-// settleTies fills in the Ties of a statement. Of one that writes it does not know which columns are read.
+// settleTies fills in the Ties of a statement.
 func (b *Binder) settleTies(result *logical.Query) {
-	read := func() logical.Set { return nil }
-	if result != nil && len(b.steps) == 0 {
-		outputs := slices.Concat(result.Outputs, logical.Keys(result.Order))
-		if b.repeats {
-			(&chooserSearch{Binder: b, whole: true}).rel(result.Rel, outputs, nil)
-		}
-		read = sync.OnceValue(func() logical.Set {
-			all := logical.Set{}
-			b.noteRead(all, &logical.Subquery{Rel: result.Rel, Result: logical.Force(outputs...)})
-			return all
-		})
+	if result != nil && b.repeats {
+		(&chooserSearch{Binder: b, seen: map[*chooser]bool{}}).query(result.Rel, slices.Concat(result.Outputs, logical.Keys(result.Order))...)
 	}
+	b.pairReaders()
 	hidesKey := func(c *chooser) bool { return logical.HidesKey(c.input) }
 	for _, c := range b.choosers {
 		copied := len(c.twins) > 1
 		if c != c.twins[0] || !copied && !c.repeated {
 			continue
 		}
-		if logical.LacksKey(c.input) && !logical.HasParts(c.input) || copied && slices.ContainsFunc(c.twins, hidesKey) {
-			b.tieAlike(c.twins, read())
+		if logical.LacksKey(c.input) || copied && slices.ContainsFunc(c.twins, hidesKey) {
+			b.tieAlike(c.twins)
 		}
 	}
-}
-
-// noteRead adds the columns that e reads anywhere, also in its subqueries and their policies.
-func (b *Binder) noteRead(read logical.Set, e expr) expr {
-	var rel func(r logical.Rel) logical.Rel
-	rel = func(r logical.Rel) logical.Rel {
-		if scan, ok := r.(*logical.Scan); ok {
-			b.noteRead(read, scan.Policy)
-		}
-		return logical.Rebuild(r, rel, func(e expr) expr { return b.noteRead(read, e) })
-	}
-	return logical.Replace(e, func(e expr) expr {
-		b.budget.Spend(1)
-		switch e := e.(type) {
-		case *logical.Var:
-			read[e] = true
-		case *logical.Subquery:
-			rel(e.Rel)
-			b.noteRead(read, e.Result)
-			return e
-		}
-		return nil
-	})
 }
 
 // tieAlike orders rows by as much of their key as all twins show, then by all else that they all show, and then by a hash of the rest.
 // What only one shows must not be ranked, since that may show it for a single row.
-func (b *Binder) tieAlike(twins []*chooser, read logical.Set) {
+func (b *Binder) tieAlike(twins []*chooser) {
 	first := twins[0].input
 	taken, shown := logical.Set{}, logical.SetOf(first.Exposed())
 	for _, c := range twins {
-		readable := logical.Readable(c.input)
+		needed := logical.SetOf(b.inPlaceOfFailing(c.input, c.Taken))
 		for v, same := range renaming(c.input, first) {
 			same := same.(*logical.Var)
-			taken[same] = taken[same] || c.Taken[v] && (read == nil || read[v]) && !b.mayFail(v)
-			shown[same] = shown[same] && readable[v]
+			taken[same] = taken[same] || needed[v]
+			shown[same] = shown[same] && !v.Secret
 		}
 	}
 	by := keyOf(first, nil)
@@ -180,9 +226,9 @@ func (b *Binder) tieAlike(twins []*chooser, read logical.Set) {
 		delete(taken, v)
 	}
 	var hidden []expr
-	numbers, _ := logical.Expansions(first)
+	numbers, _ := logical.Numbering(first)
 	for _, v := range logical.InTurnOfRows(first) {
-		if numbers[v] || taken[v] && shown[v] {
+		if (numbers[v] || v.Leads || taken[v]) && shown[v] {
 			by = append(by, v)
 		} else if taken[v] {
 			hidden = append(hidden, v)

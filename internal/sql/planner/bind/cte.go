@@ -137,6 +137,9 @@ func (s *scope) readCTE(c *cte, reference *pg.RangeVar) *query {
 		}))
 	}
 	q := c.read()
+	if columns := q.Rel.Exposed(); len(columns) > 0 {
+		s.copies[columns[0]] = append(s.copies[columns[0]], copyOf{c, columns})
+	}
 	renameColumns(c.definition.GetCtename(), q.columns, c.definition.GetAliascolnames())
 	return q
 }

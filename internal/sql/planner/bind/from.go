@@ -294,5 +294,6 @@ func (s *scope) fullJoin(left, right logical.Rel, on expr, visible namespace) lo
 		e.row = logical.Each(e.row, func(v *logical.Var) *logical.Var { return renamed[v] })
 	}
 	union.Branches = []logical.Branch{matched, unmatched}
+	s.addDigest(union)
 	return union
 }

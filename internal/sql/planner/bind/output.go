@@ -68,7 +68,9 @@ func (in *interpreter) allParts() *query {
 	for _, part := range in.parts {
 		union.Branches = append(union.Branches, logical.Branch{Rel: part.Rel, Exprs: exprsOf(part.columns)})
 	}
-	q.Order = in.inTurn(union, in.parts, len(in.parts) > 0)
+	if q.Order = in.inTurn(union, in.parts, len(in.parts) > 0); len(in.parts) > 0 {
+		in.numberSides(union)
+	}
 	return q
 }
 

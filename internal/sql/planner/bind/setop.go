@@ -28,7 +28,7 @@ func (s *scope) setOperation(stmt *pg.SelectStmt) *query {
 		q.Rel = s.groupBy(q.Rel, q.columns)
 	case s.own.scans > 0 && logical.SummarizeRel(q.Rel).Volatile: // Sorting again would compute all rows before the first is written.
 	default:
-		s.orderSides(q, []*query{left, right}, logical.HidesColumn(q.Rel))
+		s.orderSides(q, []*query{left, right})
 	}
 	for _, c := range q.columns {
 		c.operand = c.exported()
@@ -105,6 +105,7 @@ func (s *scope) valuesList(lists []*pg.Node) *query {
 	q := s.values(s.valuesRows(lists, func(s *scope, _ int, node *pg.Node) operand { return s.item(node).operand }))
 	if len(lists) > 1 {
 		s.computeAll(q.columns)
+		s.numberParts(q.Rel)
 	}
 	for _, c := range q.columns {
 		c.volatile = s.volatileCalls > calls

@@ -81,7 +81,10 @@ type tracing struct {
 	// origins has a way back for each computed Var.
 	origins      map[*logical.Var]func(place)
 	alternatives map[alternative]*alternative
-	found        []shownValue
+	// unlisted has the function that each element comes from, and gatherings the aggregate behind each list.
+	unlisted   map[expr]*logical.Expand
+	gatherings map[expr]gathering
+	found      []shownValue
 	// beyond has the ways on from unknown functions. They show nothing, so they are followed last.
 	beyond []func()
 	steps  int
@@ -92,10 +95,11 @@ const maxTracing = 2000
 
 // discloseWithin notes the values of inner rows that are shown whenever anything of those rows is.
 func (s *scope) discloseWithin(r logical.Rel, results []expr) {
-	if !s.forSubscriber() || s.reader.Name != s.options.Role {
+	if !s.forSubscriber() || !s.reachesUser() {
 		return
 	}
 	t := &tracing{Binder: s.Binder, origins: map[*logical.Var]func(place){}, alternatives: map[alternative]*alternative{}}
+	t.unlisted, t.gatherings = map[expr]*logical.Expand{}, map[expr]gathering{}
 	t.enter(r)
 	t.all(place{}, results...)
 	if t.steps > maxTracing {
@@ -109,7 +113,7 @@ func (s *scope) discloseWithin(r logical.Rel, results []expr) {
 	var computed []expr
 	for _, one := range t.found {
 		if v, isVar := one.expr.(*logical.Var); isVar && t.isSure(one) {
-			v.Secret = false
+			v.Reveal()
 		} else if !isVar && !slices.Contains(computed, one.expr) && t.isSure(one) {
 			computed = append(computed, one.expr)
 		}
@@ -154,14 +158,12 @@ func (t *tracing) enter(r logical.Rel) logical.Rel {
 	case *logical.Group:
 		for _, a := range r.Aggregates {
 			if a.Sequenced && lists(a.Func.Name) {
+				t.gatherings[a.Var] = gathering{a, r.Input.Exposed()}
 				t.origins[a.Var] = func(at place) {
 					if at = t.inAggregate(at, a.Var); at.cutBy != "" {
 						a.Var.CutBy = at.cutBy
 					}
-					if at.rows = r.Input.Exposed(); a.Filter != nil {
-						at = t.branch(at, a.Filter, 0)
-					}
-					t.all(at, a.Args...)
+					t.all(t.inGathering(at, t.gatherings[a.Var]), a.Args...)
 				}
 			}
 		}
@@ -172,6 +174,9 @@ func (t *tracing) enter(r logical.Rel) logical.Rel {
 
 func (t *tracing) enterFunction(r *logical.Expand) {
 	if r.Func == logical.Elements || isAmong(unlisting, r.Func.Name) {
+		if len(r.Args) == 1 {
+			t.unlisted[r.Vars[0]] = r
+		}
 		t.origins[r.Vars[0]] = func(at place) {
 			at.fields = append(slices.Clip(at.fields), anyElement{})
 			t.trace(at, r.Args[0])
@@ -263,7 +268,9 @@ func (t *tracing) throughCall(at place, e *plan.Call) bool {
 			return true
 		}
 	case !isRowCall(e) && !lists(e.Func.Name):
-		t.pastUnknown(at, writtenName(e.Func), e.Args)
+		if !t.restate(at, e) {
+			t.pastUnknown(at, writtenName(e.Func), e.Args)
+		}
 		return false
 	}
 	t.all(at, e.Args...)

@@ -332,7 +332,13 @@ func (s *scope) view(v *catalog.View) *query {
 	if body.reader = s.user; !v.SecurityInvoker {
 		body.reader = s.owner(&v.Object, "view")
 	}
-	q := inside(s.Binder, "view "+v.Name, func() *query { return body.checked(body.prunable(s.viewQuery(v)), volatileColumn) })
+	q := inside(s.Binder, "view "+v.Name, func() *query {
+		if body.reader.Name != s.options.Role {
+			s.ownersViews++
+			defer func() { s.ownersViews-- }()
+		}
+		return body.checked(body.prunable(s.viewQuery(v)), volatileColumn)
+	})
 	if v.SecurityBarrier {
 		q.Rel = fenced(q.Rel)
 	} else if s.hidesFromSubscriber(body.reader) {

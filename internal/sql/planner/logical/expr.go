@@ -17,10 +17,16 @@ type Expr = plan.Expr
 type Var struct {
 	unlowered
 	Name string
-	// Ordinal marks the number of a function's row. It breaks ties upward, whatever the order.
+	// Ordinal marks the number of a row of a function or a list, or of a union's side. It breaks ties upward, whatever the order.
 	Ordinal bool
+	// Leads marks a column that a union or a list has only to keep its order beside a hidden key.
+	Leads bool
+	// Sides is set on the first of those, which numbers the sides or rows from 0 to below it.
+	Sides int
 	// Secret marks a column that the statement's user may not read, so that no order may rank it.
 	Secret bool
+	// Shown marks one that a view or a function is known to show them.
+	Shown bool
 	// Withheld marks a column that a view or a function reads for a subscriber with other rights than theirs.
 	Withheld bool
 	// CutBy is set on an aggregate in a view or a function, if the user gets an unknown part of it. It names what takes that part.

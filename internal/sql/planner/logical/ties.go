@@ -21,27 +21,20 @@ func (t *Ties) Keys() []Expr {
 // LacksKey reports whether the rows of r come from a table that has no key.
 func LacksKey(r Rel) bool { return anyScan(r, func(s *Scan) bool { return len(s.Table.Key) == 0 }) }
 
-// HidesKey reports whether they come from one whose rows only a Secret tells apart.
-func HidesKey(r Rel) bool {
-	return anyScan(r, func(s *Scan) bool {
-		return slices.ContainsFunc(s.Table.Key, func(i int) bool { return s.Vars[i].Secret }) || len(s.Table.Key) == 0 && SetOf(s.Vars).HasSecret()
-	})
-}
-
-// HasParts reports whether the rows of r come from a union or a list, whose order only their identity holds.
-func HasParts(r Rel) (found bool) {
-	switch r.(type) {
-	case *Union, *Values:
-		return true
+// HidesKey reports whether it may take a Secret to tell the rows of r apart.
+func HidesKey(r Rel) (found bool) {
+	switch r := r.(type) {
+	case *Scan:
+		return slices.ContainsFunc(r.Table.Key, func(i int) bool { return r.Vars[i].Secret }) || len(r.Table.Key) == 0 && SetOf(r.Vars).HasSecret()
+	case *Group:
+		found = SetOf(defined(r.Keys)).HasSecret()
+	case *Recursive:
+		found = SetOf(r.Vars).HasSecret()
+	case *Expand, *Values, *Union:
+		found = slices.ContainsFunc(r.Exposed(), func(v *Var) bool { return v.Ordinal && v.Secret })
 	}
-	parts{rel: func(input Rel) { found = found || HasParts(input) }, expr: func(Expr) {}}.visit(r)
+	parts{rel: func(input Rel) { found = found || HidesKey(input) }, expr: func(Expr) {}}.visit(r)
 	return found
-}
-
-// Readable gives the columns of r that the user may surely read. One that a view computes can come from a secret without being marked.
-func Readable(r Rel) Set {
-	stored := storedIn(r)
-	return SetOf(slices.DeleteFunc(slices.Clone(r.Exposed()), func(v *Var) bool { return v.Secret || v.Withheld && !stored[v] }))
 }
 
 // WindowResults gives the columns that the windows in r add.
@@ -53,11 +46,6 @@ func WindowResults(r Rel) (columns []*Var) {
 	return columns
 }
 
-// HidesColumn reports whether the rows of r come from a table that has a Secret.
-func HidesColumn(r Rel) bool {
-	return anyScan(r, func(s *Scan) bool { return SetOf(s.Vars).HasSecret() })
-}
-
 func anyScan(r Rel, test func(*Scan) bool) (found bool) {
 	if scan, ok := r.(*Scan); ok {
 		return test(scan)
@@ -66,34 +54,58 @@ func anyScan(r Rel, test func(*Scan) bool) (found bool) {
 	return found
 }
 
-// InTurnOfRows lists the columns of r in the order in which they break ties. The number of a function's row comes
-// before all that is computed from that row, so that the function's order holds.
+// InTurnOfRows lists the columns of r in the order in which they break ties. The number of a function's row, a list's row or
+// a union's side comes before all that is computed from that, so that its order holds.
 func InTurnOfRows(r Rel) (columns []*Var) {
-	switch r := r.(type) {
+	switch r := throughCopies(r).(type) {
 	case *Expand:
 		last := len(r.Vars) - 1
 		return slices.Concat(r.Vars[last:], r.Vars[:last])
 	case *Select, *Compute, *Window, *Limit:
 		parts{rel: func(input Rel) { columns = append(columns, InTurnOfRows(input)...) }, expr: func(Expr) {}}.visit(r)
 		return append(columns, ownVars(r)...)
+	case *Union, *Values:
+		leading := slices.DeleteFunc(slices.Clone(r.Exposed()), func(v *Var) bool { return !v.Leads })
+		return append(leading, slices.DeleteFunc(slices.Clone(r.Exposed()), func(v *Var) bool { return v.Leads })...)
+	default:
+		return r.Exposed()
 	}
-	return r.Exposed()
 }
 
-// Expansions gives the numbers of the rows of the functions that r joins to its rows, and the columns that those functions take.
-func Expansions(r Rel) (numbers, arguments Set) {
-	numbers = Set{}
+// throughCopies looks through a union whose branches are one relation under different guards.
+func throughCopies(r Rel) Rel {
+	union, ok := r.(*Union)
+	if !ok || slices.ContainsFunc(union.Branches, func(b Branch) bool {
+		return !slices.Equal(b.Exprs, Exprs(union.Vars)) || !slices.Equal(b.Rel.Exposed(), union.Vars)
+	}) {
+		return r
+	}
+	return union.Branches[0].Rel
+}
+
+// Numbering gives the numbers that hold the order of the functions, lists and unions in r, and the columns
+// that keep together the rows which those give for one row.
+func Numbering(r Rel) (numbers, sources Set) {
+	numbers, sources = Set{}, Set{}
 	var visit func(r Rel)
 	visit = func(r Rel) {
-		switch r := r.(type) {
+		switch r := throughCopies(r).(type) {
 		case *Expand:
-			numbers[r.Vars[len(r.Vars)-1]], arguments = true, arguments.With(r.Args...)
+			numbers[r.Vars[len(r.Vars)-1]], sources = true, sources.With(r.Args...)
 		case *Select, *Compute, *Window, *Limit:
 			parts{rel: visit, expr: func(Expr) {}}.visit(r)
+		case *Union, *Values:
+			for _, v := range r.Exposed() {
+				if v.Leads && v.Ordinal {
+					numbers[v] = true
+				} else if v.Leads {
+					sources[v] = true
+				}
+			}
 		}
 	}
 	visit(r)
-	return numbers, arguments
+	return numbers, sources
 }
 
 // Lists gives the aggregates whose results show the order of the rows.

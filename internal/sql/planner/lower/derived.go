@@ -201,12 +201,19 @@ func (d *deriver) place(e expr) int {
 // order gives as much of the start of an order as the scan can follow.
 func (d *deriver) order(keys []logical.Sort) (order []value.Order) {
 	for i, key := range keys {
-		if !d.derivable(key.Expr, d.own) && !d.isVar(key.Expr) || d.canFail(key.Expr) && (i == 0 || !d.budget.Equal(keys[i-1].Expr, fails(key.Expr))) {
+		placed := d.derivable(key.Expr, d.own) || d.isVar(key.Expr) || i == 0 && d.scramblesKey(key.Expr)
+		if !placed || d.canFail(key.Expr) && (i == 0 || !d.budget.Equal(keys[i-1].Expr, fails(key.Expr))) {
 			break
 		}
 		order = append(order, value.Order{Column: d.place(key.Expr), Descending: key.Descending, NullsFirst: key.NullsFirst})
 	}
 	return order
+}
+
+// scramblesKey reports whether e is the hash of a column of the key. Any other hash only breaks ties, and is not worth an index.
+func (d *deriver) scramblesKey(e expr) bool {
+	values := logical.Unscrambled(e)
+	return d.live && len(values) == 1 && slices.ContainsFunc(d.scan.Table.Key, func(i int) bool { return values[0] == expr(d.scan.Vars[i]) })
 }
 
 func (d *deriver) isVar(e expr) bool {

@@ -193,6 +193,9 @@ func (g *graph) best(waiting []*member, placed logical.Set, first bool, want req
 		}
 	}
 	if first && want.limited {
+		if len(want.order) == 0 && logical.HidesKey(best.Rel) {
+			return g.driver(candidates, best, breakTies(nil, want.shown))
+		}
 		return g.driver(candidates, best, want.order)
 	}
 	return best

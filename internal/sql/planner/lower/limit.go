@@ -12,11 +12,6 @@ import (
 )
 
 func (s *scope) limit(r *logical.Limit, want request) stream {
-	if ties := r.Ties.Keys(); len(ties) > 0 {
-		limit := *r
-		limit.Order, limit.Ties = breakTies(r.Order, ties), nil
-		r = &limit
-	}
 	if r.Count != nil && !r.Spare {
 		limit := *r
 		limit.Input = s.withoutLateChecks(r.Input)
@@ -29,7 +24,13 @@ func (s *scope) limit(r *logical.Limit, want request) stream {
 	if r.Count == logical.One && r.Offset == nil && single(r.Input, nil) {
 		return s.relation(r.Input, request{need: want.need, identified: want.identified})
 	}
-	r = s.limitGroups(s.limitRanks(r))
+	r = s.limitRanks(r)
+	if ties := r.Ties.Keys(); len(ties) > 0 || ranksSecret(r.Order) {
+		limit := *r
+		limit.Order, limit.Ties = breakTies(s.unranked(r.Order, ties, s.shownBy(r, want.need)), ties), nil
+		r = &limit
+	}
+	r = s.limitGroups(r)
 	if lifted := cmp.Or(s.liftTotals(r), s.liftAbove(r)); lifted != nil {
 		return s.relation(lifted, request{need: want.need, identified: want.identified})
 	}

@@ -15,8 +15,8 @@ func (l *Lowerer) limitGroups(r *logical.Limit) *logical.Limit {
 		return r
 	}
 	keys := logical.Each(group.Keys, func(d logical.Def) expr { return d.Var })
-	if slices.ContainsFunc(keys, isSecret) {
-		return r
+	if at := slices.IndexFunc(keys, isSecret); at >= 0 {
+		keys = keys[:at]
 	}
 	joined := logical.Join(l.withoutLateChecks(l.reduceOuter(logical.Join(group.Input))))
 	if slices.ContainsFunc(joined.Where, logical.IsLate) {

@@ -172,10 +172,12 @@ func (g *graph) droppingFirst(due, later []expr, placed logical.Set) []expr {
 	first, last := partition(due, goesFirst)
 	later, _ = partition(later, goesFirst)
 	tried := g.mayDropAhead(slices.Concat(first, later), placed)
-	if len(g.members) < 2 || len(tried) == 1 && slices.Index(first, tried[0]) == 0 {
+	if len(g.members) < 2 {
 		tried = nil
+	} else if len(tried) > 0 && slices.Index(first, tried[0]) == 0 { // It is applied before any other can fail.
+		tried = tried[1:]
 	}
-	return slices.Concat(logical.Each(tried, trial), first, last)
+	return slices.Concat(logical.Each(tried, g.trial), first, last)
 }
 
 // mayDropAhead lists the conditions with a subquery that drop their rows before any other fails, since an ON may hide a row
@@ -201,5 +203,30 @@ func (g *graph) mayDropAhead(conditions []expr, placed logical.Set) (found []exp
 	return found
 }
 
-// trial is plan.TrueOrFails for a condition with a subquery.
-func trial(condition expr) expr { return logical.If(succeeds(condition), condition, logical.True) }
+// trial is plan.TrueOrFails for a condition with a subquery. To catch its error takes a subplan for each row,
+// so subqueries that read no row of the join are tried once, by themselves.
+func (g *graph) trial(condition expr) expr {
+	eachRow := logical.If(succeeds(condition), condition, logical.True)
+	var fixed []logical.Def
+	rest := logical.Replace(condition, func(e expr) expr {
+		switch e.(type) {
+		case *logical.Let:
+			return e
+		case *logical.Subquery:
+			if sum := g.summarize(e); sum.Volatile || sum.Reads.Meets(g.own) {
+				return e
+			}
+			fixed = append(fixed, logical.Def{Var: &logical.Var{}, Expr: e})
+			return fixed[len(fixed)-1].Var
+		}
+		return nil
+	})
+	if !g.summarize(rest).Plain() {
+		return eachRow
+	}
+	rest = &plan.TrueOrFails{Value: rest}
+	for _, d := range fixed {
+		rest = &logical.Let{Var: d.Var, Value: d.Expr, Body: rest}
+	}
+	return logical.If(succeeds(logical.Force(definitions(fixed)...)), rest, eachRow)
+}

@@ -25,9 +25,10 @@ func (l *Lowerer) Query(q *logical.Query) *plan.Query {
 }
 
 func (s *scope) plan(q *logical.Query) *plan.Query {
-	exprs := slices.Concat(q.Outputs, logical.Keys(q.Order))
-	need := s.summarize(exprs...).Reads
+	need := s.summarize(slices.Concat(q.Outputs, logical.Keys(q.Order))...).Reads
 	shown := s.visible(q.Rel, need)
+	order := s.unranked(q.Order, nil, shown)
+	exprs := slices.Concat(q.Outputs, logical.Keys(order))
 	rows := s.relation(q.Rel, request{need: need.With(shown...), identified: true})
 	ties := veiled(rows.identity, shown)
 	if exprs = extended(exprs, ties); slices.Contains(positions(rows.layout, exprs), -1) {
@@ -35,7 +36,7 @@ func (s *scope) plan(q *logical.Query) *plan.Query {
 	}
 	finished := &plan.Query{
 		Root:     plan.NewSubplan(rows.node, len(rows.layout)),
-		Order:    orderOver(rows.layout, breakTies(q.Order, ties)),
+		Order:    orderOver(rows.layout, breakTies(order, ties)),
 		Sorted:   q.Sorted,
 		Identity: positions(rows.layout, rows.identity),
 		Output:   positions(rows.layout, q.Outputs),

@@ -29,18 +29,16 @@ func identityOf(r *logical.Scan) []expr {
 // They stay together if the user may read its arguments. Otherwise those of rows that look alike take turns.
 func (l *Lowerer) visible(r logical.Rel, need logical.Set) (shown []expr) {
 	columns := r.Exposed()
-	numbers, arguments := logical.Expansions(r)
+	numbers, sources := logical.Numbering(r)
 	if len(numbers) > 0 && logical.HidesKey(r) {
 		columns = logical.InTurnOfRows(r)
-		readable := logical.Readable(r)
-		maps.DeleteFunc(arguments, func(v *logical.Var, _ bool) bool { return !readable[v] })
 	} else {
-		numbers, arguments = nil, nil
+		numbers, sources = nil, nil
 	}
 	own := logical.Set{}
 	addDisclosed := func() {
 		for _, d := range l.disclosed {
-			if d.reads.Within(own) {
+			if d.reads.Within(own) && !slices.Contains(shown, d.expr) {
 				shown = append(shown, d.expr)
 			}
 		}
@@ -49,7 +47,7 @@ func (l *Lowerer) visible(r logical.Rel, need logical.Set) (shown []expr) {
 		if numbers[v] {
 			addDisclosed()
 		}
-		if own[v] = need[v]; numbers[v] || (need[v] || arguments[v]) && !v.Secret {
+		if own[v] = need[v]; (need[v] || numbers[v] || sources[v]) && !v.Secret {
 			shown = append(shown, v)
 		}
 	}
@@ -61,7 +59,8 @@ func (l *Lowerer) visible(r logical.Rel, need logical.Set) (shown []expr) {
 // some way that is not known, it adds a hash.
 func (l *Lowerer) beforeKey(r logical.Rel, need logical.Set) []expr {
 	shown := l.visible(r, need)
-	known := l.summarize(shown...).Reads
+	exact, _ := partition(shown, func(e expr) bool { return logical.Unscrambled(e) == nil })
+	known := l.summarize(exact...).Reads
 	if unknown, _ := partition(r.Exposed(), func(v *logical.Var) bool { return need[v] && v.Secret && v.Withheld && !known[v] }); len(unknown) > 0 {
 		shown = append(shown, logical.Scrambled(logical.Exprs(unknown)...))
 	}
@@ -70,8 +69,8 @@ func (l *Lowerer) beforeKey(r logical.Rel, need logical.Set) []expr {
 
 // shownBy is beforeKey for a limit. Several subqueries may each take one column of its rows, and must all get the same rows.
 func (l *Lowerer) shownBy(r *logical.Limit, need logical.Set) []expr {
-	if !hasSecrets(r) {
-		return l.visible(r.Input, need)
+	if !logical.HidesKey(r) && !ranksSecret(r.Order) {
+		return nil
 	}
 	return l.forAllReaders(r.Input, r.Listed, need)
 }
@@ -88,7 +87,7 @@ func (l *Lowerer) forAllReaders(r logical.Rel, taken, need logical.Set) []expr {
 // windowTies is groupTies for a window.
 func (l *Lowerer) windowTies(r *logical.Window, need logical.Set) (first, shown, last []expr) {
 	keyless := logical.LacksKey(r.Input)
-	if keyless || hasSecrets(r.Input) {
+	if keyless || logical.HidesKey(r.Input) || ranksSecret(r.Order) {
 		shown = l.forAllReaders(r.Input, r.Ties.Taken, need)
 	}
 	if keyless {
@@ -99,10 +98,11 @@ func (l *Lowerer) windowTies(r *logical.Window, need logical.Set) (first, shown,
 
 // groupTies gives what breaks ties for all the aggregates of a group, so that their lists pair up:
 // ahead of the rows' identity, ahead of a secret in it, and after it if a table has no key.
-func (l *Lowerer) groupTies(r *logical.Group) (first, shown, last []expr) {
+func (l *Lowerer) groupTies(r *logical.Group, needed []logical.Aggregate) (first, shown, last []expr) {
 	unpaired := len(r.Lists()) > 1 && logical.LacksKey(r.Input)
-	if unpaired || hasSecrets(r.Input) {
-		shown = l.beforeKey(r.Input, l.summarize(r.Listed()...).Reads)
+	if unpaired || logical.HidesKey(r.Input) || slices.ContainsFunc(needed, func(a logical.Aggregate) bool { return ranksSecret(a.Order) }) {
+		own := &logical.Group{Aggregates: needed}
+		shown = l.forAllReaders(r.Input, l.summarize(r.Listed()...).Reads, l.summarize(own.Listed()...).Reads)
 	}
 	if unpaired {
 		last = shown
@@ -121,21 +121,51 @@ func (l *Lowerer) refuseHiddenOrder(a logical.Aggregate, ties []expr) {
 	}
 }
 
-// hasSecrets reports whether any table or result in r has a secret column.
-func hasSecrets(r logical.Rel) (found bool) {
-	logical.Rebuild(r, func(input logical.Rel) logical.Rel { found = found || hasSecrets(input); return input }, func(e expr) expr { return e })
-	return found || logical.SetOf(r.Exposed()).HasSecret()
+// ranksSecret reports whether an order keeps rows together by a secret.
+func ranksSecret(order []logical.Sort) bool {
+	return slices.ContainsFunc(order, func(key logical.Sort) bool { return key.Among != nil && logical.Summarize(key.Expr).Reads.HasSecret() })
+}
+
+// unranked has an order keep rows together by what is shown of the row that they come from, and then by a hash in place of its secret key.
+// If copies share their ties, one of the others may hide a key that this one shows.
+func (l *Lowerer) unranked(order []logical.Sort, shared, shown []expr) (all []logical.Sort) {
+	if len(shared) > 0 {
+		shown = shared
+	}
+	for _, key := range order {
+		if key.Among == nil {
+			all = append(all, key)
+			continue
+		}
+		keys, row := []expr{key.Expr}, *key.Among
+		if reads := l.summarize(key.Expr).Reads; reads.HasSecret() || len(shared) > 0 && len(reads.Withheld()) > 0 {
+			keys, _ = partition(shown, func(e expr) bool { return l.summarize(e).Reads.Within(row) && !slices.Contains(logical.Keys(all), e) })
+			keys = append(keys, logical.Scrambled(key.Expr))
+		}
+		for _, e := range keys {
+			v, isVar := e.(*logical.Var)
+			down := key.Descending && (!isVar || !v.Ordinal)
+			all = append(all, logical.Sort{Expr: e, Descending: down, NullsFirst: down})
+		}
+	}
+	return all
 }
 
 // disclose notes the columns of views and functions that are computed from secrets. To order by one must not raise its errors.
 func (l *Lowerer) disclose(columns []expr) {
 	for _, e := range columns {
-		reads := l.summarize(e).Reads
-		if logical.MayFail(e) {
-			e = logical.If(succeeds(e), e, logical.Null)
-		}
-		l.disclosed = append(l.disclosed, condition{e, reads})
+		l.disclosed = append(l.disclosed, condition{nullIfFailing(e), l.summarize(e).Reads})
 	}
+}
+
+func nullIfFailing(e expr) expr {
+	if values := logical.Unscrambled(e); values != nil {
+		return logical.Scrambled(logical.Each(values, nullIfFailing)...)
+	}
+	if logical.MayFail(e) {
+		return logical.If(succeeds(e), e, logical.Null)
+	}
+	return e
 }
 
 // veiled puts what is shown before the first secret of an identity.
