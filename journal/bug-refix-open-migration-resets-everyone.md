@@ -6,4 +6,4 @@
 
 **Fix.** It doubts only one that may be waiting for a standby. Others hold commits once, for 0.5 s. Beside a synchronous standby, a prepared migration or one in a session that the setup's login may not see still resets.
 
-**Test.** `TestAnOpenMigrationThatCannotAwaitAStandbyDoubtsNobody`.
+**Test.** `TestAnOpenMigrationThatIsNotInTheLogDoubtsNobody`. [The physical log](bug-fence-write-passes-ending-policy.md#the-fix-that-closed-it) has since replaced this fix.

@@ -124,7 +124,9 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 	}
 	if cat.OnPostgreSQL() {
 		st.commits = queue.New[*decode.Commit]()
-		st.fence = fence.New(fence.Config{Lookout: s.conns.Lookout, Head: head, Catalog: cat, In: st.commits, Out: st.entries, Expect: decoder.Expect, Seals: s.seals})
+		st.fence = fence.New(fence.Config{
+			Lookout: s.conns.Lookout, Replicate: s.conns.ReplicateBeside, Head: head, Catalog: cat, In: st.commits, Out: st.entries, Expect: decoder.Expect, Seals: s.seals,
+		})
 		st.running.Go(func() { stop(s.checkFence(st.fence.Run(ctx))) })
 		st.keepTables(ctx)
 		if mayFailOver {

@@ -70,14 +70,11 @@ func (c *Connections) revisit(ctx context.Context) error {
 	if !c.Hosts.AimAtChosen(config) {
 		return nil // The stream is ending.
 	}
-	if stat := c.Pool.Stat(); stat.TotalConns()-stat.ConstructingConns() == ReaderPlaces {
-		spare, err := c.Pool.Acquire(ctx)
-		if err != nil {
-			return errNoPlace
-		}
-		spare.Conn().Close(ctx)
-		defer spare.Release() // Until then the pool leaves its place free.
+	release, err := c.makeRoom(ctx)
+	if err != nil {
+		return err
 	}
+	defer release()
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err == nil {
 		conn.Close(ctx)

@@ -59,16 +59,12 @@ func (c *Connections) logInToReplicate(ctx context.Context) (*pgconn.PgConn, err
 	if err := c.Hosts.Aim(ctx, config); err != nil {
 		return nil, err
 	}
-	logIn := func() (*pgconn.PgConn, error) {
-		c.passwords.offer(config)
-		return pgconn.ConnectConfig(ctx, config)
-	}
 	OnPostgreSQL, err := c.OnPostgreSQL(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if !OnPostgreSQL {
-		return logIn()
+		return c.logIn(ctx, config)
 	}
 	err = c.With(ctx, func(conn *pgx.Conn) error {
 		if !c.config.Private {
@@ -79,8 +75,33 @@ func (c *Connections) logInToReplicate(ctx context.Context) (*pgconn.PgConn, err
 	if err != nil {
 		return nil, err
 	}
+	return c.logInSeated(ctx, config)
+}
+
+// ReplicateBeside opens the reader's second replication connection to PostgreSQL, on the server of its stream.
+func (c *Connections) ReplicateBeside(ctx context.Context) (*pgconn.PgConn, error) {
+	release, err := c.makeRoom(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return WithEitherPassword(c, func() (*pgconn.PgConn, error) {
+		config := c.Replication.Copy()
+		if !c.Hosts.AimAtChosen(config) {
+			return nil, ErrOtherServer
+		}
+		return c.logInSeated(ctx, config)
+	})
+}
+
+func (c *Connections) logIn(ctx context.Context, config *pgconn.Config) (*pgconn.PgConn, error) {
+	c.passwords.offer(config)
+	return pgconn.ConnectConfig(ctx, config)
+}
+
+func (c *Connections) logInSeated(ctx context.Context, config *pgconn.Config) (*pgconn.PgConn, error) {
 	if c.config.Private {
-		return logIn()
+		return c.logIn(ctx, config)
 	}
 	name := config.RuntimeParams["application_name"] + " " + strings.ToLower(rand.Text()[:8])
 	config.RuntimeParams["application_name"] = name
@@ -96,7 +117,7 @@ func (c *Connections) logInToReplicate(ctx context.Context) (*pgconn.PgConn, err
 		seat, err = c.takeSeat(ctx, strings.TrimPrefix(name, NodePrefix))
 		return socket, err
 	}
-	return logIn()
+	return c.logIn(ctx, config)
 }
 
 // takeSeat returns the connection that holds the seat. The caller closes it, also after an error.

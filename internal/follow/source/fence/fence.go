@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 	"golang.org/x/time/rate"
 
@@ -57,6 +58,8 @@ var ErrOpenDuringChange = errors.New("a large transaction was open during a chan
 type Config struct {
 	// Lookout gives the fence one connection for as long as it runs, and its pool others for a moment.
 	Lookout *Lookout
+	// Replicate opens a replication connection to the same server, which is used for a moment.
+	Replicate func(context.Context) (*pgconn.PgConn, error)
 	// Catalog is the one at Head. Commits up to there pass as they are.
 	Head    lsn.Position
 	Catalog *catalog.Catalog
@@ -80,7 +83,7 @@ type Fence struct {
 	audited atomic.Pointer[audit]
 
 	// These are others in tests.
-	labelSearchLimit, doubtAfter time.Duration
+	labelSearchLimit, readLogAfter time.Duration
 
 	watch   *watch
 	account *account
@@ -126,7 +129,7 @@ func New(config Config) *Fence {
 		config: config, pool: config.Lookout.pool, nudger: newNudger(), pace: rate.NewLimiter(rate.Every(describeEvery), describeBurst),
 		tickPace: rate.NewLimiter(rate.Every(tickEvery), tickBurst), surveyor: newSurveyor(config.Catalog.Zones),
 		account: newAccount(config.Catalog, rand.Uint64()|1), passed: config.Catalog, changed: make(chan struct{}), stirred: make(chan struct{}, 1),
-		labelSearchLimit: labelSearchLimit, doubtAfter: doubtAfter,
+		labelSearchLimit: labelSearchLimit, readLogAfter: readLogAfter,
 	}
 }
 
@@ -170,6 +173,7 @@ func (f *Fence) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { time.AfterFunc(lastAnswerWait, giveUp) })
 	return f.config.Lookout.lend(ctx, func(w *watch) (err error) {
 		f.watch = w
+		w.forerunners.forgetDoubts()
 		for timer := time.NewTimer(idleEvery); err == nil && ctx.Err() == nil; {
 			var cleared int
 			if cleared, err = f.clear(asking); err == nil {
@@ -199,7 +203,7 @@ func (f *Fence) take() (int, error) {
 	f.noteHarmless(commits)
 	for _, c := range commits {
 		f.held, f.heldBytes = append(f.held, c), f.heldBytes+c.Bytes()
-		f.watch.forerunners.excuse(math.MaxUint64, unsuspected, c.Transaction) // It holds up the commits after it in its turn.
+		f.watch.forerunners.excuse(math.MaxUint64, c.Transaction) // It holds up the commits after it in its turn.
 	}
 	return len(commits), err
 }

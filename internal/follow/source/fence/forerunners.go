@@ -1,7 +1,7 @@
 package fence
 
 import (
-	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -18,21 +18,9 @@ type forerunner struct {
 	harmless lsn.Position
 	// heldAt is when it was first found to hold up a commit past that. It is zero until then.
 	heldAt time.Time
-	// stage is the one at which it was last excused.
-	stage stage
-	// committingAt is the time since which it has always seemed to be committing, or zero.
-	committingAt time.Time
+	// doubted is set if it was last excused with a doubt. Otherwise it has no commit record before harmless, or none that matters.
+	doubted bool
 }
-
-// stage is how far a transaction may have come with a migration.
-type stage uint8
-
-const (
-	unsuspected stage = iota
-	// migrating is for one that may have uncommitted rows in the catalogs, and committing for such a one that may be in the log.
-	migrating
-	committing
-)
 
 // forerunners has them by their IDs.
 type forerunners struct {
@@ -77,10 +65,7 @@ func (f *forerunners) noteTick(e *endings) {
 
 // completeUpTo gives an endings' complete.
 func (f *forerunners) completeUpTo(e *endings) lsn.Position {
-	complete := e.written
-	for _, id := range e.running {
-		complete = min(complete, f.byID[id].harmless)
-	}
+	complete := min(e.written, f.earliest(e.running))
 	for id := e.unseenFrom; e.unseenFrom != 0 && int32(id-e.next) < 0; id++ {
 		complete = min(complete, f.byID[id].harmless)
 	}
@@ -88,21 +73,35 @@ func (f *forerunners) completeUpTo(e *endings) lsn.Position {
 }
 
 // excuse takes transactions that hold up no commit up to a position.
-func (f *forerunners) excuse(upTo lsn.Position, at stage, ids ...uint32) {
+func (f *forerunners) excuse(upTo lsn.Position, ids ...uint32) {
 	for _, id := range ids {
-		f.byID[id] = forerunner{harmless: upTo, stage: at, committingAt: f.byID[id].committingAt}
+		f.byID[id] = forerunner{harmless: upTo}
 	}
 }
 
-// noteCommitting takes whether a transaction seems to be committing, and gives for how long it has.
-func (f *forerunners) noteCommitting(id uint32, commits bool, now time.Time) time.Duration {
-	r := f.byID[id]
-	since := cmp.Or(r.committingAt, now)
-	if r.committingAt = since; !commits {
-		r.committingAt, since = time.Time{}, now
+// excuseInDoubt is excuse for those whose changes are in doubt.
+func (f *forerunners) excuseInDoubt(upTo lsn.Position, ids ...uint32) {
+	for _, id := range ids {
+		f.byID[id] = forerunner{harmless: upTo, doubted: true}
 	}
-	f.byID[id] = r
-	return now.Sub(since)
+}
+
+// forgetDoubts is for a new fence, whose head may lie before them.
+func (f *forerunners) forgetDoubts() {
+	for id, r := range f.byID {
+		if r.doubted {
+			f.byID[id] = forerunner{}
+		}
+	}
+}
+
+// earliest is the least position up to which all of some transactions are harmless.
+func (f *forerunners) earliest(ids []uint32) lsn.Position {
+	least := lsn.Position(math.MaxUint64)
+	for _, id := range ids {
+		least = min(least, f.byID[id].harmless)
+	}
+	return least
 }
 
 // before lists those of some transactions that may have logged a change before a position.
@@ -110,14 +109,14 @@ func (f *forerunners) before(position lsn.Position, ids []uint32) []uint32 {
 	return slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool { return f.byID[id].harmless >= position })
 }
 
-// hold notes that some transactions hold up a commit. It gives the longest that one has, and the furthest stage.
-func (f *forerunners) hold(ids []uint32, now time.Time) (longest time.Duration, furthest stage) {
+// hold notes that some transactions hold up a commit. It gives the longest that one has, and whether any is doubted.
+func (f *forerunners) hold(ids []uint32, now time.Time) (longest time.Duration, doubted bool) {
 	for _, id := range ids {
 		r := f.byID[id]
 		if r.heldAt.IsZero() {
 			r.heldAt = now
 		}
-		f.byID[id], longest, furthest = r, max(longest, now.Sub(r.heldAt)), max(furthest, r.stage)
+		f.byID[id], longest, doubted = r, max(longest, now.Sub(r.heldAt)), doubted || r.doubted
 	}
-	return longest, furthest
+	return longest, doubted
 }

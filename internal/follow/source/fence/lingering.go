@@ -3,11 +3,14 @@ package fence
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/source/physical"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -15,30 +18,24 @@ import (
 //
 //   - its session is seen at something that comes before a commit record,
 //   - or the catalogs have no uncommitted row that an answer could depend on,
-//   - or else after doubtAfter. If it may be committing or waiting for a standby, all that such rows bear on is then in doubt.
+//   - or, after readLogAfter, the physical log has no commit record of it. Nothing else tells a long statement from a process
+//     that is stopped just after that record.
 //
-// Otherwise it is taken to be at work. A process that is stopped just after its commit record can look the same, if it still
-// has a snapshot. But to doubt for that would reset bystanders at each long migration.
-// See journal/bug-fence-write-passes-ending-policy.md.
+// Otherwise, and also if that log cannot be read, all that such rows bear on is in doubt.
 const (
-	searchAfter = 10 * time.Millisecond
-	doubtAfter  = 500 * time.Millisecond
-	// searchRest is how many times as long as a search took the session leaves the catalogs alone, up to doubtAfter.
+	searchAfter  = 10 * time.Millisecond
+	readLogAfter = 500 * time.Millisecond
+	// searchRest is how many times as long as a search took the session leaves the catalogs alone, up to readLogAfter.
 	searchRest = 2
-	// Between two statements a session looks for a moment as if it were committing. So it must do so commitSamples times in a row, at each search for doubtAfter.
-	commitSamples = 8
+	// readLogLimit includes the login.
+	readLogLimit = 5 * time.Second
 )
+
+var errLogUnsearchable = errors.New("the log has pages of another size, or nothing tells where to start in it")
 
 // stillOpenSQL comes after whatever excuses the transactions in $1. One that has committed since the tick may have been
 // logged before it, whatever its session and the catalogs show now.
 const stillOpenSQL = "SELECT ARRAY(SELECT id::xid FROM unnest($1::xid8[]) id WHERE pg_xact_status(id) <> 'committed')"
-
-// These ask about any of the transactions in $1.
-const (
-	anySessionSQL      = "SELECT EXISTS (SELECT FROM pg_lock_status() WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND transactionid = ANY ($1::xid[]) AND "
-	mayAwaitStandbySQL = anySessionSQL + "fanlight.may_await_standby(pid))"
-	mayBeCommittingSQL = anySessionSQL + "fanlight.may_be_committing(pid))"
-)
 
 // excuseLingering moves a tick's complete on, as far as the held commits need and the database allows.
 func (f *Fence) excuseLingering(ctx context.Context, t *tick) error {
@@ -55,10 +52,10 @@ func (f *Fence) excuseLingering(ctx context.Context, t *tick) error {
 	if err != nil {
 		return err
 	}
-	all.excuse(t.written, unsuspected, working...)
+	all.excuse(t.written, working...)
 	suspects = all.before(needed, suspects)
-	if held, was := all.hold(suspects, time.Now()); held >= searchAfter && !time.Now().Before(f.searchAt) {
-		err = f.excuseByCatalogs(ctx, t, suspects, held, was)
+	if held, doubted := all.hold(suspects, time.Now()); held >= searchAfter && !time.Now().Before(f.searchAt) {
+		err = f.excuseByCatalogs(ctx, t, suspects, held, doubted)
 	}
 	t.complete = all.completeUpTo(&t.endings)
 	return err
@@ -91,60 +88,69 @@ func (w *watch) stillOpen(ctx context.Context, ids []uint32) (open []uint32, err
 	return open, err
 }
 
-// excuseByCatalogs excuses the suspects if they have changed nothing, or have held commits for long enough. was is their stage until now.
-func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32, held time.Duration, was stage) error {
-	began := time.Now()
+// excuseByCatalogs excuses the suspects if they have changed nothing, or have held commits for long enough, or if one is doubted already.
+func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32, held time.Duration, doubted bool) error {
+	all, began := &f.watch.forerunners, time.Now()
 	found, err := f.watch.uncommitted(ctx, f.account.catalog.Stamp, t, suspects)
 	if err != nil {
 		return err
 	}
-	f.searchAt = time.Now().Add(min(searchRest*time.Since(began), doubtAfter))
+	f.searchAt = time.Now().Add(min(searchRest*time.Since(began), readLogAfter))
 	doubt := found.doubt(nil, nil)
-	now := unsuspected
-	if doubt != nil {
-		if held < f.doubtAfter && was == unsuspected {
+	if doubt != nil && !doubted {
+		if held < f.readLogAfter {
 			return nil
 		}
-		if now, err = f.stageOf(ctx, suspects); err != nil || now == unsuspected {
-			return err
+		// A busy application always has one that is committing, so that counts only for one that has lingered.
+		suspects = f.excuseUnlogged(ctx, suspects)
+		if held, _ = all.hold(suspects, time.Now()); held < f.readLogAfter {
+			return nil
 		}
 	}
-	if suspects, err = f.watch.stillOpen(ctx, suspects); err != nil {
+	if suspects, err = f.watch.stillOpen(ctx, suspects); err != nil || len(suspects) == 0 {
 		return err
 	}
-	if now == committing && len(suspects) > 0 {
+	if doubt == nil {
+		all.excuse(t.written, suspects...)
+	} else {
 		f.account.prolong(f.account.catalog.WithAncestors(doubt, nil), t.written)
+		all.excuseInDoubt(t.written, suspects...)
 	}
-	f.watch.forerunners.excuse(t.written, now, suspects...)
 	return nil
 }
 
-// stageOf is for transactions that may have uncommitted rows in the catalogs. It gives unsuspected while it cannot tell.
-func (f *Fence) stageOf(ctx context.Context, ids []uint32) (stage, error) {
-	w := f.watch
-	var awaitsStandby bool
-	if err := w.conn.QueryRow(ctx, mayAwaitStandbySQL, ids).Scan(&awaitsStandby); awaitsStandby || w.refused(err) {
-		return committing, nil
-	} else if err != nil {
-		return unsuspected, err
+// excuseUnlogged excuses the suspects that have no commit record before the last held commit, and gives the others.
+func (f *Fence) excuseUnlogged(ctx context.Context, suspects []uint32) []uint32 {
+	needed := f.held[len(f.held)-1].Position
+	logged, err := f.readLog(ctx, needed, suspects)
+	if err != nil {
+		slog.Info("cannot tell whether a migration has committed, so those who depend on it wait and are reset", "error", err)
+		return suspects
 	}
-	now := migrating
-	for _, id := range ids {
-		r := w.forerunners.byID[id]
-		// A busy application always has one that is committing, so that counts only for one that has lingered.
-		commits := r.stage != unsuspected || time.Since(r.heldAt) >= f.doubtAfter
-		for i := 0; commits && i < commitSamples; i++ {
-			if err := w.conn.QueryRow(ctx, mayBeCommittingSQL, []uint32{id}).Scan(&commits); err != nil {
-				return unsuspected, err
-			}
-		}
-		if w.forerunners.noteCommitting(id, commits, time.Now()) >= f.doubtAfter && commits {
-			return committing, nil
-		} else if commits {
-			now = unsuspected
-		}
+	f.watch.forerunners.excuse(needed, slices.DeleteFunc(slices.Clone(suspects), func(id uint32) bool { return slices.Contains(logged, id) })...)
+	return logged
+}
+
+// readLog lists the suspects that may have a commit record which matters, before a position.
+func (f *Fence) readLog(ctx context.Context, to lsn.Position, suspects []uint32) ([]uint32, error) {
+	from := f.watch.forerunners.earliest(suspects)
+	if f.config.Catalog.Doubt == nil { // So no migration was in the log there without having ended.
+		from = max(from, f.config.Head)
 	}
-	return now, nil
+	if from >= to {
+		return nil, nil
+	}
+	if from == 0 || f.watch.pageBytes != physical.PageBytes {
+		return nil, errLogUnsearchable
+	}
+	ctx, cancel := context.WithTimeout(ctx, readLogLimit)
+	defer cancel()
+	conn, err := f.config.Replicate(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close(ctx)
+	return physical.Committed(ctx, conn, from, to, suspects)
 }
 
 // uncommitted finds what some of a tick's running transactions may have changed by then, if they are still open afterwards.
@@ -152,16 +158,16 @@ func (w *watch) uncommitted(ctx context.Context, stamp *catalog.Stamp, t *tick, 
 	if _, err := w.conn.Exec(ctx, beginLook+";"+anyPlan); err != nil {
 		return nil, err
 	}
-	others := slices.DeleteFunc(slices.Clone(t.running), func(id uint32) bool { return slices.Contains(suspects, id) })
-	oldest := slices.Min(w.withEpochs(suspects))
-	var found changes
-	if err := w.conn.QueryRow(ctx, replacedSQL, int64(oldest), t.next-uint32(oldest), others).Scan(&found); err != nil {
-		return nil, err
-	}
 	var tables []uint32
 	var types []string
 	var locksAny, locksRoles bool
 	if err := w.conn.QueryRow(ctx, lockedSQL, suspects).Scan(&locksAny, &locksRoles, &tables, &types); err != nil {
+		return nil, err
+	}
+	others := slices.DeleteFunc(slices.Clone(t.running), func(id uint32) bool { return slices.Contains(suspects, id) })
+	oldest := slices.Min(w.withEpochs(suspects))
+	var found changes
+	if err := w.conn.QueryRow(ctx, replacedSQL, int64(oldest), t.next-uint32(oldest), others, locksAny).Scan(&found); err != nil {
 		return nil, err
 	}
 	if found.add(kindName, types...); locksRoles {

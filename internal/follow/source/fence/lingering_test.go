@@ -1,15 +1,18 @@
 package fence
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 // startUnconfirming gives a server on which a synchronous commit is logged, and then waits for good.
@@ -55,7 +58,9 @@ func TestAWriteAfterAMigrationThatIsOnlyLoggedPassesInDoubt(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, startUnconfirming(t), true)
 	migrator := pgtest.Connect(t, r.url)
-	r.doubtAfter = 0
+	r.exec("CREATE FUNCTION gone() RETURNS int RETURN 1")
+	r.settle()
+	r.readLogAfter = 0
 	for _, c := range [][]string{
 		{"", "INSERT INTO private VALUES (1)"},
 		{"", "CREATE INDEX ON teams (code)"},
@@ -63,6 +68,7 @@ func TestAWriteAfterAMigrationThatIsOnlyLoggedPassesInDoubt(t *testing.T) {
 		{"notes", "CREATE POLICY bar ON notes AS RESTRICTIVE USING (false)"},
 		{"teams", "BEGIN; SAVEPOINT s; REVOKE SELECT ON teams FROM authenticated; RELEASE s", "COMMIT"},
 		{"shown", "BEGIN; CREATE OR REPLACE FUNCTION shown(id int) RETURNS boolean RETURN false; PREPARE TRANSACTION 'm'", "COMMIT PREPARED 'm'"},
+		{"gone", "BEGIN; SELECT FROM pg_proc WHERE proname = 'gone' FOR SHARE; SAVEPOINT s; DROP FUNCTION gone", "COMMIT"},
 		{"lower", "CREATE FUNCTION lower(varchar) RETURNS text RETURN ''"},
 		{"md5", "REVOKE EXECUTE ON FUNCTION md5(text) FROM PUBLIC"},
 		{"diary", "CREATE TABLE early.diary ()"},
@@ -85,7 +91,7 @@ func TestAWriteAfterAMigrationThatIsOnlyLoggedPassesInDoubt(t *testing.T) {
 func TestAWriteDoesNotWaitForAMigrationThatIsSeenToBeOpen(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
-	r.doubtAfter = time.Hour
+	r.readLogAfter = time.Hour
 	_, err := pgtest.Connect(t, r.url).Exec(t.Context(), "BEGIN; REVOKE SELECT ON teams FROM authenticated")
 	check(t, err)
 	for range 3 {
@@ -96,37 +102,62 @@ func TestAWriteDoesNotWaitForAMigrationThatIsSeenToBeOpen(t *testing.T) {
 }
 
 // Nothing shows what a prepared transaction is at, as nothing does for a long statement.
-func TestAnOpenMigrationThatCannotAwaitAStandbyDoubtsNobody(t *testing.T) {
+func TestAnOpenMigrationThatIsNotInTheLogDoubtsNobody(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off", "max_prepared_transactions=1"), true)
-	r.doubtAfter = 0
+	r.readLogAfter = 0
 	r.exec("BEGIN; CREATE ROLE visitor; GRANT SELECT ON teams TO visitor; PREPARE TRANSACTION 'open'")
-	if got := r.passWrite(); got != "" {
-		t.Errorf("%q is in doubt", got)
+	for range 2 {
+		if got := r.passWrite(); got != "" {
+			t.Errorf("%q is in doubt", got)
+		}
 	}
 	r.exec("ROLLBACK PREPARED 'open'")
 }
 
-// The wait for a standby is hidden from the fence, and so stands for any other stop after the commit record.
+// Only the log shows these to have committed. The fence does not ask why a session is held up.
 func TestAWriteAfterAMigrationThatIsHeldUpInItsCommitPassesInDoubt(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, startUnconfirming(t), true)
-	r.exec("CREATE OR REPLACE FUNCTION fanlight.may_await_standby(session int) RETURNS boolean RETURN false")
+	r.readLogAfter = 0
+	const migration = "BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER POLICY seen ON notes USING (false)"
+	want := func(when string) {
+		if got := r.passWrite(); got != "notes" {
+			t.Errorf("%s, a write passes with %q in doubt", when, got)
+		}
+	}
+	end := r.logOnly(pgtest.Connect(t, r.url), migration, "COMMIT")
+	r.exec("SELECT pg_switch_wal()")
+	want("at first")
+	want("later")
+
+	// The head of the next reader lies after the commit record.
+	head := r.account.catalog.Doubting(&catalog.Doubt{Reason: catalog.ReasonSchema, Names: []string{"notes"}})
+	r.start(head)
+	r.config.Head, r.readLogAfter = r.commitOf("SELECT").Position, 0
+	r.findings()
+	want("after a takeover")
+	end()
+}
+
+func TestAMigrationIsDoubtedIfTheLogCannotBeRead(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, startUnconfirming(t), true)
+	r.readLogAfter = 0
+	r.config.Replicate = func(context.Context) (*pgconn.PgConn, error) { return nil, errors.New("no sender is free") }
+	end := r.logOnly(pgtest.Connect(t, r.url), "ALTER POLICY seen ON notes USING (false)")
+	if got := r.passWrite(); got != "notes" {
+		t.Errorf("%q is in doubt", got)
+	}
+	end()
 	r.settle()
-	r.doubtAfter = 0
-	passAfter := func(begin string) string {
-		defer r.settle()
-		defer r.logOnly(pgtest.Connect(t, r.url), begin+"; ALTER POLICY seen ON notes USING (false)", "COMMIT")()
-		return r.passWrite()
+
+	r.exec("BEGIN; REVOKE SELECT ON teams FROM authenticated; PREPARE TRANSACTION 'open'")
+	var needless error
+	if r.passWrite() != "" {
+		needless = errors.New("a migration that has not committed is doubted")
 	}
-	if got := passAfter("BEGIN"); got != "notes" {
-		t.Errorf("a write passes with %q in doubt", got)
-	}
-	var wrong error
-	if passAfter("BEGIN ISOLATION LEVEL REPEATABLE READ") == "" {
-		wrong = errors.New("a write passes a migration that is in the log and still has a snapshot, with no doubt")
-	}
-	t.Run("with a snapshot", func(t *testing.T) { testkit.KnownBug(t, "fence-write-passes-ending-policy", wrong) })
+	testkit.KnownBug(t, "withheld-log-resets", needless)
 }
 
 func TestAMigrationThatRunsItsDeferredTriggersDoubtsNobody(t *testing.T) {
@@ -135,7 +166,7 @@ func TestAMigrationThatRunsItsDeferredTriggersDoubtsNobody(t *testing.T) {
 	r.exec(`CREATE FUNCTION spin() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(7); LOOP END LOOP; END';
 		CREATE CONSTRAINT TRIGGER spin AFTER INSERT ON private INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION spin()`)
 	r.settle()
-	r.doubtAfter = 0
+	r.readLogAfter = 0
 	conn := pgtest.Connect(t, r.url).PgConn()
 	check(t, conn.Exec(ctx, "BEGIN; INSERT INTO private VALUES (1); CREATE ROLE visitor").Close())
 	commit := conn.Exec(ctx, "COMMIT")

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -89,6 +90,12 @@ func (r *rig) connect() *pgx.Conn {
 	return conn
 }
 
+func (r *rig) replicate(ctx context.Context) (*pgconn.PgConn, error) {
+	config := &r.pool.Config().ConnConfig.Config
+	config.RuntimeParams["replication"] = "database"
+	return pgconn.ConnectConfig(ctx, config)
+}
+
 // truth describes the whole database afresh.
 func (r *rig) truth() *catalog.Catalog {
 	conn := r.connect()
@@ -133,7 +140,7 @@ func (r *rig) start(cat *catalog.Catalog) {
 
 func (r *rig) fenceFrom(cat *catalog.Catalog, head lsn.Position) *Fence {
 	return New(Config{
-		Lookout: NewLookout(r.pool), Head: head, Catalog: cat.Clone(),
+		Lookout: NewLookout(r.pool), Replicate: r.replicate, Head: head, Catalog: cat.Clone(),
 		In: queue.New[*decode.Commit](), Out: queue.New[*entry.Entry](), Expect: func(*catalog.Catalog) {},
 	})
 }

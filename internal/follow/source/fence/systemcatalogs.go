@@ -207,7 +207,9 @@ var bearingCatalogs = []*systemCatalog{
 	{
 		// Not every login may read the catalog itself. sql/roles.sql has a probe for each role.
 		name: "pg_authid", shared: true, from: "pg_roles", joins: []string{"fanlight.role_versions() v ON v.id = x.oid"},
-		key: "hashtext((x.oid, rolsuper, rolinherit, rolbypassrls)::text)", version: "coalesce(v.version, '0')",
+		key: "hashtext((x.oid, rolsuper, rolinherit, rolbypassrls)::text)",
+		// The function gives no xmax, so there is none where a statement puts that in place of xmin.
+		version: "CASE 'xmin' WHEN 'xmax' THEN '0' ELSE coalesce(v.version, '0') END",
 		claims:  []claim{{"", kindRole, "rolname"}},
 		also:    []string{`SELECT 'rolename', rolname, 0, oid::int8, '0' FROM pg_roles`},
 		probe:   probe{digest: "(SELECT concat(count(*), ' ', bit_xor(hashtextextended(rolname, oid::int8))) FROM pg_roles)"},

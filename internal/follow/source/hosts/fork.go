@@ -2,35 +2,20 @@ package hosts
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
-	"hash/crc32"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/choice"
+	"github.com/fanlight/fanlight/internal/follow/source/physical"
 )
 
 // forkWait outlasts a survey, so that the next one has the answer of a distant server.
 const forkWait = 30 * time.Second
-
-// The form of PostgreSQL's log, from version 15 to 18.
-const (
-	pageBytes = 8192
-	// Each page starts with a header, which is long if its flags say so.
-	shortHeader, longHeader, longHeaderFlag = 24, 40, 2
-	// A checkpoint's record has checkpointBytes, and takes checkpointRoom.
-	checkpointBytes, checkpointRoom = 114, 120
-	// A record's header has its length, its kind, its resource manager and last its checksum.
-	kindAt, managerAt, checksumAt, recordHeader = 16, 17, 20, 24
-)
 
 // fork is where a server's history left a timeline, and where a shutdown's checkpoint is if that came last. Either may be zero.
 type fork struct{ at, stoppedAt lsn.Position }
@@ -54,7 +39,7 @@ func (l *List) askFork(ctx context.Context, server choice.Server, timeline uint6
 		forks, err := readHistory(ctx, conn, server.Number)
 		found := fork{at: forks[timeline]}
 		if found.at != 0 {
-			found.stoppedAt, err = findShutdown(ctx, conn, timeline, found.at)
+			found.stoppedAt, err = physical.FindShutdown(ctx, conn, timeline, found.at)
 		}
 		if err == nil {
 			l.forks.Store(key, found)
@@ -114,61 +99,4 @@ func readHistory(ctx context.Context, conn *pgconn.PgConn, timeline uint64) (map
 		}
 	}
 	return forks, nil
-}
-
-// findShutdown gives the position of a timeline's last record, if that is a shutdown's checkpoint. It gives
-// zero if the server no longer has that log, or keeps it to itself. It uses the connection up.
-func findShutdown(ctx context.Context, conn *pgconn.PgConn, timeline uint64, end lsn.Position) (lsn.Position, error) {
-	start := (end - checkpointRoom - longHeader) / pageBytes * pageBytes
-	conn.Frontend().SendQuery(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION PHYSICAL %s TIMELINE %d", start, timeline)})
-	if err := conn.Frontend().Flush(); err != nil {
-		return 0, err
-	}
-	var pages []byte
-	for len(pages) < int(end-start) {
-		message, err := conn.ReceiveMessage(ctx)
-		if err != nil {
-			return 0, err
-		}
-		switch message := message.(type) {
-		case *pgproto3.ErrorResponse, *pgproto3.CopyDone, *pgproto3.ReadyForQuery:
-			return 0, nil
-		case *pgproto3.CopyData:
-			if len(message.Data) > 0 && message.Data[0] == pglogrepl.XLogDataByteID {
-				data, err := pglogrepl.ParseXLogData(message.Data[1:])
-				if err != nil {
-					return 0, err
-				}
-				pages = append(pages, data.WALData...)
-			}
-		}
-	}
-	return lastShutdown(start, pages[:end-start]), nil
-}
-
-// lastShutdown takes the log from the start of a page to its end.
-func lastShutdown(start lsn.Position, pages []byte) lsn.Position {
-	var records []byte
-	var positions []lsn.Position
-	for page := range slices.Chunk(pages, pageBytes) {
-		header := shortHeader
-		if len(page) >= shortHeader && page[2]&longHeaderFlag != 0 {
-			header = longHeader
-		}
-		for i := header; i < len(page); i++ {
-			records, positions = append(records, page[i]), append(positions, start+lsn.Position(i))
-		}
-		start += pageBytes
-	}
-	at := len(records) - checkpointRoom
-	if at < 0 {
-		return 0
-	}
-	record := records[at:][:checkpointBytes]
-	checksum := crc32.Checksum(slices.Concat(record[recordHeader:], record[:checksumAt]), crc32.MakeTable(crc32.Castagnoli))
-	if binary.LittleEndian.Uint32(record) != checkpointBytes || record[kindAt]&0xf0 != 0 || record[managerAt] != 0 ||
-		binary.LittleEndian.Uint32(record[checksumAt:]) != checksum {
-		return 0
-	}
-	return positions[at]
 }

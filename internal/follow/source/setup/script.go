@@ -28,7 +28,10 @@ var created = regexp.MustCompile(`(?m)^CREATE (?:OR REPLACE |UNLOGGED )?(\w+) (?
 
 // listOwn tells strangers.sql the kind and name of each object that a setup makes.
 func listOwn() string {
-	own := []string{"view described_settings", "view setting_claims", "function settings_stamp", "function unseen_tables", "function options_on_login"} // Earlier releases made these.
+	own := []string{ // Earlier releases made these.
+		"view described_settings", "view setting_claims", "function settings_stamp", "function unseen_tables",
+		"function options_on_login", "function may_await_standby", "function may_be_committing",
+	}
 	for _, option := range []string{"engine", "home", "left_out", "origin", "record", "roles", "settings", "slots", "tables", "uncapped"} {
 		own = append(own, "function option_"+option)
 	}

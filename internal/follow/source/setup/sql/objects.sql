@@ -16,7 +16,7 @@ END $$;
 
 -- Earlier releases had other views and functions. Nothing is dropped at a later run, since that would fail a dump that is under way.
 DROP VIEW IF EXISTS fanlight.described_settings, fanlight.setting_claims;
-DROP FUNCTION IF EXISTS fanlight.settings_stamp, fanlight.unseen_tables, fanlight.next_record(jsonb), fanlight.options_on_login;
+DROP FUNCTION IF EXISTS fanlight.settings_stamp, fanlight.unseen_tables, fanlight.next_record(jsonb), fanlight.options_on_login, fanlight.may_await_standby, fanlight.may_be_committing;
 DO $$
 BEGIN
   IF (SELECT string_agg(attname, ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = to_regclass('fanlight.settings')) <> 'setdatabase,setrole,version,setconfig' THEN

@@ -1,4 +1,4 @@
-package hosts
+package physical
 
 import (
 	"encoding/binary"
@@ -19,14 +19,14 @@ func TestAShutdownIsFoundAcrossTheStartOfAPage(t *testing.T) {
 		return record
 	}
 	damaged, long := checkpoint(0), make([]byte, longHeader)
-	damaged[61], long[2] = 1, longHeaderFlag
-	const start, online = 5 * pageBytes, 0x10
+	damaged[61], long[2] = 1, longFlag
+	const start, online = 5 * PageBytes, 0x10
 	for _, header := range [][]byte{make([]byte, shortHeader), long} {
 		for before := 8; before <= checkpointRoom; before += 8 {
 			find := func(record []byte) lsn.Position {
-				return lastShutdown(start, slices.Concat(make([]byte, pageBytes-before), record[:before], header, record[before:]))
+				return lastShutdown(start, slices.Concat(make([]byte, PageBytes-before), record[:before], header, record[before:]))
 			}
-			if got, want := find(checkpoint(0)), lsn.Position(start+pageBytes-before); got != want {
+			if got, want := find(checkpoint(0)), lsn.Position(start+PageBytes-before); got != want {
 				t.Errorf("with %d bytes before the page, got %s, want %s", before, got, want)
 			}
 			if find(checkpoint(online)) != 0 || find(damaged) != 0 {

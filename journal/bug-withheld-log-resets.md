@@ -1,0 +1,13 @@
+# An open migration resets its dependents if the physical log cannot be read
+
+**Found by** its author, as the price of [closing a leak](bug-fence-write-passes-ending-policy.md#the-fix-that-closed-it).
+
+**How it showed.** With the reader's second replication login refused, a prepared `REVOKE` put its table in doubt although it never committed. One that writes a role doubts everyone, since nodes cannot see which.
+
+**Cause.** Only the physical log tells a long statement from a process that is stopped after its commit record. Without it, a reader must treat both as committed.
+
+**Fix.** None is possible without the leak, unless a doubt could be taken back.
+
+**Cost.** Those subscriptions are stale until the session is seen idle or at work, or ends, and are then reset. A new reader whose head has a doubt does the same, since it cannot tell where to start the search.
+
+**Test.** `TestAMigrationIsDoubtedIfTheLogCannotBeRead`, whose second case is expected to fail.
