@@ -168,7 +168,7 @@ func (c *Cluster) openStream(ctx context.Context, f *feed, held *holding) (*sour
 	if err := c.database.Evict(ctx); err != nil {
 		return nil, err
 	}
-	stream, err := c.database.StreamAfter(ctx, f.Generation, f.Skip, head.Position, tables, held.Offer)
+	stream, err := c.database.StreamAfter(ctx, f.Generation, f.Skip, head.Position, head.CommitMicros, tables, held.Offer)
 	if err == nil {
 		c.tell(func(m *member.Member, _ time.Duration) { f.stream = stream; m.Opened(f.ID, stream.Start()) })
 	}

@@ -15,7 +15,9 @@ func TestAnOpenMigrationIsLookedUpInThePhysicalLog(t *testing.T) {
 	m.verify()
 	m.exec("BEGIN; CREATE ROLE visitor; PREPARE TRANSACTION 'open'")
 	m.observe = func(e *entry.Entry) {
-		if slices.ContainsFunc(e.Ops, func(op entry.Op) bool { return op.Kind == entry.SetCatalog && op.Catalog.Doubt != nil && op.Catalog.Doubt.Everyone }) {
+		if slices.ContainsFunc(e.Ops, func(op entry.Op) bool {
+			return op.Kind == entry.SetCatalog && op.Catalog.Doubt != nil && op.Catalog.Doubt.Everyone
+		}) {
 			t.Errorf("everyone is in doubt at %s", e.Position)
 		}
 	}

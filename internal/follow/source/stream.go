@@ -89,11 +89,12 @@ type Stream struct {
 // Entries up to head have no Ops. They let the caller check that the primary made the same commits,
 // because a primary that was restored to its past uses positions again without any error.
 func (s *Source) Stream(ctx context.Context, generation uint64, head lsn.Position, cat *catalog.Catalog, offer func(*entry.Part)) (*Stream, error) {
-	return s.StreamAfter(ctx, generation, 0, head, cat, offer)
+	return s.StreamAfter(ctx, generation, 0, head, 0, cat, offer)
 }
 
 // StreamAfter is Stream, but PostgreSQL leaves out the commits up to skip, which is a commit before head.
-func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head lsn.Position, cat *catalog.Catalog, offer func(*entry.Part)) (*Stream, error) {
+// headMicros is the time of the commit at head, or zero.
+func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head lsn.Position, headMicros int64, cat *catalog.Catalog, offer func(*entry.Part)) (*Stream, error) {
 	if !cat.OnPostgreSQL() {
 		skip = 0
 	}
@@ -125,7 +126,8 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 	if cat.OnPostgreSQL() {
 		st.commits = queue.New[*decode.Commit]()
 		st.fence = fence.New(fence.Config{
-			Lookout: s.conns.Lookout, Replicate: s.conns.ReplicateBeside, Head: head, Catalog: cat, In: st.commits, Out: st.entries, Expect: decoder.Expect, Seals: s.seals,
+			Lookout: s.conns.Lookout, Replicate: s.conns.ReplicateBeside, Head: head, HeadMicros: headMicros, Catalog: cat,
+			In: st.commits, Out: st.entries, Expect: decoder.Expect, Seals: s.seals,
 		})
 		st.running.Go(func() { stop(s.checkFence(st.fence.Run(ctx))) })
 		st.keepTables(ctx)

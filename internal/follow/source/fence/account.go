@@ -18,6 +18,8 @@ type account struct {
 	reader uint64
 	// position is that of the last commit that has passed.
 	position lsn.Position
+	// attendedMicros is the time of the last heartbeat that has passed, or else of the head. It is zero if that is not known.
+	attendedMicros int64
 	// catalog is the latest that is known, and logged the latest in an entry. Unless due is set, they
 	// differ only in ways that no node needs to know. An old stamp only makes the next reader doubt more.
 	catalog, logged *catalog.Catalog
@@ -44,8 +46,8 @@ type span struct {
 	shown bool
 }
 
-func newAccount(cat *catalog.Catalog, reader uint64) *account {
-	a := &account{reader: reader, logged: cat}
+func newAccount(cat *catalog.Catalog, headMicros int64, reader uint64) *account {
+	a := &account{attendedMicros: headMicros, reader: reader, logged: cat}
 	for _, table := range cat.Tables {
 		a.lastMark = max(a.lastMark, table.Copying)
 	}

@@ -61,10 +61,12 @@ type Config struct {
 	// Replicate opens a replication connection to the same server, which is used for a moment.
 	Replicate func(context.Context) (*pgconn.PgConn, error)
 	// Catalog is the one at Head. Commits up to there pass as they are.
-	Head    lsn.Position
-	Catalog *catalog.Catalog
-	In      *queue.Queue[*decode.Commit]
-	Out     *queue.Queue[*entry.Entry]
+	Head lsn.Position
+	// HeadMicros is the time of the commit there, or zero.
+	HeadMicros int64
+	Catalog    *catalog.Catalog
+	In         *queue.Queue[*decode.Commit]
+	Out        *queue.Queue[*entry.Entry]
 	// Expect is told each catalog under which the next commits will probably pass.
 	Expect func(*catalog.Catalog)
 	Seals  decode.ClusterSeals
@@ -128,7 +130,7 @@ func New(config Config) *Fence {
 	return &Fence{
 		config: config, pool: config.Lookout.pool, nudger: newNudger(), pace: rate.NewLimiter(rate.Every(describeEvery), describeBurst),
 		tickPace: rate.NewLimiter(rate.Every(tickEvery), tickBurst), surveyor: newSurveyor(config.Catalog.Zones),
-		account: newAccount(config.Catalog, rand.Uint64()|1), passed: config.Catalog, changed: make(chan struct{}), stirred: make(chan struct{}, 1),
+		account: newAccount(config.Catalog, config.HeadMicros, rand.Uint64()|1), passed: config.Catalog, changed: make(chan struct{}), stirred: make(chan struct{}, 1),
 		labelSearchLimit: labelSearchLimit, readLogAfter: readLogAfter,
 	}
 }

@@ -260,9 +260,10 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	}
 	stamp.Ahead = found.ahead(cat, f.reached(), until)
 	if stamp.Server.Timeline != found.before.Stamp.Server.Timeline {
-		f.account.suspect(math.MaxInt64, until, found.before.Stamp.ReloadedUnwatched) // Any commit may be the old primary's.
+		f.account.suspect(math.MaxInt64, until, found.before.Stamp.ReloadedUnwatched, false) // Any commit may be the old primary's.
 	} else if found.reloaded {
-		f.account.suspect(loaded.at.UnixMicro(), until, found.reloadedUnwatched(f.watch, loaded))
+		byCommits := f.watch.server.Restarted(found.before.Stamp.Server) || found.before.Stamp.LoadedMicros == 0
+		f.account.suspect(loaded.at.UnixMicro(), until, found.reloadedUnwatched(f.watch, loaded), byCommits)
 	}
 	if found.reloaded {
 		f.askForSurvey()

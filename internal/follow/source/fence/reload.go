@@ -2,11 +2,13 @@ package fence
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -22,6 +24,8 @@ type reload struct {
 	doubting, untimed bool
 	// unwatched is set if there was time for another configuration that no look has described.
 	unwatched bool
+	// byCommits is set if no tick can tell that, as after a restart. A write long after the last heartbeat then does.
+	byCommits bool
 }
 
 // Two ticks that are this far apart are not trusted to have seen each reload. Most reloads change no setting, so that takes longer
@@ -60,19 +64,23 @@ func (f *finding) reloadedUnwatched(w *watch, last loading) bool {
 const reloadSlackMicros = 250_000
 
 // suspect takes the time since which the settings that were just described have held. It comes before learn.
-func (a *account) suspect(loadedMicros int64, until lsn.Position, unwatched bool) {
+func (a *account) suspect(loadedMicros int64, until lsn.Position, unwatched, byCommits bool) {
 	r := cmp.Or(a.reload, &reload{timeline: a.catalog.Stamp.Server.Timeline})
 	r.micros, r.until, r.unwatched, a.reload = max(r.micros, loadedMicros), until, r.unwatched || unwatched, r
+	r.byCommits = (r.byCommits || byCommits) && r.micros != math.MaxInt64
 }
 
 // judgeReload starts a doubt if a commit may have been made under other settings. The commits'
 // times also end it, so a reader that passes them again ends it at the same one, and resets nobody twice.
 func (a *account) judgeReload(c *decode.Commit) {
+	if c.Beat != (entry.Beat{}) {
+		a.attendedMicros = c.CommitMicros
+	}
 	r := a.reload
 	if r == nil {
 		return
 	}
-	was, since := r.doubting, c.CommitMicros-r.micros
+	was, wasUnwatched, since := r.doubting, r.unwatched, c.CommitMicros-r.micros
 	inSlack := !c.Replicated && since > 0 && since <= reloadSlackMicros
 	switch {
 	case was && inSlack:
@@ -80,10 +88,12 @@ func (a *account) judgeReload(c *decode.Commit) {
 		a.reload, a.due, r.doubting = nil, true, false
 	case hasRows(c) && (c.Replicated || since <= 0):
 		r.doubting, r.untimed = true, r.untimed || c.Replicated
+		unattended := a.attendedMicros != 0 && c.CommitMicros-a.attendedMicros >= blindlyUnwatchedAfter.Microseconds()
+		r.unwatched = r.unwatched || r.byCommits && unattended && !c.Replicated
 	case !c.Replicated && !r.untimed && since > 0:
 		r.doubting = false
 	}
-	if r.doubting != was {
+	if r.doubting != was || r.unwatched != wasUnwatched {
 		a.due = true
 		a.set(a.doubting(a.catalog))
 	}

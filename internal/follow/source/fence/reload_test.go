@@ -63,6 +63,30 @@ func TestAnUnwatchedReloadConcernsThoseWhomAnotherSettingFails(t *testing.T) {
 	}
 }
 
+// Each case has the milliseconds from the head to a heartbeat, if there is one, and to a write. Then the server restarts.
+func TestAWriteThatNoReaderAttendedBeforeARestartConcernsEveryone(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	head := r.account.catalog.Clone()
+	head.Stamp.Server.StartedMicros--
+	headMicros := head.Stamp.LoadedMicros - time.Minute.Microseconds()
+	for _, c := range []struct {
+		beat, write int64
+		doubted     bool
+	}{{0, 100, false}, {0, 1000, true}, {5000, 5100, false}, {5000, 6000, true}} {
+		r.start(head)
+		r.account.attendedMicros = headMicros
+		if r.tick(); c.beat != 0 {
+			r.account.judgeReload(&decode.Commit{Entry: &entry.Entry{CommitMicros: headMicros + c.beat*1000, Beat: entry.Beat{Number: 1}}})
+		}
+		write := writeNow()
+		write.CommitMicros = headMicros + c.write*1000
+		if r.account.judgeReload(write); (r.doubted("SELECT id FROM notes") != nil) != c.doubted {
+			t.Errorf("for %+v the doubt is %+v", c, r.account.catalog.Doubt)
+		}
+	}
+}
+
 func TestAnUnwatchedReloadCountsThoughNoFileShowsAnEdit(t *testing.T) {
 	t.Parallel()
 	f := &finding{before: &catalog.Catalog{Stamp: &catalog.Stamp{LoadedMicros: time.Hour.Microseconds()}}, unticked: blindlyUnwatchedAfter}
