@@ -21,8 +21,7 @@ func (r *rig) failOver(cat *catalog.Catalog, head lsn.Position) {
 
 // The stored catalog has the version of the second change and the description of the first, as if both had one ID.
 func TestAVersionFromALostLogProvesNothing(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	for _, change := range []string{
 		"ALTER TABLE teams ENABLE ROW LEVEL SECURITY",
 		"REVOKE SELECT ON teams FROM authenticated; GRANT SELECT ON teams TO authenticated",
@@ -77,8 +76,7 @@ func TestACopyIsSparedOnlyIfTheStreamReachedWhatSparedIt(t *testing.T) {
 }
 
 func TestANewColumnThatOutlastsACrashNeedsNoCopy(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("ALTER TABLE notes ADD c int")
 	r.findings()
 	stored := r.account.catalog.Clone()
@@ -97,8 +95,7 @@ func TestANewColumnThatOutlastsACrashNeedsNoCopy(t *testing.T) {
 }
 
 func TestAnEarlierReleasesDescriptionAndLabelsAreNotTrusted(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	for _, c := range [][2]string{{"SELECT", "shown"}, {"ALTER TYPE mood RENAME VALUE 'sad' TO 'low'", "shown +diary"}} {
 		r.exec(c[0])
 		r.findings()

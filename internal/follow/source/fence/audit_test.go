@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
-
-	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
 func (r *rig) audit() {
@@ -20,8 +18,7 @@ func (r *rig) audit() {
 }
 
 func TestAnAuditDoubtsEveryoneOnlyForAChangeThatNoLookFound(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.audit()
 	check(t, r.nothingFound())
 
@@ -44,8 +41,7 @@ func TestAnAuditDoubtsEveryoneOnlyForAChangeThatNoLookFound(t *testing.T) {
 }
 
 func TestAnAuditDoesNotKeepItsSnapshotBehindALock(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.announce()
 	r.exec("BEGIN; LOCK TABLE pg_policy")
 	r.config.Lookout.auditedAt.Store(&time.Time{})
@@ -56,8 +52,7 @@ func TestAnAuditDoesNotKeepItsSnapshotBehindALock(t *testing.T) {
 }
 
 func TestAnAuditAfterEverydayChangesDisturbsNoBystander(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("CREATE SEQUENCE numbers; CREATE TEXT SEARCH CONFIGURATION mine (COPY = simple); CREATE VIEW odd AS SELECT currval('numbers'), to_tsvector('mine', '')")
 	for _, sql := range []string{
 		"CREATE TEMP TABLE report (during tstzrange)", "ALTER SEQUENCE numbers SET SCHEMA early", "ALTER TEXT SEARCH CONFIGURATION mine RENAME TO ours", "DISCARD TEMP",

@@ -134,8 +134,7 @@ var builtinEdits = [][3]string{
 }
 
 func TestEditsOfBuiltInsAreFound(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	for _, c := range builtinEdits {
 		for _, step := range [][2]string{{c[1], c[0]}, {c[2], ""}} {
 			r.exec(step[0])

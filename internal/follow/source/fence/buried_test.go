@@ -42,8 +42,7 @@ func TestACountedDeadRowHidesNoOther(t *testing.T) {
 
 // A row that a crash has lost leaves no dead row.
 func TestALostRowExplainsNoDeadRow(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec(rowsWithoutOIDs[0][0])
 	r.settle()
 	r.exec(rowsWithoutOIDs[0][1])

@@ -4,14 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
 // Each case has the names that the decoder may go by, and then its transactions. A look comes at "look", and at "" its doubt ends too.
 func TestTheDecoderGetsOnlyNamesThatOneColumnHasHad(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	for i, c := range [][]string{
 		{"map[1:a 3:c]", "DROP a", "look", "ADD c int"},
 		{"map[]", "DROP a", "look", "ADD a int"},
@@ -48,8 +45,7 @@ func TestTheDecoderGetsOnlyNamesThatOneColumnHasHad(t *testing.T) {
 }
 
 func TestAColumnThatCameAndWentConcernsWholeRowsAndItsName(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	for _, c := range []struct {
 		doubted     bool
 		name, query string
@@ -64,8 +60,7 @@ func TestAColumnThatCameAndWentConcernsWholeRowsAndItsName(t *testing.T) {
 }
 
 func TestAMigrationDuringALookIsLeftToTheNext(t *testing.T) {
-	t.Parallel()
-	r, ctx := newRig(t, pgtest.Start(t, "autovacuum=off"), true), t.Context()
+	r, ctx := parallelRig(t), t.Context()
 	for i, c := range [][]string{
 		{"public.teams+a public.teams+next0", "ALTER TABLE teams ADD a int"},
 		{"public.teams public.teams+next1", "REVOKE SELECT ON teams FROM authenticated", "GRANT SELECT ON teams TO authenticated"},

@@ -87,8 +87,7 @@ func TestADeadRowThatAReaderKeptHidesNoNewOne(t *testing.T) {
 }
 
 func TestClearingDeadRowsDisturbsNobody(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	for _, c := range passingRows {
 		r.exec(c[2:]...)
 	}
@@ -99,8 +98,7 @@ func TestClearingDeadRowsDisturbsNobody(t *testing.T) {
 
 // The slot moves twice while one transaction is the oldest, and the session has asked in between what may be cleared.
 func TestDeadRowsAreClearedBesideALongTransaction(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec(passingRows[2][2:]...)
 	r.settle()
 	r.exec("CHECKPOINT")
@@ -118,8 +116,7 @@ func TestDeadRowsAreClearedBesideALongTransaction(t *testing.T) {
 
 // Each change is found once. Its dead rows then mean nothing to a new fence, or when a probe fires for nothing.
 func TestTheDeadRowsOfKnownRowsDisturbNobody(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("CREATE POLICY bar ON teams USING (true)", "CREATE CAST (int AS date) WITHOUT FUNCTION", "GRANT barred TO clerk",
 		"ALTER DOMAIN code ADD CONSTRAINT short CHECK (VALUE < 'b')", "CREATE FUNCTION lower(int) RETURNS int RETURN 1",
 		"CREATE OPERATOR = (leftarg = int, rightarg = int, function = int4ne)", `CREATE COLLATION "C" (locale = 'POSIX')`,
@@ -162,8 +159,7 @@ func TestAKnownFunctionThatBorrowsANameIsFound(t *testing.T) {
 }
 
 func TestARowThatCameAndWentIsDoubtedOnce(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	for range 2 {
 		r.exec("CREATE POLICY bar ON teams USING (true)", "DROP POLICY bar ON teams", "CREATE FUNCTION lower(int) RETURNS int RETURN 1", "DROP FUNCTION lower(int)")
 		if got := r.findings(); got != "lower teams" {
@@ -181,8 +177,7 @@ func TestARowThatCameAndWentIsDoubtedOnce(t *testing.T) {
 
 // The row looks like a dead row while its transaction is open, and becomes one later.
 func TestARowThatIsNotYetCommittedIsNotTakenForKnown(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("BEGIN; CREATE POLICY bar ON diary USING (true)")
 	r.start(r.account.catalog)
 	r.settle()
@@ -193,8 +188,7 @@ func TestARowThatIsNotYetCommittedIsNotTakenForKnown(t *testing.T) {
 }
 
 func TestAKnownPartitionThatVisitsAnotherParentIsFound(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("ALTER TABLE visits DETACH PARTITION visits_30")
 	r.findings()
 	r.exec("ALTER TABLE visits ATTACH PARTITION visits_30 DEFAULT", "ALTER TABLE visits DETACH PARTITION visits_30")
@@ -219,8 +213,7 @@ func TestASessionsFirstTemporaryTableHidesNothing(t *testing.T) {
 
 // A range type brings a cast, as the types of extensions do.
 func TestTheCastsAndClassesOfANewTypeDisturbNobodyElse(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	const create = `BEGIN; CREATE TYPE span AS RANGE (subtype = int); CREATE CAST (span[] AS text) WITH INOUT;
 		CREATE OPERATOR CLASS own FOR TYPE span USING hash AS OPERATOR 1 = (anyrange, anyrange), FUNCTION 1 hash_range(anyrange)`
 	for _, step := range []string{create, "ROLLBACK", create, "COMMIT", "DROP TYPE span CASCADE"} {
@@ -234,8 +227,7 @@ func TestTheCastsAndClassesOfANewTypeDisturbNobodyElse(t *testing.T) {
 }
 
 func TestDeadRowsThatStayAfterThePasswordIsReplacedCostNoSession(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec(passingRows[0][2:]...)
 	r.settle()
 	// A real refusal could take longer than spareWait on a busy machine.

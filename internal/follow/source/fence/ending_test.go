@@ -38,8 +38,7 @@ func (r *rig) commitsOf(statements ...string) []*decode.Commit {
 }
 
 func TestEveryChangeToTheCatalogShowsInTheSizeOfItsCommitRecord(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	statements := []string{
 		"CREATE POLICY bar ON notes USING (false)", "ALTER POLICY bar ON notes TO barred", "DROP POLICY bar ON notes",
 		"REVOKE SELECT ON teams FROM authenticated", "GRANT SELECT (code) ON teams TO anon", "GRANT USAGE ON SCHEMA early TO anon",
@@ -61,8 +60,7 @@ func TestEveryChangeToTheCatalogShowsInTheSizeOfItsCommitRecord(t *testing.T) {
 }
 
 func TestARecordIsJudgedAlikeAcrossTheEndOfAPage(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	for sql, changes := range map[string]bool{"INSERT INTO private VALUES (1)": false, "COMMENT ON TABLE private IS 'x'": true} {
 		var statements []string
 		for i := range 3000 { // Their sizes vary, so that some records begin near the end of a page.
@@ -83,8 +81,7 @@ func TestARecordIsJudgedAlikeAcrossTheEndOfAPage(t *testing.T) {
 
 // A snapshot does not list a transaction that began after the last one to end.
 func TestNoCommitPassesBeforeItIsVisible(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	writer := pgtest.Connect(t, r.url)
 	plain := r.commitsOf("SELECT", "SELECT")[0]
 	_, err := writer.Exec(t.Context(), "BEGIN")
@@ -105,8 +102,7 @@ func TestNoCommitPassesBeforeItIsVisible(t *testing.T) {
 }
 
 func TestASnapshotAnswersForALateArrivalOnlyIfItChangedNoCatalog(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	commits := r.commitsOf("SELECT", "COMMENT ON TABLE private IS 'x'", "SELECT")
 	for _, c := range commits {
 		check(t, r.owner.QueryRow(t.Context(), "SELECT pg_current_xact_id()::xid").Scan(&c.Transaction))

@@ -129,8 +129,7 @@ func TestOnlyWhatAChangeConcernsIsDoubted(t *testing.T) {
 }
 
 func TestAMiddleLevelThatIsLockedAtTwoLooksStillPassesItsDoubtUp(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.execTicking([]string{newBranch, "CREATE TABLE c PARTITION OF a FOR VALUES FROM (1) TO (2); INSERT INTO visits VALUES (1)", "", "CREATE POLICY few ON a USING (yr > 0)"})
 	migrator := pgtest.Connect(t, r.url)
 	for _, sql := range []string{"", "ALTER TABLE a DETACH PARTITION c; COMMIT;"} {
@@ -163,8 +162,7 @@ func TestUpdatesAreCountedAcrossACrash(t *testing.T) {
 
 // The slot lets go of all that it may before each takeover. Each case has what must be found, and its transactions.
 func TestANewReaderSparesWhatTheLastWouldHave(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	for _, c := range [][]string{
 		{"", "ALTER ROLE clerk SET work_mem = 100"},
 		{"", "ALTER ROLE clerk SET work_mem = 200"},
@@ -187,8 +185,7 @@ func TestANewReaderSparesWhatTheLastWouldHave(t *testing.T) {
 }
 
 func TestANewReaderSparesUnchangedNamesakes(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	for _, c := range [][2]string{
 		{"CREATE VIEW early.teams AS SELECT 1", "early.teams"},
 		{"GRANT SELECT ON early.teams TO anon; REVOKE SELECT ON early.teams FROM anon", "early.teams"},
@@ -204,8 +201,7 @@ func TestANewReaderSparesUnchangedNamesakes(t *testing.T) {
 }
 
 func TestAHarmlessChangeIsNotDoubtedByTheNextReader(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	for _, change := range []string{"ALTER TABLE teams SET (fillfactor = 90)", "ALTER DATABASE THIS SET work_mem = 100"} {
 		r.exec(change)
 		check(t, r.nothingFound())
@@ -217,8 +213,7 @@ func TestAHarmlessChangeIsNotDoubtedByTheNextReader(t *testing.T) {
 
 // A server in FIPS mode has no MD5. Here it is kept from the reader, which has the same effect.
 func TestSettingsAreComparedWithoutMD5(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("REVOKE EXECUTE ON FUNCTION md5(text), md5(bytea) FROM PUBLIC", "ALTER ROLE clerk SET app.tenant = 1")
 	r.findings()
 	r.exec("ALTER ROLE clerk SET work_mem = 100")

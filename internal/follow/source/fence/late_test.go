@@ -3,8 +3,6 @@ package fence
 import (
 	"strings"
 	"testing"
-
-	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
 // lookLate runs statements between a tick and its look.
@@ -18,8 +16,7 @@ func (r *rig) lookLate(statements ...string) {
 
 // The look's stamp has the partition back in its place, and so explains the dead row under the other parent.
 func TestAVisitToAnotherParentJustBeforeALookIsFound(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("CREATE TABLE bans (yr int PRIMARY KEY) PARTITION BY LIST (yr); CREATE TABLE bans_1 PARTITION OF bans FOR VALUES IN (1); GRANT SELECT ON bans TO anon")
 	r.settle()
 	r.lookLate("ALTER TABLE visits DETACH PARTITION visits_30; ALTER TABLE bans ATTACH PARTITION visits_30 FOR VALUES IN (2030)",
@@ -31,8 +28,7 @@ func TestAVisitToAnotherParentJustBeforeALookIsFound(t *testing.T) {
 
 // A probe that is used inside a look may have fired for a change that the look's snapshot lacks.
 func TestATableThatIsTouchedDuringALookIsSearchedByTheNext(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("CREATE POLICY bar ON teams USING (true)", "DROP POLICY bar ON teams")
 	check(t, r.watch.touchLate(t.Context(), &alarm{}))
 	if got := r.findings(); got != "teams" {

@@ -14,8 +14,7 @@ import (
 
 // Each case makes the stored catalog one from before a change on the server.
 func TestComputedColumnsAreComparedAgainUnderOtherLibraries(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	// The index has nodes compute the column in any version.
 	r.exec(`CREATE FUNCTION same(int) RETURNS int IMMUTABLE RETURN $1; ALTER FUNCTION same OWNER TO clerk; CREATE INDEX ON teams (same(id));
 		ALTER TABLE teams ADD at timestamptz, ADD day date GENERATED ALWAYS AS ((at AT TIME ZONE 'Asia/Dubai')::date) STORED`)
@@ -63,8 +62,7 @@ func TestComputedColumnsAreComparedAgainUnderOtherLibraries(t *testing.T) {
 
 // Rows that were written meanwhile have words that the restored configuration does not give.
 func TestComputedWordsAreComparedAgainAfterAConfigurationIsRestored(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec(`CREATE FUNCTION same(int) RETURNS int IMMUTABLE RETURN $1; ALTER FUNCTION same OWNER TO clerk; CREATE INDEX ON teams (same(id));
 		ALTER TABLE teams ADD motto text, ADD words tsvector GENERATED ALWAYS AS (to_tsvector('english', motto)) STORED`)
 	r.findings()
@@ -93,8 +91,7 @@ func TestNewZoneFilesAreLearntAtAReload(t *testing.T) {
 }
 
 func TestAWriteDuringTheSurveyIsDoubtedOnlyForThoseWhoUseZones(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	old := r.account.catalog.Clone()
 	old.Stamp.LoadedMicros--
 	r.start(old)

@@ -89,8 +89,7 @@ func TestAWriteAfterAMigrationThatIsOnlyLoggedPassesInDoubt(t *testing.T) {
 }
 
 func TestAWriteDoesNotWaitForAMigrationThatIsSeenToBeOpen(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.readLogAfter = time.Hour
 	_, err := pgtest.Connect(t, r.url).Exec(t.Context(), "BEGIN; REVOKE SELECT ON teams FROM authenticated")
 	check(t, err)
@@ -161,8 +160,7 @@ func TestAMigrationIsDoubtedIfTheLogCannotBeRead(t *testing.T) {
 }
 
 func TestAMigrationThatRunsItsDeferredTriggersDoubtsNobody(t *testing.T) {
-	t.Parallel()
-	r, ctx := newRig(t, pgtest.Start(t, "autovacuum=off"), true), t.Context()
+	r, ctx := parallelRig(t), t.Context()
 	r.exec(`CREATE FUNCTION spin() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(7); LOOP END LOOP; END';
 		CREATE CONSTRAINT TRIGGER spin AFTER INSERT ON private INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION spin()`)
 	r.settle()

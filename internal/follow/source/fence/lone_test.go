@@ -8,8 +8,7 @@ import (
 )
 
 func TestAnOpenGrantDisturbsNobodyAndHidesNoOther(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	const query = "SELECT id FROM teams"
 	_, err := pgtest.Connect(t, r.url).Exec(t.Context(), "BEGIN; GRANT auditor TO authenticated")
 	check(t, err)
@@ -19,8 +18,7 @@ func TestAnOpenGrantDisturbsNobodyAndHidesNoOther(t *testing.T) {
 }
 
 func TestWhatIsUndoneCountsOnlyIfItWasCommitted(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	const query = "SELECT id FROM notes"
 	for _, c := range [][2]string{
 		{"REVOKE SELECT ON notes FROM authenticated", "GRANT SELECT ON notes TO authenticated"},

@@ -70,6 +70,12 @@ func newRig(t testing.TB, server *pgtest.Server, versioned bool) *rig {
 	return r
 }
 
+// parallelRig is the usual one, for a test that runs beside others.
+func parallelRig(t *testing.T) *rig {
+	t.Parallel()
+	return newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+}
+
 func (r *rig) close() {
 	r.exec("SELECT pg_drop_replication_slot(current_database())", "DROP OWNED BY staff, clerk, auditor, barred CASCADE",
 		"DROP ROLE IF EXISTS staff, clerk, auditor, barred, visitor", "ALTER ROLE ALL RESET ALL")
@@ -398,8 +404,7 @@ func TestEachReloadIsDoubtedOnce(t *testing.T) {
 }
 
 func TestOldDeadRowsCountOnlyWhenTheirOwnTableChanges(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	const both = "CREATE POLICY bar ON notes USING (true); CREATE POLICY bar ON visits USING (true)"
 	for range 2 {
 		if r.exec(both, "DROP POLICY bar ON notes; DROP POLICY bar ON visits"); r.findings() != "notes visits" {

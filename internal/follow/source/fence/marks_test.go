@@ -48,8 +48,7 @@ func TestOldRowsDoNotKeepADefaultThatTheDatabaseLost(t *testing.T) {
 }
 
 func TestMigrationsThatLeaveOldRowsTheirDefaultCopyNothing(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("ALTER TABLE teams ADD moods mood[] DEFAULT '{sad}', ADD word varchar(9) DEFAULT 'a', ADD home regclass DEFAULT 'private'")
 	r.findings()
 	for _, change := range []string{
@@ -107,8 +106,7 @@ func TestATableIsCopiedOnlyIfItsRowsMayReadDifferently(t *testing.T) {
 }
 
 func TestAnOpenWriterMayHaveARenamedLabel(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.execTicking([]string{addState, ""})
 	_, err := pgtest.Connect(t, r.url).Exec(t.Context(), "BEGIN; UPDATE notes SET state = 'held'")
 	check(t, err)
@@ -119,8 +117,7 @@ func TestAnOpenWriterMayHaveARenamedLabel(t *testing.T) {
 }
 
 func TestANewPartitionIsCopiedOnlyIfItIsWrittenBeforeItIsPublished(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	for _, step := range [][2]string{
 		{"CREATE TABLE a PARTITION OF visits FOR VALUES IN (1); CREATE TABLE b PARTITION OF visits FOR VALUES IN (2);" +
 			"CREATE TABLE c PARTITION OF visits FOR VALUES IN (3); CREATE TABLE d PARTITION OF visits FOR VALUES IN (4)", "a b c d"},
@@ -145,8 +142,7 @@ func TestANewPartitionIsCopiedOnlyIfItIsWrittenBeforeItIsPublished(t *testing.T)
 }
 
 func TestBoundsAreReadWhereNodesCanCompareThem(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	for i, c := range [][3]string{
 		{"RANGE (n)", "FOR VALUES FROM (-5) TO (1.5)", `{"column":0,"low":"-5","high":"1.5"}`},
 		{"RANGE (d, s)", "FOR VALUES FROM ('2030-01-01', ') TO (') TO (MAXVALUE, MAXVALUE)", `{"column":2,"low":"2030-01-01","include_high":true}`},

@@ -19,15 +19,13 @@ func (r *rig) onlyFound(want string) error {
 }
 
 func TestATruncationDisturbsNobody(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("TRUNCATE notes")
 	check(t, r.nothingFound())
 }
 
 func TestTwoGrantsAtOnceDisturbNobodyElse(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("GRANT INSERT ON notes TO barred; GRANT INSERT ON notes TO auditor")
 	check(t, r.nothingFound())
 	r.exec("REVOKE INSERT ON notes FROM barred", "REVOKE INSERT ON notes FROM auditor")
@@ -35,8 +33,7 @@ func TestTwoGrantsAtOnceDisturbNobodyElse(t *testing.T) {
 }
 
 func TestADeadRowThatCannotBeCountedIsDoubtedOnce(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("ALTER ROLE clerk SET app.x = 1", "ALTER ROLE clerk RESET ALL")
 	r.settle()
 	r.start(r.account.catalog)
@@ -53,16 +50,14 @@ func TestAnOutageDisturbsNobodyWithoutTheRolesVersions(t *testing.T) {
 
 // The policy on notes names teams, and does not change.
 func TestAnIndexBesideAnotherTablesLockDisturbsNobody(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("CREATE INDEX ON notes (a)", "BEGIN; LOCK TABLE teams")
 	check(t, r.nothingFound())
 	r.exec("COMMIT")
 }
 
 func TestRebuildingAnIdentitysIndexDisturbsNobody(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("CREATE UNIQUE INDEX identity ON teams (id)", "ALTER TABLE teams REPLICA IDENTITY USING INDEX identity")
 	r.findings()
 	r.exec("REINDEX INDEX identity")
@@ -76,22 +71,19 @@ func TestRebuildingAnIdentitysIndexDisturbsNobody(t *testing.T) {
 }
 
 func TestAnEmptyPartitionThatIsLockedNeedsNoCopy(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("CREATE TABLE visits_31 PARTITION OF visits FOR VALUES IN (2031)", "BEGIN; LOCK TABLE visits_31")
 	testkit.KnownBug(t, "core-locked-empty-partition-resets", r.onlyFound("visits_31"))
 }
 
 func TestATableWithoutAKeyLosesAColumnWithoutACopy(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.execTicking([]string{"ALTER TABLE teams DROP CONSTRAINT teams_pkey, REPLICA IDENTITY FULL", "", "ALTER TABLE teams DROP code"})
 	testkit.KnownBug(t, "record-column-comes-and-goes", r.onlyFound("teams"))
 }
 
 func TestANewReaderDoubtsNoCommitThatTheLastHadCleared(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	cleared := r.commitOf("SELECT")
 	check(t, r.nothingFound())
 	r.exec("ALTER TABLE teams ENABLE ROW LEVEL SECURITY")
@@ -106,8 +98,7 @@ func TestANewReaderDoubtsNoCommitThatTheLastHadCleared(t *testing.T) {
 
 // Each case has a bug, a query that it resets, and the steps that lead there.
 func TestOtherHarmlessChangesDisturbNobody(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	show := func(query string, steps func()) error {
 		r.settle()
 		if steps(); r.doubted(query) != nil {

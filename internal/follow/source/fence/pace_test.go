@@ -28,8 +28,7 @@ func (r *rig) answersFor(commits ...*decode.Commit) int {
 }
 
 func TestATickAnswersOnlyForLateCommitsThatHadEndedBeforeIt(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.settle()
 	tick := func() {
 		_, err := r.round(t.Context())

@@ -41,8 +41,7 @@ func writeNow() *decode.Commit {
 }
 
 func TestAnUnwatchedReloadConcernsThoseWhomAnotherSettingFails(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	for manner, interrupt := range map[string]func(){
 		"held up":  func() { r.tickedAt = r.tickedAt.Add(-blindlyUnwatchedAfter) },
 		"replaced": func() { r.start(r.account.catalog) },
@@ -65,8 +64,7 @@ func TestAnUnwatchedReloadConcernsThoseWhomAnotherSettingFails(t *testing.T) {
 
 // Each case has the milliseconds from the head to a heartbeat, if there is one, and to a write. Then the server restarts.
 func TestAWriteThatNoReaderAttendedBeforeARestartConcernsEveryone(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	head := r.account.catalog.Clone()
 	head.Stamp.Server.StartedMicros--
 	headMicros := head.Stamp.LoadedMicros - time.Minute.Microseconds()
@@ -100,8 +98,7 @@ const afterAll = lsn.Position(1 << 62)
 
 // No rows are written, so only a heartbeat could pass under the other zone.
 func TestASettingThatCameAndWentIsDoubtedAtOnce(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	for _, c := range [][2]string{{"DATABASE THIS", "everyone"}, {"ROLE clerk", "@clerk"}} {
 		lima, tokyo := "ALTER "+c[0]+" SET TimeZone = 'America/Lima'", "ALTER "+c[0]+" SET TimeZone = 'Asia/Tokyo'"
 		r.exec(lima)
@@ -124,8 +121,7 @@ func TestASettingThatCameAndWentIsDoubtedAtOnce(t *testing.T) {
 }
 
 func TestAReloadBetweenWritesDisturbsNobody(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	cat := r.account.catalog.Clone()
 	cat.Stamp.LoadedMicros--
 	r.start(cat)
@@ -160,8 +156,7 @@ func TestARestartWithoutWritesDisturbsNobody(t *testing.T) {
 }
 
 func TestASecondSetupDoubtsNoTableThatIsNamedLikeItsOwn(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("CREATE TABLE members (id int PRIMARY KEY); CREATE TABLE control (id int PRIMARY KEY); GRANT SELECT ON members, control TO anon")
 	r.settle()
 	_, err := setup.Install(t.Context(), r.url, setup.Options{})
@@ -173,8 +168,7 @@ func TestASecondSetupDoubtsNoTableThatIsNamedLikeItsOwn(t *testing.T) {
 
 // A new reader's head may be before commits that the last one has delivered.
 func TestEachReaderEndsTheDoubtOfAReloadAtTheSameCommit(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	head := r.account.catalog.Clone()
 	loaded := head.Stamp.LoadedMicros
 	head.Stamp.LoadedMicros--

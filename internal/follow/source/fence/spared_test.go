@@ -17,8 +17,7 @@ func (r *rig) wantDoubted(doubted bool, query string, statements ...string) {
 }
 
 func TestAGrantConcernsOnlyItsGrantee(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("REVOKE USAGE ON SCHEMA public FROM PUBLIC; REVOKE EXECUTE ON FUNCTION shown FROM PUBLIC; REVOKE SELECT ON notes FROM authenticated")
 	const query = "SELECT id FROM notes UNION SELECT id FROM recent"
 	privileges := []string{"USAGE ON SCHEMA public", "SELECT ON recent", "EXECUTE ON FUNCTION shown", "SELECT (id) ON notes"}
@@ -83,8 +82,7 @@ func TestADroppedTenantHidesNoOtherNamesake(t *testing.T) {
 }
 
 func TestAPartitionThatWasDroppedIsDoubtedOnceButNotOneThatWasDetached(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	const query, detach = "SELECT yr FROM visits", "ALTER TABLE visits DETACH PARTITION b"
 	r.exec("CREATE TABLE a PARTITION OF visits FOR VALUES IN (1); CREATE TABLE b PARTITION OF visits FOR VALUES IN (2); INSERT INTO visits VALUES (1), (2)")
 	r.settle()
@@ -96,8 +94,7 @@ func TestAPartitionThatWasDroppedIsDoubtedOnceButNotOneThatWasDetached(t *testin
 }
 
 func TestARevokedMembershipIsDoubtedOnce(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	const query, grant, revoke = "SELECT id FROM teams", "GRANT staff TO authenticated", "REVOKE staff FROM authenticated"
 	r.wantDoubted(true, query, grant)
 	r.wantDoubted(true, query, revoke)
@@ -106,8 +103,7 @@ func TestARevokedMembershipIsDoubtedOnce(t *testing.T) {
 }
 
 func TestUpdatesAreCountedAcrossARewriteOfTheCatalogs(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	const query, vacuum = "SELECT id FROM teams", "VACUUM FULL teams, pg_attribute, pg_class"
 	const revoke, grant = "REVOKE SELECT ON teams FROM authenticated", "GRANT SELECT ON teams TO authenticated"
 	for _, undone := range [][]string{{revoke, grant, "VACUUM FULL pg_class"}, {revoke, "VACUUM FULL pg_class", grant}, {"VACUUM FULL pg_class", revoke, grant}} {

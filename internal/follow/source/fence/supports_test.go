@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/sql/planner"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
@@ -22,8 +21,7 @@ func (r *rig) wantServed(served bool, queries ...string) {
 }
 
 func TestWhatRestsOnAnAlteredFunctionOfATypeIsRefused(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("CREATE EXTENSION citext; CREATE EXTENSION ltree; ALTER TABLE teams ADD paths ltree[]; ALTER TABLE diary ADD title citext")
 	for _, c := range [][]string{
 		{"CREATE OR REPLACE FUNCTION citext(bool) RETURNS citext IMMUTABLE STRICT RETURN 'yes'::citext", "SELECT (yr > 0)::citext FROM visits"},

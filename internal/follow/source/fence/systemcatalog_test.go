@@ -74,8 +74,7 @@ func TestAKindWithoutARuleDoubtsEveryoneAndHasEverythingDescribed(t *testing.T) 
 
 // Each case has what must be found, what it needs, and then its transactions, all between two ticks.
 func TestNoRowOfACatalogChangesUnseen(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	for _, c := range [][]string{
 		{"totals", "CREATE MATERIALIZED VIEW totals AS SELECT 1 AS a", "ALTER MATERIALIZED VIEW totals RENAME a TO b"},
 		{"english", "SELECT", "ALTER TEXT SEARCH TEMPLATE snowball RENAME TO stemmer"},

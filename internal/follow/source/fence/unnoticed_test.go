@@ -47,8 +47,7 @@ func TestAQueryIsDoubtedWhateverCatalogItsAnswerChangedIn(t *testing.T) {
 
 // The sum of one row's role and database is the other's.
 func TestTwoFirstSettingsDoNotCancelOut(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("CREATE ROLE visitor", `UPDATE pg_authid SET oid = 'clerk'::regrole::oid::int8 + (SELECT oid::int8 FROM pg_database WHERE datname = 'THIS')
 		WHERE rolname = 'visitor'`)
 	r.settle()
@@ -59,8 +58,7 @@ func TestTwoFirstSettingsDoNotCancelOut(t *testing.T) {
 }
 
 func TestAViewThatJoinsAnExtensionStaysWhatItWas(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("CREATE EXTENSION unaccent")
 	r.settle()
 	for _, step := range []string{"ALTER EXTENSION unaccent ADD VIEW recent", "ALTER TABLE teams ADD motto text", "CREATE FUNCTION unrelated() RETURNS int RETURN 1"} {
@@ -72,16 +70,14 @@ func TestAViewThatJoinsAnExtensionStaysWhatItWas(t *testing.T) {
 }
 
 func TestAGrantOnTheDatabaseDoubtsNobody(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("GRANT CREATE ON DATABASE THIS TO clerk")
 	check(t, r.nothingFound())
 }
 
 // The catalog comes before the commit that filled in the column, and the parent's readers are not in doubt.
 func TestAPartitionsColumnHasNoNullsOnlyIfItsParentsHasNone(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("ALTER TABLE visits ADD n int")
 	for _, table := range []string{"visits_30", "visits"} {
 		r.exec("ALTER TABLE visits_30 ALTER n DROP NOT NULL", "ALTER TABLE "+table+" ALTER n SET NOT NULL")

@@ -5,14 +5,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // The policy on notes and the function both name teams. Each case has what must stay unread, and the change.
 func TestALockLeavesUnreadOnlyWhatMayHaveChanged(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.exec("CREATE FUNCTION top() RETURNS int STABLE RETURN (SELECT max(id) FROM teams WHERE shown(id))")
 	for _, c := range [][2]string{
 		{"", "CREATE UNIQUE INDEX once ON notes (a)"},

@@ -4,14 +4,11 @@ import (
 	"maps"
 	"strings"
 	"testing"
-
-	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
 // Searches were refused under that catalog, so no result is reset for their names.
 func TestAnUpgradeDisturbsNobody(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, pgtest.Start(t, "autovacuum=off"), true)
+	r := parallelRig(t)
 	r.findings()
 	stored := r.account.catalog.Clone()
 	stored.Stamp.Edition, stored.CType, stored.Searches = 0, "", nil
