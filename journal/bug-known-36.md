@@ -15,3 +15,6 @@ Asking about each word of each row and query breaks the promise that subscriptio
 As for the delay, each session of PostgreSQL keeps the list that it first read. Until nodes see an edit, they answer as a session that began before it does.
 
 **Test.** `TestASearchIsRefusedIfTheServersWordListWasEdited`, whose last case is expected to fail.
+
+**A last search,** by reasoning, found no other way to read the file. A dictionary's template fixes its file's extension, so no synonym dictionary can list `english.stop`.
+`pg_backend_memory_contexts` gives the list's size, but takes a privilege, and there is no true size to compare it with.

@@ -17,3 +17,13 @@ Columns are counted as before, since rows are also logged inside a transaction. 
 Waiting for the stream would help only the fourth, and hold up everyone.
 
 **Tests.** `fence/lone_test.go`, each case with its twin. `TestOtherHarmlessChangesDisturbNobody` shows what is open.
+
+**A later reading,** by a model that wrote neither this nor `columnnames.go`, looked for a leak in both and took nothing back. These were its suspects.
+
+| suspect | why it does not leak |
+|---|---|
+| Two commits just after a lone look's snapshot, whose dead rows that look ignores and then records as known | They are recorded only at the end of the next round, whose tick they have stirred, and whose look counts both. |
+| A commit that is undone while a description is being printed | A function's printed parts are in `namedRow.Rest`, which is read at the snapshot. |
+| A subtransaction or a prepared transaction that was running at the start of the count | The snapshot lists its top transaction, which counts when it ends. |
+| What held inside the one transaction, and shows in the rows that it logged | Columns, labels, keys and publications have counts and versions that ignore `lone`. |
+| A name that two columns had, whose dead row is cleared | Each term of `ownNames` is a lower bound, and the slot keeps the dead rows of all commits that have yet to pass. |

@@ -11,6 +11,7 @@
 
 - The recorder with all its faults at its default load, on idle cores, and on the code since the catalog's new design. Earlier runs had a subset each, and their violations were matched to bugs by symptom.
 - `pg_upgrade` from 15 to 18, which failed on the test machine without Fanlight too.
+- The search of the physical log on any managed service, or over a slow link.
 - A search for the fix that [raised the p99](../docs/performance.md#on-postgresql-18). It rose most beside the 40,000-row transaction, so the fence's wait for possible migrations is the first suspect.
 - A tester's trial of the catalog's narrower doubts at takeovers and failovers, of the options' way through restores, of slow links, of `gateway/giveway.go`, and of the `refix` fixes.
 

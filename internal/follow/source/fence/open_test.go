@@ -82,6 +82,12 @@ func TestATableWithoutAKeyLosesAColumnWithoutACopy(t *testing.T) {
 	testkit.KnownBug(t, "record-column-comes-and-goes", r.onlyFound("teams"))
 }
 
+func TestATableThatIsRewrittenWithTheColumnsCatalogNeedsNoCopy(t *testing.T) {
+	r := parallelRig(t)
+	r.execTicking([]string{"ALTER TABLE teams ADD n int DEFAULT 3", "", "VACUUM FULL teams, pg_attribute"})
+	testkit.KnownBug(t, "operator-vacuum-full-copies-table", r.nothingFound())
+}
+
 func TestANewReaderDoubtsNoCommitThatTheLastHadCleared(t *testing.T) {
 	r := parallelRig(t)
 	cleared := r.commitOf("SELECT")
