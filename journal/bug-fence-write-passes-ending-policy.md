@@ -34,7 +34,7 @@ What is left is to mark the dependent results stale while such a migration runs,
 And it need not send the whole log, only the stretch since the transaction was last known not to have committed.
 
 So a suspect that has uncommitted rows in the catalogs, and has held a commit for 0.5 s, is now looked up there (`source/physical`). Without a commit record it is excused up to the held commits.
-With one it is doubted, whatever holds it up. Both guesses from `pg_stat_activity`, and their two definer's functions, are gone. If the log cannot be read within 5 s, it is doubted as well.
+With one it is doubted, whatever holds it up. Both guesses from `pg_stat_activity`, and their two definer's functions, are gone. If the log cannot be read within 3 s, it is doubted as well.
 A new reader starts the search at its head if that has no doubt. Otherwise it cannot know where to start, and doubts.
 
 **The multixact** was a real leak too: `FOR SHARE` on a row of `pg_proc`, a savepoint and `DROP FUNCTION` passed with no doubt. While a suspect has a lock that DDL takes, each row whose `xmax` could be a multixact's number now counts.
@@ -44,6 +44,7 @@ replication seat, and that stretch of the whole server's log. Ordinary transacti
 Where the search fails, [the reset of bystanders is back](bug-withheld-log-resets.md). We could not try any managed service, and some may refuse the physical log.
 
 **Wrong guesses.** To find a prepared transaction's ID anywhere in its commit record gave false matches for small IDs. And roles, whose `xmin` stood in for their `xmax`, all looked like multixacts.
+The stream's paced socket gave the search only 20 MB/s, so a migration that logged as much made everyone stale. It has a plain one now.
 
 **Tests.** `TestAWriteAfterAMigrationThatIsHeldUpInItsCommitPassesInDoubt` is the case that was expected to fail. `TestJustTheCommitsInAStretchOfTheLogAreFound`, `TestAnOpenMigrationIsLookedUpInThePhysicalLog`,
 and the case `gone` in the first test above.

@@ -87,6 +87,7 @@ func (c *Connections) ReplicateBeside(ctx context.Context) (*pgconn.PgConn, erro
 	defer release()
 	return WithEitherPassword(c, func() (*pgconn.PgConn, error) {
 		config := c.Replication.Copy()
+		config.DialFunc = c.seat.DialFunc // A stream's socket is read at a pace.
 		if !c.Hosts.AimAtChosen(config) {
 			return nil, ErrOtherServer
 		}

@@ -27,8 +27,8 @@ const (
 	readLogAfter = 500 * time.Millisecond
 	// searchRest is how many times as long as a search took the session leaves the catalogs alone, up to readLogAfter.
 	searchRest = 2
-	// readLogLimit includes the login.
-	readLogLimit = 5 * time.Second
+	// readLogLimit includes the login. Everyone waits meanwhile, so a doubt is better than a longer search.
+	readLogLimit = 3 * time.Second
 )
 
 var errLogUnsearchable = errors.New("the log has pages of another size, or nothing tells where to start in it")
