@@ -4,6 +4,8 @@ import (
 	"maps"
 	"strings"
 	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // Searches were refused under that catalog, so no result is reset for their names.
@@ -18,4 +20,16 @@ func TestAnUpgradeDisturbsNobody(t *testing.T) {
 		t.Errorf("found %q", got)
 	}
 	r.wantTruth()
+}
+
+func TestAnUpgradeDisturbsNoRoleThatHasASetting(t *testing.T) {
+	r := parallelRig(t)
+	r.exec("ALTER ROLE clerk SET statement_timeout = '8s'")
+	r.settle()
+	var released int64
+	check(t, r.owner.QueryRow(t.Context(), "SELECT hashint8extended(xmin::text::int8, setdatabase::int8) FROM pg_db_role_setting WHERE setrole = 'clerk'::regrole").Scan(&released))
+	stored := r.account.catalog.Clone()
+	stored.Stamp.Edition, stored.Stamp.Inventory, stored.Stamp.Versions[kindSettings+" clerk"] = unclaimedEdition, nil, released
+	r.start(stored)
+	testkit.KnownBug(t, "operator-upgrade-resets-for-roles", r.nothingFound())
 }
