@@ -62,7 +62,7 @@ func (m *Member) Answered(now time.Duration, row Row) {
 	m.now = now
 	s := &m.candidacy
 	asked := s.call
-	if asked.Kind == EarlyBeat {
+	if s.roundTrip = now - asked.begunAt; asked.Kind == EarlyBeat {
 		s.call = nil
 		m.act()
 		return

@@ -48,6 +48,8 @@ type Status struct {
 	Unfit bool
 	// Hangs counts its calls to the primary that were slow to fail, in this outage.
 	Hangs uint16
+	// RoundTrip is how long its last call to the primary took, or zero if that is unknown.
+	RoundTrip time.Duration
 	// Loading is set while the sender receives a checkpoint or a large batch.
 	Loading bool
 	Leaving bool
@@ -244,7 +246,7 @@ func (m *Member) status(withPeers bool) Status {
 		From: m.address, Incarnation: m.incarnation, Stamp: m.now, Database: m.database,
 		History: m.history, Head: m.head.Position, Disk: m.disk, Forked: m.forked, Spare: m.spare,
 		Orphan: m.orphan(), Polling: m.polling(), Guest: m.guest(), Unfit: m.unfit(), Hangs: m.candidacy.hangs, Leaving: m.leaving, Load: m.load,
-		Loading: m.feed.Kind == Fetch || m.feed.partial,
+		Loading: m.feed.Kind == Fetch || m.feed.partial, RoundTrip: m.candidacy.roundTrip,
 	}
 	if r := m.reader; r != nil {
 		status.Term, status.Leading, status.Version = r.term, m.leading(), r.row.Version

@@ -196,7 +196,7 @@ func (m *Member) watchSelf() {
 		m.giveWay("its statuses reach most nodes, and its log does not")
 		return
 	}
-	timeout, reason := giveWayAfter, "it cannot open the log"
+	timeout, reason := m.timeToOpen(), "it cannot open the log"
 	if m.feed.opened {
 		timeout, reason = lagFor, "its disk or its tables are too far behind"
 	}
@@ -206,6 +206,15 @@ func (m *Member) watchSelf() {
 		m.candidacy.patience.grow()
 		m.giveWay(reason)
 	}
+}
+
+// timeToOpen allows for the way to the database, unless the standby has a shorter one and would open the log sooner.
+func (m *Member) timeToOpen() time.Duration {
+	roundTrip := m.candidacy.roundTrip
+	if standby := m.peer(m.reader.standby); standby != nil && standby.RoundTrip > 0 {
+		roundTrip = min(roundTrip, standby.RoundTrip)
+	}
+	return giveWayAfter + openingTrips*roundTrip
 }
 
 // starvesMajority reports whether most of the roster is in touch, and yet gets none of this node's

@@ -41,6 +41,8 @@ type candidacy struct {
 
 	call                *call
 	polledAt, visitedAt time.Duration
+	// roundTrip is how long the last call took. It is zero from a break in the calls until the next answer.
+	roundTrip time.Duration
 	// keepUntil is how long the connection of the last call stays open.
 	keepUntil time.Duration
 	pollNow   bool
@@ -134,6 +136,9 @@ func (m *Member) standBy() {
 func (m *Member) poll(kind CallKind) {
 	if !m.polling() || !m.guest() {
 		m.announceSoon()
+	}
+	if !m.polling() {
+		m.candidacy.roundTrip = 0
 	}
 	m.candidacy.polledAt, m.candidacy.pollNow = m.awake, false
 	m.ask(Call{Kind: kind})

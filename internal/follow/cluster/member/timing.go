@@ -40,6 +40,8 @@ const (
 	slowCall     = time.Second
 	unfitFor     = 3 * time.Second
 	giveWayAfter = 3 * time.Second
+	// openingTrips is about twice the round trips to the database that opening the log takes.
+	openingTrips = 100
 	firstContact = 3 * time.Second
 	// inheritFor bounds a new reader's wait for the log that its peers have.
 	inheritFor = 700 * time.Millisecond

@@ -46,7 +46,7 @@ func (n *node) Feed(next member.Feed) {
 	case member.Stream:
 		n.checkCatalog()
 		head := n.held.head.Position
-		f.onPrimary(1, func() { f.stream(head) })
+		n.travel(50, func() { f.onPrimary(1, func() { f.stream(head) }) })
 	case member.Copy:
 		f.onPrimary(copyConnections, f.copy)
 	}

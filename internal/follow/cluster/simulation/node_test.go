@@ -33,6 +33,8 @@ type machine struct {
 	stalled, starved bool
 	// slowRelay makes what the node relays slower than the log grows, slowIntake what peers relay to it, and slowStream what the primary sends it.
 	slowRelay, slowIntake, slowStream bool
+	// distance is added to each call to the primary, and many times over to opening a stream.
+	distance time.Duration
 	// costly has the node's stream be amid a large transaction.
 	costly bool
 	// excused is set once a peer may have had reason not to wait for the node: its port was closed, it could take no log, or it left the lease alone.
@@ -333,8 +335,17 @@ func (n *node) Call(call member.Call) {
 			}
 		}
 		n.evicted = false
-		w.transmit(p.place, n.process, func() { answer(row, err) })
+		n.travel(1, func() { w.transmit(p.place, n.process, func() { answer(row, err) }) })
 	})
+}
+
+// travel goes on after some round trips over the machine's distance.
+func (n *node) travel(trips time.Duration, next func()) {
+	if n.machine.distance == 0 {
+		next()
+	} else {
+		n.w.after(trips*n.machine.distance, n.process, next)
+	}
 }
 
 func (n *node) Confirm(position lsn.Position) {

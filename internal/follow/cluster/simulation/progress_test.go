@@ -331,3 +331,23 @@ func TestTablesThatWereSetAsideHoldUpNoFetchOfAnotherHistory(t *testing.T) {
 	wake()
 	w.settle(5 * second)
 }
+
+func TestAReaderThatIsFarFromTheDatabaseHandsOverOnlyToANearerOne(t *testing.T) {
+	for _, c := range []struct {
+		own, others time.Duration
+		handsOver   bool
+	}{{80 * ms, 80 * ms, false}, {300 * ms, 300 * ms, false}, {300 * ms, 0, true}} {
+		w := running(t, 1, 3)
+		reader := w.reader()
+		for _, m := range w.machines {
+			m.distance = c.others
+		}
+		reader.distance = c.own
+		w.run(second)
+		reader.node.member.Ended(reader.node.feed.ID, member.ErrReopen)
+		left := w.runUntil(30*second, func() bool { return reader.node.member.View().Role != member.RoleReader })
+		if w.settle(5 * second); left != c.handsOver {
+			t.Errorf("%+v: handed over: %v", c, left)
+		}
+	}
+}

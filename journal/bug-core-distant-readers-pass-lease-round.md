@@ -1,0 +1,16 @@
+# Healthy readers handed over when the database was far away
+
+**Found by** a tester of the core, a model.
+
+**How it showed.** With a round trip of 80 ms to PostgreSQL 18, updates paused for 16 s after the reader was killed, and for 24 s after a migration with a backfill. At 300 ms a kill took 62 s. No answer was wrong.
+
+**Cause.** A reader had 3 s to open the log, which takes some 50 round trips. It then handed over to a node that was just as far, until one had grown patient enough.
+
+**Fix.** Each node tells how long its last call to the database took. A reader gets 100 times that on top of the 3 s, or 100 times its standby's if that is less. So it still hands over soon to a node that is nearer.
+The tester's script then showed no handover. The pauses were 8.8 s, 14.9 s and 32 s, once each on three busy cores.
+
+**Cost.** One more field in a status, which older nodes ignore. A distant reader that really cannot open the log hands over later: after 11 s at 80 ms.
+
+**What is left.** The logins and statements of a new stream still go one after another, about 100 round trips until its first commit. Sending them together would change the eviction, the seats and the fence's first look, and was not built.
+
+**Test.** `TestAReaderThatIsFarFromTheDatabaseHandsOverOnlyToANearerOne` in the simulation. `source`'s `TestAStreamOpensInTimeForATakeoverAtADistance` is expected to fail.
