@@ -61,9 +61,9 @@ func TestARestoreWithoutPrivilegesIsFollowed(t *testing.T) {
 	s.server.Run(t, "pg_restore", "--clean", "--if-exists", "--no-acl", "--no-owner", "--dbname", s.owner, dump)
 	s.sql("GRANT SELECT ON audit TO authenticated; INSERT INTO audit VALUES ('later')")
 	s.view("SELECT * FROM audit")
-	if got := s.sql("SELECT has_function_privilege('anon', 'fanlight.run(text)', 'EXECUTE')"); got != "f" {
-		t.Error("everyone may still run Fanlight's functions")
-	}
+	testkit.Eventually(t, "nodes to take Fanlight's functions from everyone", func() bool {
+		return s.sql("SELECT has_function_privilege('anon', 'fanlight.run(text)', 'EXECUTE')") == "f"
+	})
 }
 
 // The roles and the tables that are left out are chosen after the dump.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"strconv"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -32,15 +31,14 @@ func (s *Source) Control(ctx context.Context) (Control, error) {
 
 // Swap replaces the document, or returns ErrConflict if it has changed since old.
 func (s *Source) Swap(ctx context.Context, old Control, document string) (Control, error) {
-	return s.update(ctx, s.keepLease, "UPDATE fanlight.control SET version = version + 1, document = $2 "+
-		"WHERE id = 1 AND version = $1 RETURNING "+controlColumns, old.Version, document)
+	return s.update(ctx, s.keepLease, controlChange{ifVersion: "$1", document: "$2"}, old.Version, document)
 }
 
 // Seize is Swap that also starts a term, which must be below 2^63. A heartbeat since old is a
 // conflict too, so a reader that is alive keeps its lease.
 func (s *Source) Seize(ctx context.Context, old Control, term uint64, document string) (Control, error) {
-	c, err := s.update(ctx, s.keepLease, "UPDATE fanlight.control SET version = version + 1, term = $4, beat = 0, document = $3 "+
-		"WHERE id = 1 AND version = $1 AND beat = $2 RETURNING "+controlColumns, old.Version, old.Beat.Number, document, term)
+	c, err := s.update(ctx, s.keepLease, controlChange{ifVersion: "$1", ifBeat: "$2", document: "$3", term: "$4", beat: "0"},
+		old.Version, old.Beat.Number, document, term)
 	if err == nil {
 		s.conns.HoldTerm(term)
 	}
@@ -53,7 +51,7 @@ func (s *Source) Heartbeat(ctx context.Context, beat entry.Beat) (Control, error
 	if s.conns.HasLost(beat.Term) {
 		return Control{}, ErrConflict
 	}
-	c, err := s.update(ctx, s.logBeat, "UPDATE fanlight.control SET beat = $2 WHERE id = 1 AND term = $1 RETURNING "+controlColumns, beat.Term, beat.Number)
+	c, err := s.update(ctx, s.logBeat, controlChange{ifTerm: "$1", beat: "$2"}, beat.Term, beat.Number)
 	if errors.Is(err, ErrConflict) {
 		s.conns.LoseTerm(beat.Term)
 	}
@@ -91,12 +89,13 @@ func (s *Source) logBeat(parameter func(string) string) string {
 	return decode.EmitSQL("0", parameter(s.seals.Own()), "term", "beat", parameter(decode.Seal)+"::text")
 }
 
-// update runs a statement that changes the row. On PostgreSQL it also makes a call with the new columns.
-func (s *Source) update(ctx context.Context, call logCall, sql string, args ...any) (Control, error) {
+// update changes the row. On PostgreSQL it also makes a call with the new columns.
+func (s *Source) update(ctx context.Context, call logCall, change controlChange, args ...any) (Control, error) {
+	sql := change.statement()
 	if is, err := s.conns.OnPostgreSQL(ctx); err != nil {
 		return Control{}, explain("using the control row", err)
 	} else if is {
-		sql = "WITH c AS (" + strings.Replace(sql, "WHERE ", "WHERE fanlight.safe_to_write() AND ", 1) + ") SELECT c.* FROM c, " + call(func(value string) string {
+		sql = "SELECT c.* FROM " + change.call() + " c, " + call(func(value string) string {
 			args = append(args, value)
 			return "$" + strconv.Itoa(len(args))
 		})

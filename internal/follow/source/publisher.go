@@ -245,12 +245,13 @@ func (p *publisher) each(ctx context.Context, function string, tables []uint32, 
 	return err
 }
 
-// schemaIsOpen tests for what a restore has given to the holders of default privileges.
-const schemaIsOpen = `SELECT EXISTS (SELECT FROM fanlight.planters()) OR EXISTS (
+// schemaIsOpen tests for what a restore has given to the holders of default privileges, or to everyone if it had no privileges.
+const schemaIsOpen = `SELECT EXISTS (SELECT FROM fanlight.planters())
+	OR has_function_privilege('public', 'fanlight.repair(boolean)', 'EXECUTE') AND cardinality(fanlight.kept('engine'::text)) > 0 OR EXISTS (
 	SELECT FROM (SELECT relacl FROM pg_class WHERE oid IN ('fanlight.control'::regclass, 'fanlight.lease'::regclass)
 		UNION ALL SELECT proacl FROM pg_proc WHERE oid = 'fanlight.repair(boolean)'::regprocedure) objects, aclexplode(relacl)
 	WHERE privilege_type <> 'SELECT' AND grantee <> fanlight.publisher() AND pg_get_userbyid(grantee) <> ALL (fanlight.option('engine'::text))
-		AND grantee IN (SELECT grantee FROM pg_default_acl, aclexplode(defaclacl)))`
+		AND (privilege_type, pg_get_userbyid(grantee)) <> ('EXECUTE', 'pg_read_all_data') AND grantee IN (SELECT grantee FROM pg_default_acl, aclexplode(defaclacl)))`
 
 // closeSchema takes that back once the restore is over.
 func (p *publisher) closeSchema(ctx context.Context) {

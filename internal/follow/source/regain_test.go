@@ -18,7 +18,7 @@ func TestANodeThatIsDeniedLetsARestoreGiveItsPrivileges(t *testing.T) {
 		_, err := m.source.Heartbeat(t.Context(), m.beat)
 		return err
 	}
-	const deny = "REVOKE UPDATE ON fanlight.control FROM fanlight_postgres"
+	const deny = "REVOKE ALL ON FUNCTION fanlight.write_control FROM pg_read_all_data"
 	for _, steps := range [][]string{
 		{deny, "ALTER PUBLICATION fanlight ADD TABLE notes", "GRANT EXECUTE ON FUNCTION one TO pg_monitor", "GRANT SELECT ON notes TO pg_monitor"},
 		{deny}, // The same dump is restored again.
@@ -30,7 +30,7 @@ func TestANodeThatIsDeniedLetsARestoreGiveItsPrivileges(t *testing.T) {
 		}
 		check(t, beatAfter("SELECT"))
 	}
-	if err := beatAfter(deny + "; REVOKE ALL ON ALL FUNCTIONS IN SCHEMA fanlight FROM fanlight_postgres"); !errors.Is(err, ErrUnprepared) {
+	if err := beatAfter(deny + "; REVOKE ALL ON ALL FUNCTIONS IN SCHEMA fanlight FROM pg_read_all_data"); !errors.Is(err, ErrUnprepared) {
 		t.Errorf("a login that cannot mend it got %v", err)
 	}
 }
@@ -83,7 +83,7 @@ func (m *mirror) beatOnceGrantsSettle() error {
 func TestANodeLeavesTheGrantsToARestoreThatHasStalled(t *testing.T) {
 	t.Parallel()
 	m := prepare(t, pgtest.Start(t).URL(), "CREATE TABLE notes (id int PRIMARY KEY)")
-	m.exec("REVOKE UPDATE ON fanlight.control FROM fanlight_postgres")
+	m.exec("REVOKE ALL ON FUNCTION fanlight.write_control FROM pg_read_all_data")
 	restore := pgtest.Connect(t, m.ownerURL)
 	must(restore.Exec(t.Context(), "ALTER PUBLICATION fanlight ADD TABLE ONLY public.notes;"))(t)
 	for range 3 {

@@ -32,7 +32,7 @@ func TestASetupCompletesWhatARestoreHasLeftUnfinished(t *testing.T) {
 
 	install(t, db, Options{KeepPassword: true})
 	wantNewerLists(t, db, "after the setup")
-	if got := textOf(t, engine, "UPDATE fanlight.control SET beat = 1 RETURNING concat(id)"); got != "1" {
-		t.Errorf("the control row has the id %q", got)
+	if got := textOf(t, engine, heartbeat); got != "1" {
+		t.Errorf("the heartbeat is %q", got)
 	}
 }

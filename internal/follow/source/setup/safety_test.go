@@ -31,18 +31,15 @@ func TestABackupRoleCanDumpWithoutMoreGrants(t *testing.T) {
 	}
 }
 
-// pg_restore runs each object's grants as one statement, and goes on after an error.
-func TestARestoreWithoutTheEnginesRoleOpensNoFunction(t *testing.T) {
+func TestARestoreWithoutPrivilegesOpensNoFunction(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
 	db, restored := server.NewDatabase(t), server.NewDatabase(t)
 	install(t, db, Options{})
 	dump := server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", "--exclude-schema=auth", db))
-	testkit.Check(t, Undo(t.Context(), db))
-	if out, err := server.Command("pg_restore", "--dbname="+restored, dump).CombinedOutput(); !strings.Contains(string(out), "does not exist") {
-		t.Fatalf("the restore missed no role: %v\n%s", err, out)
-	}
-	_, err := pgtest.Connect(t, restored).Exec(t.Context(), "SET ROLE anon; SELECT fanlight.restore_control()")
+	server.Run(t, "pg_restore", "--no-acl", "--dbname="+restored, dump)
+	pgtest.Exec(t, restored, "GRANT USAGE ON SCHEMA fanlight TO anon")
+	_, err := pgtest.Connect(t, restored).Exec(t.Context(), "SET SESSION AUTHORIZATION anon; SELECT fanlight.restore_control()")
 	if err == nil || !strings.Contains(err.Error(), "permission denied") {
 		t.Errorf("got %v, want permission denied", err)
 	}
@@ -122,24 +119,30 @@ func TestDumpsRestore(t *testing.T) {
 		t.Errorf("the copy's engine reads %s", got)
 	}
 	// The original's nodes must be able to go on there, should it take over the name.
-	pgtest.Exec(t, strings.Replace(first, "/test1", "/test3", 1), "UPDATE fanlight.control SET beat = 1; SELECT fanlight.needs_repair(false)")
+	pgtest.Exec(t, strings.Replace(first, "/test1", "/test3", 1), heartbeat+"; SELECT fanlight.needs_repair(false)")
 	if err := Undo(t.Context(), restored); err != nil {
 		t.Error(err)
 	}
 	pgtest.Exec(t, first, "SELECT FROM public.notes")
 }
 
+// earlierGrant is one that a database keeps from an earlier release.
+const earlierGrant = `DO $$ BEGIN EXECUTE format('GRANT UPDATE ON fanlight.control TO fanlight_%s', current_database()); END $$`
+
 func TestTheSetupIsUndoneBesideARestoredCopy(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
-	const want = "(0,1,0)"
-	for _, prepared := range []bool{true, false} {
+	for _, c := range []struct {
+		prepared  bool
+		sql, want string
+	}{{true, "", "(0,0,0)"}, {false, "", "(0,0,0)"}, {true, earlierGrant, "(0,1,0)"}, {false, earlierGrant, "(0,1,0)"}} {
 		db, copied := server.NewDatabase(t), server.NewDatabase(t)
 		conn := pgtest.Connect(t, db)
 		install(t, db, Options{})
+		pgtest.Exec(t, db, c.sql)
 		pgtest.Exec(t, copied, "DROP SCHEMA auth CASCADE")
 		server.Run(t, "pg_restore", "--dbname="+copied, server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", db)))
-		if prepared {
+		if c.prepared {
 			install(t, copied, Options{})
 		}
 		pgtest.Exec(t, db, "SELECT pg_create_logical_replication_slot(format('fanlight_%s_1', current_database()), 'pgoutput')")
@@ -147,8 +150,8 @@ func TestTheSetupIsUndoneBesideARestoredCopy(t *testing.T) {
 			t.Fatal(err)
 		}
 		if got := queryText(t, conn, `SELECT ((SELECT count(*) FROM pg_replication_slots), count(*), count(*) FILTER (WHERE rolcanlogin))
-			FROM pg_roles WHERE rolname = 'fanlight_' || current_database()`); got != want {
-			t.Errorf("with the copy prepared %v, the slots, roles and logins number %s, want %s", prepared, got, want)
+			FROM pg_roles WHERE rolname = 'fanlight_' || current_database()`); got != c.want {
+			t.Errorf("with %+v, the slots, roles and logins number %s", c, got)
 		}
 		pgtest.Exec(t, install(t, db, Options{KeepPassword: true}), "SELECT FROM fanlight.control")
 	}
@@ -241,7 +244,7 @@ func TestADatabaseThatIsRefreshedFromAnotherKeepsItsRole(t *testing.T) {
 	pgtest.Exec(t, server.URL(), "DROP DATABASE test1 WITH (FORCE)") // As on another server, which has only its roles.
 	server.Run(t, "pg_restore", "--clean", "--single-transaction", "--dbname="+staging, dump)
 	install(t, staging, Options{KeepPassword: true})
-	pgtest.Exec(t, engine, "UPDATE fanlight.control SET beat = 1")
+	pgtest.Exec(t, engine, heartbeat)
 }
 
 func TestACopyThatTakesOverTheNameGetsThatNamesRole(t *testing.T) {
@@ -257,7 +260,7 @@ func TestACopyThatTakesOverTheNameGetsThatNamesRole(t *testing.T) {
 		pgtest.Exec(t, server.URL(), "ALTER DATABASE test2 RENAME TO test1")
 		if again {
 			install(t, db, Options{KeepPassword: true})
-			pgtest.Exec(t, engine, "UPDATE fanlight.control SET beat = 1")
+			pgtest.Exec(t, engine, heartbeat)
 		}
 		if err := Undo(t.Context(), db); err != nil {
 			t.Fatal(err)

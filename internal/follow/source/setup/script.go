@@ -32,7 +32,7 @@ func listOwn() string {
 		"view described_settings", "view setting_claims", "function settings_stamp", "function unseen_tables",
 		"function options_on_login", "function may_await_standby", "function may_be_committing",
 	}
-	for _, option := range []string{"engine", "home", "left_out", "origin", "record", "roles", "settings", "slots", "tables", "uncapped"} {
+	for _, option := range []string{"admitted", "engine", "home", "left_out", "origin", "record", "roles", "settings", "slots", "tables", "uncapped"} {
 		own = append(own, "function option_"+option)
 	}
 	for _, match := range created.FindAllStringSubmatch(creation(), -1) {

@@ -33,6 +33,9 @@ func queryText(t *testing.T, conn *pgx.Conn, sql string) string {
 const publishAll = `SELECT fanlight.identify(ARRAY(SELECT id FROM fanlight.chores()), true);
 	SELECT fanlight.add_tables(ARRAY(SELECT id FROM fanlight.chores()), true)`
 
+// heartbeat writes the control row as a node would.
+const heartbeat = "SELECT concat(beat) FROM fanlight.write_control(NULL, NULL, NULL, NULL, 1, NULL)"
+
 // objects lists what a setup could leave behind.
 const objects = `SELECT (
 	ARRAY(SELECT concat(relname, coalesce(relacl, acldefault('r', relowner))) FROM pg_class WHERE oid >= 16384 AND relname !~ '^pg_toast' ORDER BY 1),

@@ -38,7 +38,7 @@ func TestUndoingNoSetupTakesNothingOfOthers(t *testing.T) {
 	pgtest.Exec(t, db, "SELECT pg_create_logical_replication_slot('fanlight_audit', 'pgoutput')")
 	testkit.Check(t, Undo(t.Context(), db))
 	testkit.Check(t, Undo(t.Context(), other))
-	pgtest.Exec(t, strings.Replace(engine, "/test1", "/live", 1), "UPDATE fanlight.control SET beat = 1")
+	pgtest.Exec(t, strings.Replace(engine, "/test1", "/live", 1), heartbeat)
 	pgtest.Exec(t, db, "DROP ROLE fanlight_test2; SELECT pg_drop_replication_slot('fanlight_audit')")
 }
 

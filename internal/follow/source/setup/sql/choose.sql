@@ -10,6 +10,7 @@ END $$;
 
 CREATE OR REPLACE FUNCTION fanlight.serve_roles(roles text[]) RETURNS void
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' AS $$
+  SELECT fanlight.check_caller();
   SELECT fanlight.set_option('roles', ARRAY(SELECT DISTINCT unnest(roles) ORDER BY 1))
 $$;
 
@@ -117,6 +118,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock
 DECLARE
   due jsonb := fanlight.next_record(fanlight.present_record(), '{}'::jsonb);
 BEGIN
+  PERFORM fanlight.check_caller();
   IF NOT (array_eq(fanlight.kept('record'::text), ARRAY[concat(due - 'tables')]) AND array_eq(fanlight.kept('tables'::text), fanlight.noted_tables(due)))
     OR due -> 'lists' <> '{}' AND cardinality(fanlight.kept('engine'::text)) = 0 AND fanlight.publisher() NOT IN (SELECT login FROM fanlight.options_on_logins()) THEN
     PERFORM fanlight.choose('{}'::jsonb);

@@ -66,6 +66,16 @@ BEGIN
   END IF;
 END $$;
 
+-- Changes the row if it is as expected. A NULL expects nothing, or changes nothing. A new document is a new version.
+CREATE OR REPLACE FUNCTION fanlight.write_control(if_version bigint, if_term bigint, if_beat bigint, new_term bigint, new_beat bigint, new_document text)
+RETURNS TABLE (version bigint, term bigint, beat bigint, document text) LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  RETURN QUERY UPDATE fanlight.control c
+  SET version = c.version + (new_document IS NOT NULL)::int, term = coalesce(new_term, c.term), beat = coalesce(new_beat, c.beat), document = coalesce(new_document, c.document)
+  WHERE fanlight.safe_to_write() AND id = 1 AND (c.version, c.term, c.beat) = (coalesce(if_version, c.version), coalesce(if_term, c.term), coalesce(if_beat, c.beat))
+  RETURNING c.version, c.term, c.beat, c.document;
+END $$;
+
 -- It names the key, so that it fails on a table that a restore has yet to fill.
 CREATE OR REPLACE FUNCTION fanlight.restore_control() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

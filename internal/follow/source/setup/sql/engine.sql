@@ -9,12 +9,14 @@ DECLARE
   former text[] := CASE WHEN (fanlight.option('home'::text))[1] = concat(here) THEN fanlight.option('engine'::text) END;
 BEGIN
   -- A database has the role of its name if there is one. Otherwise a renamed one keeps its role, and a copy gets its own if
-  -- the role is another database's by its name or by its privileges. That role keeps its grants here, since the copy may
+  -- the role is another database's by its name, its mark or its privileges. That role is still admitted here, since the copy may
   -- take the original's place.
   IF engine IS NULL OR engine IN (SELECT ('fanlight_' || datname)::name FROM pg_database) OR engine NOT IN (SELECT rolname FROM pg_roles)
     OR ('fanlight_' || current_database())::name IN (SELECT rolname FROM pg_roles WHERE rolreplication AND rolbypassrls)
-    OR (fanlight.option('home'::text))[1] <> concat(here) AND EXISTS (
-      SELECT FROM pg_shdepend JOIN pg_roles r ON r.oid = refobjid AND refclassid = 'pg_authid'::regclass WHERE rolname = engine AND dbid NOT IN (0, here)) THEN
+    OR (fanlight.option('home'::text))[1] <> concat(here) AND (EXISTS (
+      SELECT FROM pg_shdepend JOIN pg_roles r ON r.oid = refobjid AND refclassid = 'pg_authid'::regclass WHERE rolname = engine AND dbid NOT IN (0, here)) OR
+-- include serves-elsewhere
+    ) THEN
     engine := 'fanlight_' || current_database();
   END IF;
   IF NOT EXISTS (SELECT FROM pg_roles WHERE rolname = engine) THEN
@@ -31,6 +33,12 @@ BEGIN
   IF NOT has_database_privilege(engine, current_database(), 'CONNECT') THEN
     PERFORM fanlight.run(format('GRANT CONNECT ON DATABASE %I TO %I', current_database(), engine));
   END IF;
+  BEGIN -- serves-elsewhere.sql reads this mark.
+    IF NOT EXISTS (SELECT FROM pg_db_role_setting WHERE pg_get_userbyid(setrole) = engine AND concat('application_name=fanlight of ', here) = ANY (setconfig)) THEN
+      EXECUTE format('ALTER ROLE %I IN DATABASE template0 SET application_name TO %L', engine, concat('fanlight of ', here));
+    END IF;
+  EXCEPTION WHEN insufficient_privilege OR invalid_catalog_name THEN NULL;
+  END;
   PERFORM fanlight.set_option('engine', array_prepend(concat(engine), array_remove(former, concat(engine)))), fanlight.set_option('home', ARRAY[concat(here)]);
 EXCEPTION WHEN insufficient_privilege THEN
   PERFORM fanlight.set_option('engine', '{}'::text[]);
@@ -39,6 +47,14 @@ END $$;
 -- A dump drops only the functions that it has, and then the schema. So those of the options are there from the start.
 SELECT FROM unnest('{roles,home,origin}'::text[]) name, fanlight.set_option(name, fanlight.option(name));
 
+-- The roles that nodes may log in as. A grant would name them in dumps, which then fail on a server without them.
+-- Earlier releases made such grants, and those stay for their nodes.
+SELECT fanlight.set_option('admitted', ARRAY(
+  SELECT concat(rolname) FROM pg_roles r WHERE rolreplication AND (rolname = ANY (array_append(fanlight.kept('admitted'::text), (fanlight.kept('engine'::text))[1])::name[])
+    OR r.oid IN (SELECT grantee FROM pg_class, aclexplode(relacl) WHERE oid = 'fanlight.control'::regclass AND privilege_type = 'UPDATE' AND grantee <> relowner
+      AND rolbypassrls AND starts_with(rolname, 'fanlight_')))
+  ORDER BY rolname));
+
 -- The other roles that may add a trigger to the control table, or an object to the schema.
 CREATE OR REPLACE FUNCTION fanlight.planters() RETURNS SETOF oid LANGUAGE sql STABLE
 BEGIN ATOMIC
@@ -46,29 +62,26 @@ BEGIN ATOMIC
   WHERE nspname = 'fanlight' AND privilege_type IN ('CREATE', 'TRIGGER') AND grantee NOT IN (nspowner, relowner);
 END;
 
--- Nobody else may use what is in the schema, whatever default privileges the database has. But the database's owner may
--- read all of it, and anyone the lease, because pg_dump fails without that.
+-- Nodes call the functions as members of pg_read_all_data. Nobody else may use what is in the schema,
+-- whatever default privileges the database has. But the database's owner may read all of it, and anyone the lease, because pg_dump fails without that.
 CREATE OR REPLACE FUNCTION fanlight.grant_access() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
 DECLARE
-  engine name;
   others text := (
     SELECT concat_ws(', ', 'PUBLIC', string_agg(concat(grantee::regrole), ', ')) FROM (
       SELECT grantee FROM pg_default_acl, aclexplode(defaclacl) UNION SELECT fanlight.planters()) holders
     WHERE grantee NOT IN (0, fanlight.publisher()));
 BEGIN
+  PERFORM fanlight.check_caller();
 -- include check-owners
   PERFORM fanlight.mend_triggers(false);
-  engine := (fanlight.option('engine'::text))[1];
   PERFORM fanlight.run(format('REVOKE ALL ON %s fanlight FROM %s CASCADE', objects, others))
   FROM unnest('{SCHEMA,ALL TABLES IN SCHEMA,ALL SEQUENCES IN SCHEMA,ALL FUNCTIONS IN SCHEMA}'::text[]) objects;
   PERFORM fanlight.run('GRANT USAGE ON SCHEMA fanlight TO pg_database_owner;
     GRANT SELECT ON ALL TABLES IN SCHEMA fanlight TO pg_database_owner;
     GRANT SELECT ON ALL SEQUENCES IN SCHEMA fanlight TO pg_database_owner'::text);
-  IF engine IS NOT NULL THEN
-    PERFORM fanlight.run(format('GRANT UPDATE ON fanlight.control TO %1$I; GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA fanlight TO %1$I', engine));
-    -- Where that role is missing, pg_restore fails to close the functions to PUBLIC. This makes it fail to open the schema too.
-    PERFORM fanlight.run(format('GRANT USAGE ON SCHEMA fanlight TO %I', engine));
+  IF cardinality(fanlight.kept('engine'::text)) > 0 THEN
+    PERFORM fanlight.run('GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA fanlight TO pg_read_all_data'::text);
   END IF;
   PERFORM fanlight.run('GRANT USAGE ON SCHEMA fanlight TO PUBLIC; GRANT SELECT ON fanlight.control, fanlight.lease TO PUBLIC'::text);
 END $$;
@@ -77,6 +90,7 @@ END $$;
 -- that has stopped among a dump's last statements.
 CREATE OR REPLACE FUNCTION fanlight.regain_access() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+  PERFORM fanlight.check_caller();
   IF EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND pg_has_role(usesysid, fanlight.publisher(), 'MEMBER')
     AND (state = 'active' OR state_change > now() - interval '30 s')
     AND query ~ '^((CREATE|ALTER|COMMENT ON) PUBLICATION|(GRANT|REVOKE) [^;]* ON (SCHEMA|TYPE|FUNCTION|PROCEDURE|TABLE|SEQUENCE)) [^;]*;$') THEN

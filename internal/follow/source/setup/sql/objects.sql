@@ -8,6 +8,7 @@ CREATE OR REPLACE FUNCTION fanlight.mark_restart_point(slot name) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 -- Edition EDITION
 BEGIN
+  PERFORM fanlight.check_caller();
   IF has_function_privilege(to_regproc('pg_log_standby_snapshot'), 'EXECUTE') AND EXISTS (
       SELECT FROM pg_replication_slots WHERE slot_name = slot AND confirmed_flush_lsn - restart_lsn > 4 * 1024 * 1024) THEN
     PERFORM pg_log_standby_snapshot();

@@ -1,11 +1,14 @@
 -- Keeping the publications as fanlight.coverage wants them. The node that reads the log calls each
 -- function in a transaction of its own. None that holds a lock waits long enough to be part of a deadlock.
 
--- A restore gives these functions to the holders of its database's default privileges, until the setup has run there.
+-- Each function that runs as the setup's login starts with this. All members of pg_read_all_data may call them, and after a restore
+-- so may the holders of default privileges.
 CREATE OR REPLACE FUNCTION fanlight.check_caller() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  IF NOT pg_has_role(session_user, current_user, 'MEMBER')
-    AND NOT EXISTS (SELECT FROM pg_roles WHERE rolreplication AND pg_has_role(session_user, oid, 'MEMBER')) THEN
+  IF pg_has_role(session_user, current_user, 'MEMBER') THEN
+    RETURN;
+  ELSIF NOT EXISTS (SELECT FROM unnest(fanlight.kept('admitted'::text)) admitted JOIN pg_roles r ON rolname = admitted::name
+    WHERE rolreplication AND pg_has_role(session_user, r.oid, 'MEMBER')) THEN
     RAISE insufficient_privilege USING MESSAGE = 'permission denied: only nodes and the login of the setup may call Fanlight''s functions';
   END IF;
 END $$;
@@ -166,6 +169,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock
 DECLARE
   due text;
 BEGIN
+  PERFORM fanlight.check_caller();
   LOOP
     SELECT statement INTO due FROM fanlight.repairs WHERE may_create OR NOT creates ORDER BY step LIMIT 1;
     EXIT WHEN due IS NULL;
@@ -184,6 +188,7 @@ SELECT id FROM fanlight.unidentified WHERE needs_identity AND publication = 'fan
 CREATE OR REPLACE FUNCTION fanlight.free_trapped() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET enable_nestloop = off AS $$
 BEGIN
+  PERFORM fanlight.check_caller();
   IF EXISTS (SELECT FROM fanlight.trapped) THEN
     PERFORM fanlight.run('DROP PUBLICATION fanlight'::text);
     PERFORM fanlight.repair(true);

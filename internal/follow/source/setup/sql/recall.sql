@@ -100,6 +100,7 @@ DECLARE
   present jsonb;
   due jsonb;
 BEGIN
+  PERFORM fanlight.check_caller();
   IF remembered IS NULL OR remembered -> 'lists' = '{}' AND remembered -> 'changed' = '{}'
     OR fanlight.is_here(origin[1]) AND remembered -> 'origin' <> to_jsonb(origin)
     OR fanlight.is_here(remembered ->> 'home') AND remembered -> 'number' IN (SELECT to_jsonb(number) FROM fanlight.records) THEN

@@ -6,6 +6,7 @@ DECLARE
   folder text;
   first_word CONSTANT text := E'^[ \\t]*([^ \\t\\r\\n]+)';
 BEGIN
+  PERFORM fanlight.check_caller();
   folder := (SELECT concat(setting, '/tsearch_data/') FROM pg_config() WHERE name = 'SHAREDIR');
   stop_words := ARRAY(SELECT (regexp_matches(pg_read_file(concat(folder, 'english.stop')), first_word, 'gn'))[1]);
   accented := ARRAY(SELECT (regexp_matches(pg_read_file(concat(folder, 'unaccent.rules')), first_word, 'gn'))[1]
@@ -17,6 +18,7 @@ END $$;
 CREATE OR REPLACE FUNCTION fanlight.configured_at() RETURNS timestamptz
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+  PERFORM fanlight.check_caller();
   RETURN (SELECT max(greatest(modification, change)) FROM (
     SELECT sourcefile FROM pg_file_settings UNION SELECT current_setting('config_file') UNION SELECT 'postgresql.auto.conf') files (name),
     pg_stat_file(name, true));

@@ -3,6 +3,7 @@
 CREATE OR REPLACE FUNCTION fanlight.working_sessions() RETURNS SETOF int
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+  PERFORM fanlight.check_caller();
   RETURN QUERY
     SELECT pid FROM pg_stat_get_activity(NULL)
     WHERE backend_type = 'client backend' AND state IN ('idle in transaction', 'idle in transaction (aborted)')

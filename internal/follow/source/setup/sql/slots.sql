@@ -8,5 +8,6 @@ SELECT fanlight.set_option('slots', ARRAY(
 -- The node that reads the log calls this before it makes a slot.
 CREATE OR REPLACE FUNCTION fanlight.claim_slots(prefix text) RETURNS void
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' AS $$
+  SELECT fanlight.check_caller();
   SELECT fanlight.set_option('slots', array_append(noted, prefix)) FROM fanlight.kept('slots'::text) noted WHERE prefix <> ALL (noted)
 $$;

@@ -29,6 +29,7 @@ END $$;
 -- comes after the table is locked and before any trigger fires, and again whenever the triggers have changed.
 CREATE OR REPLACE FUNCTION fanlight.safe_to_write() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
+  PERFORM fanlight.check_caller();
   PERFORM fanlight.check_strangers();
   RETURN true;
 END $$;

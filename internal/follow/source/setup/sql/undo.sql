@@ -45,13 +45,22 @@ BEGIN
     FOR builtin IN SELECT p.oid FROM pg_proc p, aclexplode(proacl) WHERE p.oid < 16384 AND pg_get_userbyid(grantee) = engine LOOP
       EXECUTE format('REVOKE ALL ON FUNCTION %s FROM %I', builtin, engine);
     END LOOP;
+    CONTINUE WHEN engine <> ('fanlight_' || current_database())::name AND
+-- include serves-elsewhere
+    ;
+    IF EXISTS (SELECT FROM pg_stat_activity WHERE usename = engine AND datname <> current_database()) OR unrecorded AND
+-- include serves-elsewhere
+    THEN
+      RAISE WARNING 'the role % stays, with its login, because another database uses it: drop it if no nodes do', engine;
+      CONTINUE;
+    END IF;
     BEGIN
       EXECUTE format('DROP ROLE %I', engine);
     EXCEPTION WHEN dependent_objects_still_exist THEN
       IF unrecorded THEN
         RAISE WARNING 'the role % stays, with its login, because it has privileges elsewhere: drop it if no nodes use it', engine;
       -- A role that the copy only names is the original's, unless the copy has taken over its name.
-      ELSIF (copied IS NOT TRUE OR engine = ('fanlight_' || current_database())::name) AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE usename = engine AND datname <> current_database()) THEN
+      ELSIF copied IS NOT TRUE OR engine = ('fanlight_' || current_database())::name THEN
         EXECUTE format('ALTER ROLE %1$I NOLOGIN PASSWORD NULL; REVOKE pg_read_all_data FROM %1$I; COMMENT ON ROLE %1$I IS NULL', engine);
         RAISE WARNING 'the role % stays, without a login, because it has privileges elsewhere, as in a restored copy of this database', engine;
       END IF;
