@@ -555,6 +555,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [clients-typed-json-parameter-finds-other-rows](bug-clients-typed-json-parameter-finds-other-rows.md): A generated function took an array for JSON, and found other rows
 - [clients-withdrawn-key-locks-clients-out](bug-clients-withdrawn-key-locks-clients-out.md): After a key was withdrawn, its users never asked for new tokens
 - [clients-write-reported-lost-too-soon](bug-clients-write-reported-lost-too-soon.md): A write to a new primary could be reported as lost
+- [core-distant-readers-pass-lease-round](bug-core-distant-readers-pass-lease-round.md): Healthy readers handed over when the database was far away
 - [core-heir-by-two-paths-doubles-rows](bug-core-heir-by-two-paths-doubles-rows.md): A table that inherits by two paths gave each row twice
 - [core-history-cut-at-small-load](bug-core-history-cut-at-small-load.md): A few large transactions cut the history of a node with memory to spare
 - [core-keyless-aggregates-pair-wrong-rows](bug-core-keyless-aggregates-pair-wrong-rows.md): Lists over a table without a key did not pair up
@@ -678,17 +679,21 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [operator-foreign-timeline-never-ready](bug-operator-foreign-timeline-never-ready.md): A node with another cluster's directory ignores its peers' word on the primary
 - [operator-moved-address-refuses-login](bug-operator-moved-address-refuses-login.md): The address moves to a server that refuses the login, and the old one stays live
 - [operator-nodes-trigger-fails-restore](bug-operator-nodes-trigger-fails-restore.md): Nodes make their trigger during a restore, which then fails
+- [operator-old-dump-voids-left-out](bug-operator-old-dump-voids-left-out.md): A dump from under 4179e33, restored with `--create`, voids the options
 - [operator-old-node-loses-its-directory](bug-operator-old-node-loses-its-directory.md): An upgraded peer's checkpoint destroyed an old node's own
 - [operator-other-publication-hides-partition](bug-operator-other-publication-hides-partition.md): An edit of the other publication loses a partition's writes
 - [operator-primary-full-disk-starts-history](bug-operator-primary-full-disk-starts-history.md): A primary that is short of disk for seconds starts a new history
 - [operator-restore-leaves-out-others](bug-operator-restore-leaves-out-others.md): A restore leaves out tables that no pattern matched
 - [operator-restore-options](bug-operator-restore-options.md): The wrong options hold after a restore that makes the database anew
+- [operator-setup-goes-to-former-primary](bug-operator-setup-goes-to-former-primary.md): With several hosts, the setup changes a former primary and reports success
 - [operator-slow-standby-promoted-unseen](bug-operator-slow-standby-promoted-unseen.md): A listed standby behind a slow link is promoted unseen
 - [operator-smart-shutdown-never-ends](bug-operator-smart-shutdown-never-ends.md): Nodes keep the primary from a smart shutdown
 - [operator-undo-drops-foreign-slot](bug-operator-undo-drops-foreign-slot.md): Nodes and `setup --undo` drop the application's slots
 - [operator-update-during-copy-kills-node](bug-operator-update-during-copy-kills-node.md): An update during a table's copy killed a node
 - [operator-upgrade-ends-subscriptions](bug-operator-upgrade-ends-subscriptions.md): Amid a rolling upgrade, upgraded nodes end subscriptions with `0A000`
 - [operator-upgrade-fails-a-dump](bug-operator-upgrade-fails-a-dump.md): The upgrade's setup spoils a dump that is under way
+- [operator-upgrade-resets-for-roles](bug-operator-upgrade-resets-for-roles.md): An upgrade resets each role that has a membership or a setting
+- [operator-vacuum-full-copies-table](bug-operator-vacuum-full-copies-table.md): VACUUM FULL of the database copies tables that once got a default
 - [operator-whole-restore-not-announced](bug-operator-whole-restore-not-announced.md): A late client was not told of a restore of every disk
 - [operator-wide-cold-rows-kill-node](bug-operator-wide-cold-rows-kill-node.md): An update of wide rows among narrow ones killed a node
 - [ops-going-back-publishes-left-out](bug-ops-going-back-publishes-left-out.md): The setup of 0.2.0 publishes what a later one left out
@@ -725,6 +730,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [query-raised-code-taken-for-overload](bug-query-raised-code-taken-for-overload.md): A function's own 53000 left a subscriber without an answer
 - [query-repeated-row-stalls-recursion](bug-query-repeated-row-stalls-recursion.md): A recursion escaped the limit on time
 - [query-set-function-confirms-guess](bug-query-set-function-confirms-guess.md): A set function's error confirmed a guess
+- [query-set-function-order-ranks-hidden-value](bug-query-set-function-order-ranks-hidden-value.md): Orders ranked what a view or a function computes from hidden values
 - [query-unreached-branch-raises](bug-query-unreached-branch-raises.md): A branch that is never reached raised its error
 - [reader-large-migration-resets-policies](bug-reader-large-migration-resets-policies.md): Under an owner's login, one large migration reset readers of tables with row security
 - [record-column-after-takeover](bug-record-column-after-takeover.md): A new column reset readers after a dropped one and a takeover
@@ -760,10 +766,12 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [refix-long-migration-ends-subscriptions](bug-refix-long-migration-ends-subscriptions.md): One long migration ends all subscriptions of its table
 - [refix-new-key-refused-for-good](bug-refix-new-key-refused-for-good.md): A backdated token of a new key was refused for good
 - [refix-new-tables-taken-for-left-out](bug-refix-new-tables-taken-for-left-out.md): Everyday new tables are taken for left-out ones
+- [refix-offline-tenant-switch-shows-nothing](bug-refix-offline-tenant-switch-shows-nothing.md): Offline, another token showed none of its saved rows
 - [refix-old-preload-hides-converted-rows](bug-refix-old-preload-hides-converted-rows.md): An old preload hid later rows that a hook had converted
 - [refix-open-migration-resets-everyone](bug-refix-open-migration-resets-everyone.md): An open migration reset everyone
 - [refix-pages-and-views-refused](bug-refix-pages-and-views-refused.md): The fixes for ties and hidden rows refused some queries
 - [refix-partitions-times-list-kill-node](bug-refix-partitions-times-list-kill-node.md): A list of keys over many partitions ended the node
+- [refix-preload-goes-back-on-lagging-node](bug-refix-preload-goes-back-on-lagging-node.md): A page went from preloaded rows back to older live ones
 - [refix-refresh-hides-guess](bug-refix-refresh-hides-guess.md): A write just after a refresh showed no patch
 - [refix-refresh-turns-keep-previous-off](bug-refix-refresh-turns-keep-previous-off.md): A refresh with another claim turned `keepPrevious` off
 - [refix-regclass-as-text-fails](bug-refix-regclass-as-text-fails.md): `regclass::text` compared by the oid on the stand-in
@@ -818,3 +826,4 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [two-readers-of-one-socket](bug-two-readers-of-one-socket.md): A node could crash when its connection for the log failed early
 - [upgrade-on-15-resets](bug-upgrade-on-15-resets.md): On PostgreSQL 15, a rolling upgrade from 0.2.0 resets a subscriber (open)
 - [watch-gives-up-beside-dead-node](bug-watch-gives-up-beside-dead-node.md): `watch` gave up on a slow node because another was dead
+- [withheld-log-resets](bug-withheld-log-resets.md): An open migration resets its dependents if the physical log cannot be read

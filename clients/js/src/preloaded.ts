@@ -27,9 +27,9 @@ class Handover {
 
   readonly watch = (changed: () => void) => this.#listeners.add(changed);
 
-  /** Returns a function that takes the hook out again. */
-  join(client: Client, answered: boolean): () => void {
-    const hook = { answered };
+  /** An answer from `behind` the preload counts only at the limit. Returns a function that takes the hook out again. */
+  join(client: Client, answered: boolean, behind: boolean): () => void {
+    const hook = { answered: answered && !behind };
     const limit = answered ? setTimer(this.#finish, waitForOthersMs) : undefined;
     this.client ??= client;
     this.#hooks.add(hook);
@@ -70,6 +70,13 @@ function useViewer({ owner }: Preloaded, client: Client): string {
   const own = useMemo(() => claims && ownerOf(claims), [claims]);
   if (claims === undefined || owner === "public") return owner;
   return (claims ? own : hydrated.get(client)) ?? "";
+}
+
+/** Whether the client has yet to reach a preload's position. Its node may be behind the one that answered. */
+function useBehind({ history, position }: Origin, client: Client): boolean {
+  const watch = useCallback((changed: () => void) => client.onEvent(changed), [client]);
+  const behind = () => client.results.place.history === history && client.results.place.position < position;
+  return useSyncExternalStore(watch, behind, () => false);
 }
 
 function preloadedResult(query: Query, { results }: Preloaded, client: Client): Result<unknown> | undefined {
@@ -116,6 +123,7 @@ export function usePreloadedQuery<Q extends Query>(
   const key = over ? "" : compile(query, client.results.options, true).key;
   // biome-ignore lint/correctness/useExhaustiveDependencies: the key stands for the query
   const early = useMemo(() => (key ? preloadedResult(query, preloaded, client) : undefined), [key, preloaded, client]);
-  useEffect(() => handover.join(client, answered), [handover, client, answered]);
+  const behind = useBehind(origin, client) && live.state === "live";
+  useEffect(() => handover.join(client, answered, behind), [handover, client, answered, behind]);
   return (early && live.state !== "error" ? early : live) as Result<RowOf<Q>>;
 }

@@ -59,6 +59,27 @@ test("saved rows show as stale, and all queries resume together, also one that i
   assert.ok(!node.requests.includes("subscribe"));
 });
 
+test("a client that starts offline shows each token's saved rows in turn", async (t) => {
+  const { launch, connect, pass } = await device(t);
+  const bob = await launch(tokenOf("bob"));
+  let node = await connect();
+  node.step(reset(node.ids[0]!, ["1", "tap"]));
+  bob.client.close();
+  const { client, list } = await launch();
+  for (const [user, want] of [
+    ["bob", "stale tap"],
+    ["carol", "loading"],
+    ["ann", "stale boiler"],
+  ] as const) {
+    client.setToken(tokenOf(user));
+    await pass(10);
+    assert.equal(shown(list), want);
+  }
+  node = await connect();
+  node.step();
+  assert.deepEqual([shown(list), node.requests.includes("subscribe")], ["live boiler", false]);
+});
+
 test("a client that starts disconnected shows them too", async (t) => {
   const world = await device(t);
   const client = world.client({ token: () => ann, storage: offlineStorage({ store: world.tab() }) });

@@ -227,3 +227,18 @@ test("a preload from before a write that the client has waited for is not shown"
   await world.pass(100);
   assert.equal(page.textContent, "loading[]loading[]");
 });
+
+test("live rows of a node that is behind a preload wait until it is not", async (t) => {
+  const world = fakeWorld(t);
+  const token = tokenOf("ann");
+  const { page, render } = mount(t, world.client({ token }));
+  render(<List status="open" from={await fetched(t, token, list("open"), { history: "7", position: "0/2" })} />);
+  await world.pass(10);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "older"]));
+  await world.pass(100);
+  assert.equal(page.textContent, "stale[open]");
+  node.step();
+  await world.pass(100);
+  assert.equal(page.textContent, "live[older]");
+});

@@ -204,7 +204,8 @@ export class ResultKeeper implements Keeper {
     const { results } = this;
     const own = mayShow({ ...snapshot.place, claims: snapshot.claims }, results.claims);
     if (this.#stopped || !own) return;
-    if (results.place.history || this.connection.session) {
+    // A position that a node has served never goes back.
+    if (results.servedHistory || this.connection.session || results.all.some(({ held }) => held)) {
       this.#askAgain(snapshot);
       return;
     }
