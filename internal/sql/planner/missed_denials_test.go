@@ -104,11 +104,28 @@ func TestADeniedBodyFailsThoughNothingReadsItsValue(t *testing.T) {
 		"SELECT peek() FROM t WHERE id > 5")
 }
 
-// PostgreSQL estimates a view's conditions too.
-func TestADeniedBodyFailsInTheEstimateOfAView(t *testing.T) {
-	db := sqltest.Open(t, deniedSchema, "CREATE VIEW v AS SELECT id FROM t WHERE id + 0 > 0 OR n = peek(); GRANT SELECT ON v TO authenticated")
+func TestADeniedBodyFailsInTheEstimatesOfStoredText(t *testing.T) {
+	failAlike(t, deniedSchema+`;
+		CREATE VIEW filtered AS SELECT id FROM t WHERE id + 0 > 0 OR n = peek();
+		CREATE VIEW nested AS SELECT id, (SELECT max(id) FROM t u WHERE u.id + 0 > 0 OR u.n = peek()) AS most FROM t;
+		CREATE VIEW correlated AS SELECT (SELECT max(id) FROM t u WHERE u.id + 0 > 0 OR t.n = peek()) FROM t;
+		CREATE VIEW removed AS SELECT t.id FROM t LEFT JOIN t u ON u.id = t.id AND (u.id + 0 > 0 OR u.n = peek());
+		CREATE TABLE guarded (id int PRIMARY KEY, n int); INSERT INTO guarded VALUES (1, 1);
+		ALTER TABLE guarded ENABLE ROW LEVEL SECURITY; CREATE POLICY readers ON guarded USING (id + 0 > 0 OR n = peek());
+		CREATE TABLE shown (id int PRIMARY KEY, n int); INSERT INTO shown VALUES (1, 1); CREATE POLICY everyone ON shown USING (true);
+		ALTER TABLE shown ENABLE ROW LEVEL SECURITY; CREATE POLICY readers ON shown USING (id + 0 > 0 OR n = peek());
+		CREATE FUNCTION counted() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT count(*) FROM t WHERE id + 0 > 0 OR n = peek()';
+		CREATE FUNCTION unreached() RETURNS bigint LANGUAGE plpgsql STABLE AS $$BEGIN
+			IF EXISTS (SELECT FROM t WHERE id > 5) THEN RETURN (SELECT count(*) FROM t WHERE id + 0 > 0 OR n = peek()); END IF; RETURN 0; END$$;
+		GRANT SELECT ON filtered, nested, correlated, removed, guarded, shown TO authenticated`,
+		"TABLE filtered", "TABLE nested", "SELECT id FROM nested", "TABLE correlated", "TABLE removed", "TABLE guarded", "TABLE shown",
+		"SELECT counted()", "SELECT counted() FROM t WHERE id > 5", "SELECT unreached()")
+}
+
+// PostgreSQL estimates a condition that also has a subquery.
+func TestADeniedBodyFailsInAnEstimateBesideASubquery(t *testing.T) {
 	var wrong error
-	if outcome(db, "TABLE v") != "42501" {
+	if outcome(sqltest.Open(t, deniedSchema), "SELECT id FROM t WHERE id + 0 > (SELECT 0) OR n = peek()") != "42501" {
 		wrong = errors.New("it is answered, and PostgreSQL gives 42501")
 	}
 	testkit.KnownBug(t, "known-27", wrong)
@@ -145,11 +162,24 @@ func TestTheFirstErrorIsPostgreSQLs(t *testing.T) {
 		"SELECT array_append(ARRAY[n], 0)::small[] FROM t WHERE id = 1", "SELECT '[0'::int[]")
 }
 
-// PostgreSQL does not expand an immutable function whose body is only stable, and so computes its arguments.
-func TestAnUnreadArgumentOfAMislabelledFunctionFails(t *testing.T) {
-	db := sqltest.Open(t, deniedSchema, "CREATE FUNCTION fixed(n int) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT now() IS NULL'")
+func TestAnUnreadArgumentFailsWherePostgreSQLDoesNotExpandTheCall(t *testing.T) {
+	failAlike(t, deniedSchema+`;
+		CREATE FUNCTION fixed(n int) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT now() IS NULL';
+		CREATE FUNCTION steady(n int) RETURNS bool LANGUAGE sql STABLE AS 'SELECT now() IS NULL';
+		CREATE FUNCTION calls(n int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT first_of(1, 2)';
+		CREATE FUNCTION second(a int, b int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT b';
+		CREATE FUNCTION twice(a int, b int) RETURNS int LANGUAGE sql STABLE AS 'SELECT a + a';
+		CREATE FUNCTION procedural(a int) RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN RETURN a; END'`,
+		"SELECT fixed(1 / (n - 1)) FROM t", "SELECT steady(1 / (n - 1)) FROM t", "SELECT calls(1 / (n - 1)) FROM t",
+		"SELECT now(), second(1 / (n - 1), first_of(1, 2)) FROM t", "SELECT twice((SELECT 1) + 1, 1 / (n - 1)) FROM t",
+		"SELECT twice(procedural(n), 1 / (n - 1)) FROM t", "SELECT twice(n + 1, 1 / (n - 1)) FROM t", "SELECT first_of((SELECT 1), 1 / (n - 1)) FROM t")
+}
+
+// PostgreSQL does not expand a call that would repeat over ten operators, and so computes all its arguments.
+func TestAnUnreadArgumentBesideALongOneFails(t *testing.T) {
+	db := sqltest.Open(t, deniedSchema, "CREATE FUNCTION twice(a int, b int) RETURNS int LANGUAGE sql STABLE AS 'SELECT a + a'")
 	var wrong error
-	if got := outcome(db, "SELECT fixed(1 / (n - 1)) FROM t"); got != "22012" {
+	if got := outcome(db, "SELECT twice(n+n+n+n+n+n+n+n+n+n+n+n+n, 1 / (n - 1)) FROM t"); got != "22012" {
 		wrong = errors.New("PostgreSQL gives 22012, and Fanlight " + got)
 	}
 	testkit.KnownBug(t, "known-28", wrong)

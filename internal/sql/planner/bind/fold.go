@@ -29,6 +29,8 @@ type folding struct {
 	// written has those that are all the statement's own text, and entered counts the views, functions and policies that were bound.
 	written map[expr]bool
 	entered int
+	// costs counts what makes an operand costly.
+	costs int
 	varying
 	judgement
 	// dropped is the call that a NULL argument has just made a constant.
@@ -56,8 +58,11 @@ const (
 
 // folded binds an expression, and lists it if it is a constant.
 func (s *scope) folded(node *pg.Node) operand {
-	first, before, entered := len(s.constants), s.varying, s.entered
+	first, before, entered, costs := len(s.constants), s.varying, s.entered, s.costs
 	o := s.computed(s.judged(node))
+	if node.GetSubLink() != nil {
+		s.costs++
+	}
 	_, isVar := o.expr.(*logical.Var)
 	switch isName := node.GetColumnRef() != nil || node.GetParamRef() != nil && s.routine != nil; {
 	case o.expr == s.dropped:
@@ -68,7 +73,8 @@ func (s *scope) folded(node *pg.Node) operand {
 	case isName, isVar:
 		s.names++
 	}
-	if o.known = nil; s.varying != before {
+	if o.known, o.costly = nil, false; s.varying != before {
+		o.costly = s.costs > costs
 		return o
 	}
 	if c, ok := o.expr.(*plan.Call); ok { // It computes its arguments, so they need no place of their own.
@@ -155,6 +161,7 @@ func (b *Binder) noteUnexpanded(function *catalog.Function) {
 		b.names++
 	} else {
 		b.late++
+		b.costs++
 		b.mutable = true
 	}
 }

@@ -220,9 +220,9 @@ func (w *writer) policyChecks(row []*logical.Var, command string, clause func(*c
 	if w.reader.Bypasses(w.table) {
 		return nil
 	}
-	holds := w.policy(w.table, row, command, clause)
+	holds := w.policy(w.table, row, command, clause, false)
 	if w.reads() {
-		holds = logical.And(holds, w.policy(w.table, row, "SELECT", using))
+		holds = logical.And(holds, w.policy(w.table, row, "SELECT", using, false))
 	}
 	err := sqlerr.New(sqlerr.InsufficientPrivilege, "new row violates row-level security policy%s for table %q", detail, w.table.Name)
 	return []plan.Check{{Holds: holds, Err: err}}
