@@ -19,9 +19,13 @@ No distance differed. Ten builds had every size answered. GCC's, tuned for Zen 3
 **What failed.** The first draft called the functions by name in SQL. The owner of their schema could have swapped it between the check and the call, and so run code as the nodes' role. They are now called by OID.
 The first sample also took two builds for others, until it had four dimensions, and a tail's order had to fit the main loop's sample too.
 
-**Open.** Where the nodes' role may not call the functions, the build is taken to be GCC's for x86-64. PostGIS's distances are not sampled. They depend on the C library and on each fused product of a long
+**Geometries.** A distance in the plane is one root of two squares, so a compiler has three ways to compute it. The reader samples 32 with the vectors', and the catalog names the way unless it is the plain one. Any other gets `0A000`.
+The first sample gave the same 32 results for two ways, which the test showed. It costs the load of PostGIS, 20 to 30 ms in three runs, on each connection that describes settings.
+`TestADistanceBetweenGeometriesHasTheDigitsOfTheDatabasesBuild` has models of the three, and `TestTheCatalogTellsTheBuildOfPostGIS` the way through the catalog. No PostGIS for ARM was at hand.
+
+**Open.** Where the nodes' role may not call the functions, the build is taken to be GCC's for x86-64. Distances on the earth are not sampled. They depend on the C library and on each fused product of a long
 algorithm, so another build could only be refused, and that would end `ST_Distance` on ARM.
 
 We tried whether sampling could work. One build of PostGIS on one x86-64 machine gave 192 of 50,000 other distances once glibc was told not to use fused products.
 So the digits depend on the code that the C library picks at each start, on the node too. Only its own `sin` and `cos` give them, and a node on another processor cannot run those.
-A sample would need over a thousand pairs to see that, and could then only refuse. `TestADistanceHasTheDigitsOfABuildThatFusesProducts` shows the simplest case, with a model of such a build.
+A sample would need over a thousand pairs to see that, and could then only refuse. `TestADistanceOnEarthHasTheDigitsOfTheDatabasesBuild` shows the simplest case, with a model of such a build.

@@ -2,6 +2,7 @@ package source
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -20,5 +21,17 @@ func TestTheCatalogTellsTheBuildOfPGVector(t *testing.T) {
 		if sample := m.catalog().Sample("vector"); sample == "" || slices.Contains(vectorsum.BuildOf(sample)[vectorsum.Distance][:], nil) {
 			t.Errorf("after %s, the sample %q tells no build", before, sample)
 		}
+	}
+}
+
+// Another function of the library stands for another build. The scripts in testdata/answers/installed have the real one.
+func TestTheCatalogTellsTheBuildOfPostGIS(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.StartWithExtensions(t).NewDatabase(t), "SELECT")
+	m.exec(`CREATE EXTENSION IF NOT EXISTS postgis;
+		CREATE OR REPLACE FUNCTION st_distance(geom1 geometry, geom2 geometry) RETURNS float8 LANGUAGE c IMMUTABLE STRICT AS '$libdir/postgis-3', 'LWGEOM_azimuth'`)
+	const sql = "SELECT 'POINT(0 0)'::geometry <-> 'POINT(0.3 0.7)'::geometry"
+	if rows, err := m.answer(sql); err == nil || !strings.Contains(err.Error(), "build of PostGIS") {
+		t.Errorf("got %v, %v, want a refusal of the build", rows, err)
 	}
 }

@@ -45,14 +45,8 @@ func definePostGIS(r *registry) {
 }
 
 func definePlaceDistances(r *registry) {
-	r.aliases("st_distance <->", "(geometry, geometry) float8", ofTwo(value.ParsePlace, flatDistance))
-	r.def("st_dwithin(geometry, geometry, float8) bool", ofTwo(value.ParsePlace, func(a, b value.Place, rest []value.Value) (value.Value, error) {
-		if rest[0].Float() < 0 {
-			return value.Null, sqlerr.Unsupported("a negative distance for st_dwithin")
-		}
-		apart, err := flatDistance(a, b, nil)
-		return value.Bool(apart.Float() <= rest[0].Float()), err
-	}))
+	r.aliases("st_distance <->", "(geometry, geometry) float8", planeBuild("").evalOf("st_distance"))
+	r.def("st_dwithin(geometry, geometry, float8) bool", planeBuild("").evalOf("st_dwithin"))
 	onEarth := func(declaration string, f func(a, b geodesic.Position, rest []value.Value) value.Value) {
 		r.def(declaration, ofTwo(value.ParsePlaceOnEarth, func(a, b value.Place, rest []value.Value) (value.Value, error) {
 			return f(geodesic.At(a.X, a.Y), geodesic.At(b.X, b.Y), rest), nil
@@ -81,15 +75,6 @@ func definePlaceDistances(r *registry) {
 }
 
 func roundedMetres(metres float64) value.Value { return value.Float8(math.Round(metres*1e8) / 1e8) }
-
-func flatDistance(a, b value.Place, _ []value.Value) (value.Value, error) {
-	across, up := b.X-a.X, b.Y-a.Y
-	apart := math.Sqrt(float64(across*across) + float64(up*up))
-	if a.SRID != b.SRID || apart >= math.MaxFloat32 {
-		return value.Null, sqlerr.Unsupported("a distance between geometries with mixed SRIDs, or one above 3e38,")
-	}
-	return value.Float8(apart), nil
-}
 
 func makePlace(args []value.Value) (value.Value, error) {
 	return inSystem(value.Place{Point: value.Point{X: args[0].Float(), Y: args[1].Float()}}, args[2:])

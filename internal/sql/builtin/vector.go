@@ -16,14 +16,18 @@ var vectorMeasures = map[string]int{
 	"<#>": vectorsum.InnerProduct, "inner_product": vectorsum.InnerProduct,
 }
 
-// AsBuilt has a distance of pgvector add up as the build that gave a sample does. It leaves any other function alone.
+// AsBuilt has a distance between vectors or geometries add up as the build that gave a sample does. It leaves any other function alone.
 func (f *Func) AsBuilt(sample func(extension string) string) *Func {
+	built := *f
 	extension, name, _ := strings.Cut(f.Name, ".")
-	if _, measures := vectorMeasures[name]; extension != "vector" || !measures {
+	switch _, measures := vectorMeasures[name]; {
+	case extension == "vector" && measures:
+		built.Eval = measuring(name, vectorsum.BuildOf(sample(extension)))
+	case extension == "postgis" && planeBuild("").evalOf(name) != nil && f.Args[0].Understood() == value.GeometryType:
+		built.Eval = planeBuild(sample(extension)).evalOf(name)
+	default:
 		return f
 	}
-	built := *f
-	built.Eval = measuring(name, vectorsum.BuildOf(sample(extension)))
 	return &built
 }
 

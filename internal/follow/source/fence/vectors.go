@@ -8,48 +8,69 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	sqlfuncs "github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/builtin/vectorsum"
 )
 
-// vectorFunctionsSQL finds pgvector's measures, in the order of package vectorsum, if only a superuser can change them.
-const vectorFunctionsSQL = `SELECT jsonb_agg(p.oid::int8 ORDER BY place)
-	FROM (VALUES (1, 'inner_product'), (2, 'l2_distance'), (3, 'cosine_distance')) measures (place, name)
-	JOIN pg_proc p ON proname = measures.name::name JOIN pg_type t ON t.oid = proargtypes[0] AND typname = 'vector'
+// measuresSQL finds, by extension, the functions that a sample calls, if only a superuser can change them. pgvector's are in the order of package vectorsum.
+const measuresSQL = `SELECT jsonb_object_agg(extname, functions) FROM (SELECT extname, jsonb_agg(p.oid::int8 ORDER BY place) AS functions
+	FROM (VALUES (1, 'vector', 'inner_product', 'vector'), (2, 'vector', 'l2_distance', 'vector'), (3, 'vector', 'cosine_distance', 'vector'),
+		(1, 'postgis', 'st_distance', 'geometry')) measures (place, origin, name, takes)
+	JOIN pg_proc p ON proname = measures.name::name JOIN pg_type t ON t.oid = proargtypes[0] AND typname = takes::name
 	JOIN pg_language l ON l.oid = prolang AND lanname = 'c' JOIN pg_roles r ON r.oid = proowner AND rolsuper
-	JOIN pg_depend d ON classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e' JOIN pg_extension e ON e.oid = refobjid AND extname = 'vector'`
+	JOIN pg_depend d ON classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e' JOIN pg_extension e ON e.oid = refobjid AND extname = origin::name
+	GROUP BY extname) found`
 
-// describeSettings reads the settings, and samples pgvector's distances.
+// samplers says how many functions each extension's sample calls, with what, and what it makes of their results.
+var samplers = map[string]struct {
+	functions int
+	pairs     func() [][2][]byte
+	sample    func(distances [][]byte) string
+}{
+	"vector":  {vectorsum.Measures, vectorsum.Pairs, vectorsum.Sample},
+	"postgis": {1, sqlfuncs.PlanePairs, sqlfuncs.PlaneSample},
+}
+
+// describeSettings reads the settings, and samples the distances of pgvector and PostGIS.
 func describeSettings(ctx context.Context, conn *pgx.Conn) (fields, error) {
 	const key = "samples"
-	read, err := readFields(ctx, conn, "SELECT ("+settingsSQL+") || jsonb_build_object('"+key+"', ("+vectorFunctionsSQL+"))")
+	read, err := readFields(ctx, conn, "SELECT ("+settingsSQL+") || jsonb_build_object('"+key+"', ("+measuresSQL+"))")
 	if err != nil {
 		return nil, err
 	}
-	var functions []uint32
+	var functions map[string][]uint32
 	if err := json.Unmarshal(read[key], &functions); err != nil {
 		return nil, err
 	}
 	var samples map[string]string
-	if len(functions) == vectorsum.Measures {
-		distances, err := measureSample(ctx, conn, functions)
+	for extension, sampler := range samplers {
+		if len(functions[extension]) != sampler.functions {
+			continue
+		}
+		distances, err := measureSample(ctx, conn, functions[extension], sampler.pairs())
 		if err != nil {
 			return nil, err
 		}
-		samples = map[string]string{"vector": vectorsum.Sample(distances)}
+		if sample := sampler.sample(distances); sample != "" {
+			if samples == nil {
+				samples = map[string]string{}
+			}
+			samples[extension] = sample
+		}
 	}
 	read[key], err = json.Marshal(samples)
 	return read, err
 }
 
 // measureSample gives the distances that could be computed. A call that fails leaves the transaction as it was.
-func measureSample(ctx context.Context, conn *pgx.Conn, functions []uint32) ([][]byte, error) {
+func measureSample(ctx context.Context, conn *pgx.Conn, functions []uint32, pairs [][2][]byte) ([][]byte, error) {
 	if conn.PgConn().TxStatus() == 'I' {
-		return callByID(ctx, conn, functions)
+		return callByID(ctx, conn, functions, pairs)
 	}
 	if _, err := conn.Exec(ctx, "SAVEPOINT sampling"); err != nil {
 		return nil, err
 	}
-	distances, err := callByID(ctx, conn, functions)
+	distances, err := callByID(ctx, conn, functions, pairs)
 	if err == nil {
 		_, err = conn.Exec(ctx, "ROLLBACK TO sampling; RELEASE sampling")
 	}
@@ -57,8 +78,8 @@ func measureSample(ctx context.Context, conn *pgx.Conn, functions []uint32) ([][
 }
 
 // callByID calls each function for each pair. A name would not do: the owner of its schema could swap that for another.
-func callByID(ctx context.Context, conn *pgx.Conn, functions []uint32) (results [][]byte, _ error) {
-	wire, pairs := conn.PgConn(), vectorsum.Pairs()
+func callByID(ctx context.Context, conn *pgx.Conn, functions []uint32, pairs [][2][]byte) (results [][]byte, _ error) {
+	wire := conn.PgConn()
 	for _, id := range functions {
 		for _, pair := range pairs {
 			wire.Frontend().Send(&pgproto3.FunctionCall{Function: id, Arguments: pair[:], ResultFormatCode: pgx.BinaryFormatCode})

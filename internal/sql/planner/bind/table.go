@@ -278,8 +278,8 @@ func (s *scope) policy(t *catalog.Table, row []*logical.Var, command string, cla
 		condition := func() expr {
 			return inside(s.Binder, fmt.Sprintf("policy %q on table %s", p.Name, t.Name), func() expr {
 				passes, denied := text.boundBy(p.Bindings).estimate(s.expression(clause(p)), "POLICY")
-				if scanned {
-					s.denial.add(denied)
+				if scanned && denied != nil {
+					s.denial.add(deniedCall{denied})
 				}
 				return logical.Truth(passes)
 			})
