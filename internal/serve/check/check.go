@@ -12,6 +12,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner"
+	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
@@ -74,7 +75,7 @@ func judgeQuery(cat *catalog.Catalog, query Query, roles []string) QueryVerdict 
 		if err := requireRole(cat, role); err != nil {
 			return QueryVerdict{Query: query, Verdict: verdictOf(sqlerr.New(sqlerr.UndefinedObject, "%v", err))}
 		}
-		planned, err := planner.Live(cat, role, query.SQL)
+		planned, err := planFor(cat, role, query.SQL)
 		if err != nil {
 			verdict := verdictOf(err)
 			if query.Roles != nil {
@@ -86,6 +87,21 @@ func judgeQuery(cat *catalog.Catalog, query Query, roles []string) QueryVerdict 
 	}
 	slices.Sort(whole)
 	return QueryVerdict{Query: query, Verdict: verdictOf(nil), WholeTables: slices.Compact(whole)}
+}
+
+// planFor plans a subscription. It also fails for a constant that does whatever the parameters, the user and the rows are.
+func planFor(cat *catalog.Catalog, role, sql string) (*plan.Query, error) {
+	planned, err := planner.Live(cat, role, sql)
+	if err != nil {
+		return nil, err
+	}
+	for _, check := range planned.Checks {
+		if call, ok := check.(*plan.Call); ok && logical.IsRaise(call) && len(call.Args) == 0 {
+			_, err := call.Func.Eval(nil)
+			return nil, err
+		}
+	}
+	return planned, nil
 }
 
 func requireRole(cat *catalog.Catalog, role string) error {
@@ -148,7 +164,7 @@ func judgePolicy(original *catalog.Catalog, tableIndex int, policy catalog.Polic
 		if authority := cat.Authority(role); authority.Bypasses(&table) || len(authority.Policies(&table, "SELECT")) == 0 {
 			continue
 		}
-		_, err := planner.Live(&cat, role, "SELECT FROM "+pgx.Identifier{table.Schema, table.Name}.Sanitize())
+		_, err := planFor(&cat, role, "SELECT FROM "+pgx.Identifier{table.Schema, table.Name}.Sanitize())
 		switch next := verdictOf(err); {
 		case next.Status == Refused && next.Code != sqlerr.InsufficientPrivilege:
 			return next

@@ -76,6 +76,22 @@ Queries refused: 3 of 5. Policies refused: 2 of 7.
 	wantEqual(t, []bool{report.OK, NewReport(verdicts[:2], policies[:1]).OK, NewReport(nil, policies).OK}, []bool{false, true, false})
 }
 
+func TestAConstantThatFailsForEveryoneIsRefused(t *testing.T) {
+	cat := sqltest.Open(t, `CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY); GRANT SELECT ON t, u TO anon;
+		ALTER TABLE u ENABLE ROW LEVEL SECURITY; CREATE POLICY broken ON u USING (id > 1 / 0)`).Catalog()
+	failing := Verdict{Status: Refused, Code: "22012", Message: "division by zero"}
+	for sql, want := range map[string]Verdict{
+		"SELECT CASE WHEN id < 0 THEN 1 / 0 END FROM t": failing,
+		"SELECT CASE WHEN false THEN 1 / 0 END FROM t":  {Status: Supported},
+		"SELECT 1 / $1, 1 / id FROM t":                  {Status: Supported},
+	} {
+		wantEqual(t, judgeQuery(cat, Query{SQL: sql}, []string{"anon"}).Verdict, want)
+	}
+	policies, err := Policies(cat, []string{"anon"})
+	testkit.Check(t, err)
+	wantEqual(t, policies[0].Verdict, failing)
+}
+
 func TestAMisspeltRolePassesNoCheck(t *testing.T) {
 	cat := testCatalog(t)
 	if _, err := Queries(cat, "authenticted", []Query{{SQL: "SELECT 1"}}); err == nil {
