@@ -13,4 +13,9 @@ One that differs is described as another library, or as an ancient ICU. Nodes al
 To compare them all would sort 150,000 texts at each migration. To refuse every later release would end `ORDER BY` on accented text with each upgrade of the system.
 
 Comparing every character would not be enough either. In the tables that nodes have, ICU 75 gave 54 sequences of characters that 73 knew a place of their own, counted over all locales.
-Any text can become such a sequence, and PostgreSQL lists none, so no finite sample proves a release. `TestALaterICUIsNotTrustedWithWhatItMayHaveMoved` shows the bug with the quotes.
+Any text can become such a sequence, and PostgreSQL lists none, so no finite sample proves a release.
+
+We also tried to sample, or refuse, only the characters that releases have moved before. For each of the eight steps between the nodes' root tables, from 60 to 78, we took the fewest characters whose removal leaves one order.
+Of those 4,927, only 47 had moved in an earlier step, and every step moved some that had not. So that would have missed each release. Only a refusal of all text is sound, and that ends an everyday `ORDER BY`.
+
+`TestALaterICUIsNotTrustedWithWhatItMayHaveMoved` shows the bug with the quotes.

@@ -26,4 +26,4 @@
 ## Work that is only in the history
 
 The commit "Keep the work that followed b3c56ee2 and never landed" has features and speed work that nobody tested from outside. None of it is in the tree,
-except the fixes that were brought over one by one. Its `journal/bug-rare-errors.md` has differences in bit strings and `RANGE` offsets that were not tried here.
+except the fixes that were brought over one by one.

@@ -99,6 +99,13 @@ func (b *Binder) coerce(o operand, to value.Type, context builtin.CastContext) o
 	if o.domain = ""; o.typ == to {
 		return o
 	}
+	if to.Base == value.BaseOpaque && to.Mod != 0 {
+		o = b.coerce(o, to.Unmodified(), context)
+		if o.typ = to; !isNullConstant(o) {
+			o.expr = call(builtin.UnchangedByModifier(to), o.expr)
+		}
+		return o
+	}
 	if to.Base == value.BaseOpaque {
 		if held, ok := b.alreadyOpaque(o, to); ok {
 			return held
