@@ -222,14 +222,18 @@ func (s *selection) lock(q *query, count, offset expr) *query {
 func (b *Binder) notePartners(step *logical.Step, rows *logical.Select) {
 	changing, fixed := logical.SetOf(step.Target), logical.Set{}
 	for _, item := range rows.Items {
-		side := logical.Join(item.Rel)
+		side, outside := logical.Join(item.Rel), b.reuse(1, &logical.Subquery{Rel: item.Rel}).Reads
 		for _, part := range side.Items {
 			if columns, ok := part.Rel.(*logical.Compute); ok && item.Outer && !columns.Barrier { // A subquery's conditions count as the join's.
 				inner := logical.Join(columns.Input)
 				side.Where = append(inner.Where, side.Where...)
 				part.Rel = &logical.Compute{Input: &logical.Select{Items: inner.Items}, Defs: columns.Defs, Guard: columns.Guard}
 			}
-			fixed = fixed.With(b.mergedInto(part.Rel)...)
+			for v := range logical.Summarize(b.mergedInto(part.Rel)...).Reads {
+				if outside[v] { // What it computes from its own rows stays as it is.
+					fixed[v] = true
+				}
+			}
 		}
 		if b.reuse(1, side.Where...).Reads.Meets(changing) {
 			step.Partners, changing = append(step.Partners, side), changing.With(logical.Exprs(side.Exposed())...)

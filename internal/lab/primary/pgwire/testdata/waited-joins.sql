@@ -112,3 +112,41 @@ COMMIT
 => COMMIT
 b<
 => SELECT 1 (new|2)
+
+-- A partner's own computed columns and joins do not depend on the row.
+CREATE VIEW named AS SELECT id, 'state ' || id AS name FROM states; UPDATE tasks SET state = 1
+=> UPDATE 1
+BEGIN; UPDATE tasks SET state = NULL
+=> UPDATE 1
+b& SELECT t.state, s.name FROM tasks t LEFT JOIN named s ON s.id = t.state FOR UPDATE OF t
+COMMIT
+=> COMMIT
+b<
+=> SELECT 1 (|)
+UPDATE tasks SET state = 1
+=> UPDATE 1
+BEGIN; UPDATE tasks SET state = 2
+=> UPDATE 1
+b& SELECT t.state, s.id, s.next FROM tasks t LEFT JOIN (SELECT id, coalesce(next, 0) AS next FROM states) s ON s.id >= t.state ORDER BY s.id FOR UPDATE OF t
+COMMIT
+=> COMMIT
+b<
+=> SELECT 2 (2||) (2|2|3)
+UPDATE tasks SET state = 1
+=> UPDATE 1
+BEGIN; UPDATE tasks SET state = 2
+=> UPDATE 1
+b& SELECT t.state, s.id, n.name FROM tasks t LEFT JOIN (states s LEFT JOIN named n ON n.id = s.id) ON s.id = t.state FOR UPDATE OF t
+COMMIT
+=> COMMIT
+b<
+=> SELECT 1 (2||)
+UPDATE tasks SET state = 1
+=> UPDATE 1
+BEGIN; UPDATE tasks SET state = 2
+=> UPDATE 1
+b& SELECT t.state, s.name FROM tasks t LEFT JOIN LATERAL (SELECT upper(name) AS name FROM named WHERE id = t.state) s ON true FOR UPDATE OF t
+COMMIT
+=> COMMIT
+b<
+=> SELECT 1 (2|)
