@@ -17,7 +17,7 @@
 
 ## Leads that nobody has shown
 
-- Once, after a failover that lost `ALTER ROLE … BYPASSRLS`, the right result had not come after 30 s. It could be a stall or a leak. Over 130 more tries were clean. A reading of the fence found no way to a leak: a role's version covers that attribute, and the first look at another server describes everything.
+- Once, after a failover that lost `ALTER ROLE … BYPASSRLS`, the right result had not come after 30 s. It could be a stall or a leak. Over 130 more tries were clean, and so were 16 on the last code, with the slot copied and the crash 0 to 1.5 s after the change. A reading of the fence found no way to a leak: a role's version covers that attribute, and the first look at another server describes everything.
 - On saturated cores, the recorder's seed 910272 had a result 2.47 s old without a mark, and a slot that stood for 4 s.
 - Visitors with eight different costly queries count as eight late users, and may make a quiet node unready.
 - Three queries of views and definer's functions were 6 to 9 times as slow after the check of plans, in single runs.
