@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -111,7 +110,10 @@ func (c *Client) isFreshFor(w waiter) bool { return !w.needsProof || c.freshness
 
 // hasLost needs a heartbeat from after any failover, since a new primary may be the one which took the write.
 func (c *Client) hasLost(w waiter) bool {
-	failedOver := cmp.Or(c.interrupted, w.called.Add(formerPrimaryTime))
+	failedOver := w.called.Add(formerPrimaryTime)
+	if c.interrupted.After(w.called) {
+		failedOver = c.interrupted
+	}
 	return c.position < w.position && c.freshness.covers(w.called) && c.freshness.covers(failedOver)
 }
 

@@ -675,6 +675,8 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [load-stand-in-fails-where-postgres-waits](bug-load-stand-in-fails-where-postgres-waits.md): The stand-in failed statements that PostgreSQL lets wait
 - [merged-reset-names-no-span](bug-merged-reset-names-no-span.md): A merged step with only a first result named no span
 - [node-log-damage](bug-node-log-damage.md): Damage to a node's log before its checkpoint discarded a usable copy
+- [opaque-modifiers](bug-opaque-modifiers.md): The modifier of a type that nodes only hold was ignored
+- [operator-check-passes-failing-constant](bug-operator-check-passes-failing-constant.md): `check` passed a query that fails for everyone
 - [operator-editor-files-fail-check](bug-operator-editor-files-fail-check.md): An editor's lock file failed the list of queries
 - [operator-foreign-timeline-never-ready](bug-operator-foreign-timeline-never-ready.md): A node with another cluster's directory ignores its peers' word on the primary
 - [operator-moved-address-refuses-login](bug-operator-moved-address-refuses-login.md): The address moves to a server that refuses the login, and the old one stays live
@@ -777,6 +779,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [refix-regclass-as-text-fails](bug-refix-regclass-as-text-fails.md): `regclass::text` compared by the oid on the stand-in
 - [refix-remounted-hook-loses-guess](bug-refix-remounted-hook-loses-guess.md): A hook that mounted during a write lacked its patch
 - [refix-rewrites-multiply-disk](bug-refix-rewrites-multiply-disk.md): Each rewrite left a copy of its table on the disk
+- [refix-safe-write-reported-lost](bug-refix-safe-write-reported-lost.md): A wait failed for a write that the new primary had
 - [refix-saved-rows-blank-preloaded-page](bug-refix-saved-rows-blank-preloaded-page.md): One hook's saved rows sent a preload's other hooks to `loading`
 - [refix-settled-swap-repeats-row](bug-refix-settled-swap-repeats-row.md): A settled patch that sorts repeated a row
 - [refix-simultaneous-undo-fails](bug-refix-simultaneous-undo-fails.md): Two undos at once under one login fail
@@ -784,6 +787,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [refix-sort-passes-refuse-query](bug-refix-sort-passes-refuse-query.md): A sort with a long list of keys was refused
 - [refix-stall-gives-up-sound-stream](bug-refix-stall-gives-up-sound-stream.md): The reader gives up a sound stream while a synchronous standby is down
 - [refix-stall-resets-policies](bug-refix-stall-resets-policies.md): A synchronous standby that is down resets the readers of tables with row security
+- [refix-standin-locked-join-with-view-refused](bug-refix-standin-locked-join-with-view-refused.md): A locking join with a view was refused after a wait
 - [refix-ties-pass-union-sides](bug-refix-ties-pass-union-sides.md): Shared ties went ahead of a union's sides
 - [refix-ties-still-wrong](bug-refix-ties-still-wrong.md): More orders that a hidden key upsets
 - [refix-twin-ranks-hidden-column](bug-refix-twin-ranks-hidden-column.md): Shared ties ranked a column that one copy shows for one row

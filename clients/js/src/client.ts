@@ -9,7 +9,7 @@ import { type Compiled, compile, type Query, type RowOf, type RowOptions } from 
 import { awaitPosition } from "./requests.js";
 import { Results } from "./results.js";
 import { LiveQuery, type Subscription } from "./subscription.js";
-import { clearTimer, type Moment, now, plus, setTimer, type Timer } from "./time.js";
+import { clearTimer, type Moment, now, plus, setTimer, since, type Timer } from "./time.js";
 
 export interface ClientOptions extends ConnectionOptions, RowOptions {
   /**
@@ -39,6 +39,10 @@ interface Waiter {
 const askAgainAfterMs = 50;
 /** For so long after a promotion, nodes may still get heartbeats from the former primary. */
 const formerPrimaryMs = 2000;
+
+/** A new primary may be the one that took a write, so only a heartbeat from after any failover shows a loss. */
+const failedOverBy = (called: Moment, interrupted: Moment | undefined): Moment =>
+  interrupted && since(called, interrupted) > 0 ? interrupted : plus(called, formerPrimaryMs);
 
 /** A browser's signs that the device has woken or changed networks. */
 const wakeEvents = ["online", "visibilitychange", "pageshow"];
@@ -277,8 +281,7 @@ export class Client {
       if (!freshness.covers(called) || results.reached(position)) continue;
       if (position <= results.place.position) {
         heldUp?.(results.lacking(position).map(({ query }) => query.sql));
-      } else if (freshness.covers(interrupted ?? plus(called, formerPrimaryMs))) {
-        // A new primary may be the one that took the write, so only a heartbeat of that shows a loss.
+      } else if (freshness.covers(failedOverBy(called, interrupted))) {
         settle(lostWriteError());
         if (!results.interrupted) results.doubtPositions();
       }

@@ -133,3 +133,18 @@ for (const failover of ["a new history", "an outage", "a failover that never sho
     assert.equal(node.after, 0);
   });
 }
+
+test("an earlier outage does not make a former primary's heartbeat prove a loss", async (t) => {
+  const world = fakeWorld(t);
+  const client = world.client();
+  client.subscribe(jobs);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!));
+  await world.pass(2000);
+  node.step();
+  await world.pass(10);
+  const waited = client.waitFor("0/9");
+  await world.pass(10);
+  while (client.position !== "0/9") node.step();
+  await waited;
+});
