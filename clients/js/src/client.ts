@@ -42,7 +42,7 @@ const formerPrimaryMs = 2000;
 
 /** A new primary may be the one that took a write, so only a heartbeat from after any failover shows a loss. */
 const failedOverBy = (called: Moment, interrupted: Moment | undefined): Moment =>
-  interrupted && since(called, interrupted) > 0 ? interrupted : plus(called, formerPrimaryMs);
+  interrupted && since(called, interrupted) >= 0 ? interrupted : plus(called, formerPrimaryMs);
 
 /** A browser's signs that the device has woken or changed networks. */
 const wakeEvents = ["online", "visibilitychange", "pageshow"];
