@@ -57,6 +57,8 @@ type publisher struct {
 	opened  grantWatch
 	// sawRestore is set if the last pass did.
 	sawRestore bool
+	// schemas are those that have had a published table.
+	schemas []string
 	// seen has when each version of a table that is to be altered was first seen. It is nil before a first copy,
 	// which is no reaction to a migration.
 	seen map[string]time.Time
@@ -151,13 +153,16 @@ func (p *publisher) pass(ctx context.Context) (done bool, err error) {
 	}
 	var drop, identify, add, rekey []uint32
 	var trapped, begun bool
+	var schemas []string
 	if listErr := p.pool.QueryRow(ctx, `SELECT array_agg(id) FILTER (WHERE chore = 'drop'), array_agg(id) FILTER (WHERE chore = 'identify'),
 		array_agg(id) FILTER (WHERE chore <> 'drop'),
 		ARRAY(SELECT id FROM fanlight.overidentified), EXISTS (SELECT FROM fanlight.trapped), `+restoreUnderWay+`
-		FROM fanlight.chores()`).Scan(&drop, &identify, &add, &rekey, &trapped, &begun); listErr != nil {
+			OR CASE WHEN bool_or(chore <> 'drop') THEN fanlight.restoring_schema($1::text[]) ELSE false END, fanlight.published_schemas()
+		FROM fanlight.chores()`, p.schemas).Scan(&drop, &identify, &add, &rekey, &trapped, &begun, &schemas); listErr != nil {
 		p.stuck = nil
 		return false, errors.Join(err, listErr)
 	}
+	p.schemas = slices.Compact(slices.Sorted(slices.Values(append(schemas, p.schemas...))))
 	restoring = restoring || begun
 	p.sawRestore = restoring
 	locks, heldErr := p.holders.look(ctx, p.Source, slices.Concat(rekey, add))

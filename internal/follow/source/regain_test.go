@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 func TestANodeThatIsDeniedLetsARestoreGiveItsPrivileges(t *testing.T) {
@@ -103,4 +104,43 @@ func TestANodeLeavesTheGuardToARestore(t *testing.T) {
 		return m.source.denial.regainAccess(t.Context(), m.source.pool, ErrUnprepared) == nil
 	})
 	m.exec(guard)
+}
+
+// The session's last statement is still running, since each waits for the test's lock.
+func TestThePublisherLeavesASchemasTablesToAScriptThatRestoresThem(t *testing.T) {
+	t.Parallel()
+	const table = "CREATE TABLE public.notes (id int PRIMARY KEY); GRANT SELECT ON notes TO anon;"
+	m := prepare(t, pgtest.Start(t).URL(), table)
+	p := &publisher{Source: m.source}
+	membersBeside := func(statement string) string {
+		holder, script := pgtest.Connect(t, m.ownerURL), pgtest.Connect(t, m.ownerURL+"?application_name=psql")
+		must(holder.Exec(t.Context(), "SELECT pg_advisory_lock(1)"))(t)
+		ended := make(chan error, 1)
+		go func() {
+			_, err := script.Exec(t.Context(), statement+"; SELECT pg_advisory_xact_lock(1);")
+			ended <- errors.Join(err, script.Close(t.Context()))
+		}()
+		eventually(t, "the statement to wait", func() bool { return m.ask("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted") == "1" })
+		for range 2 {
+			must(p.pass(t.Context()))(t)
+		}
+		members := m.ask("SELECT count(*) FROM pg_publication_rel")
+		check(t, errors.Join(holder.Close(t.Context()), <-ended))
+		eventually(t, "the script to end", func() bool { return m.ask("SELECT count(*) FROM pg_stat_activity WHERE application_name = 'psql'") == "0" })
+		return members
+	}
+	m.exec("CREATE TYPE public.mood AS ENUM ()")
+	const dumped = "COMMENT ON TYPE public.mood IS 'a dump names the schema'"
+	wantEqual(t, "the members of a schema that had none", membersBeside(dumped), "1")
+	m.exec("DROP TABLE notes;" + table)
+	wantEqual(t, "the members during the restore", membersBeside(dumped), "0")
+	wantEqual(t, "the members beside another script", membersBeside("SELECT NULL::public.mood"), "1")
+
+	m.exec("DROP TABLE notes;" + table)
+	p = &publisher{Source: m.source}
+	var fails error
+	if membersBeside(dumped) != "0" {
+		fails = errors.New("a new reader publishes the table before the script does")
+	}
+	testkit.KnownBug(t, "operator-schema-restore-meets-reader", fails)
 }
