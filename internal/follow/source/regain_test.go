@@ -120,13 +120,17 @@ func TestThePublisherLeavesASchemasTablesToAScriptThatRestoresThem(t *testing.T)
 			_, err := script.Exec(t.Context(), statement+"; SELECT pg_advisory_xact_lock(1);")
 			ended <- errors.Join(err, script.Close(t.Context()))
 		}()
-		eventually(t, "the statement to wait", func() bool { return m.ask("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted") == "1" })
+		eventually(t, "the statement to wait", func() bool {
+			return m.ask("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted") == "1"
+		})
 		for range 2 {
 			must(p.pass(t.Context()))(t)
 		}
 		members := m.ask("SELECT count(*) FROM pg_publication_rel")
 		check(t, errors.Join(holder.Close(t.Context()), <-ended))
-		eventually(t, "the script to end", func() bool { return m.ask("SELECT count(*) FROM pg_stat_activity WHERE application_name = 'psql'") == "0" })
+		eventually(t, "the script to end", func() bool {
+			return m.ask("SELECT count(*) FROM pg_stat_activity WHERE application_name = 'psql'") == "0"
+		})
 		return members
 	}
 	m.exec("CREATE TYPE public.mood AS ENUM ()")

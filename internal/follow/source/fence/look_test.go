@@ -55,7 +55,7 @@ func newRig(t testing.TB, server *pgtest.Server, versioned bool) *rig {
 	config, err := pgxpool.ParseConfig(engineURL)
 	check(t, err)
 	if engine := config.ConnConfig.User; !versioned {
-		r.exec("REVOKE pg_read_all_data FROM "+engine, "GRANT USAGE ON SCHEMA fanlight TO "+engine,
+		r.exec("REVOKE pg_read_all_data FROM "+engine, "GRANT USAGE ON SCHEMA fanlight TO "+engine, "GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA fanlight TO "+engine,
 			"GRANT SELECT ON ALL TABLES IN SCHEMA public, fanlight TO "+engine)
 	}
 	r.exec("SELECT fanlight.repair(true); SELECT fanlight.add_tables(ARRAY(SELECT id FROM fanlight.chores()), true)",

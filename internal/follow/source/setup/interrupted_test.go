@@ -19,16 +19,19 @@ func TestASetupCompletesWhatARestoreHasLeftUnfinished(t *testing.T) {
 	pgtest.Exec(t, server.URL(), "CREATE DATABASE test1 TEMPLATE template0")
 	server.Run(t, "pg_restore", "--section=pre-data", "--section=data", "--no-acl", "--dbname="+db, dump)
 
-	restore := pgtest.Connect(t, db)
-	queryText(t, restore, "set_config('application_name', 'pg_restore', false)")
-	if _, err := Install(t.Context(), db, Options{KeepPassword: true}); err == nil || !strings.Contains(err.Error(), "a restore has yet to complete") {
-		t.Errorf("beside the restore, got %v", err)
-	}
-	testkit.Check(t, restore.Close(t.Context()))
 	watcher := pgtest.Connect(t, db)
-	testkit.Eventually(t, "the restore to be gone", func() bool {
-		return queryText(t, watcher, "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'pg_restore'") == "0"
-	})
+	for name, statement := range map[string]string{"pg_restore": "SELECT", "psql": "SELECT", "deploy": "ALTER TABLE ONLY public.secrets\n  REPLICA IDENTITY FULL;"} {
+		restore := pgtest.Connect(t, db+"?application_name="+name)
+		_, err := restore.Exec(t.Context(), statement)
+		testkit.Check(t, err)
+		if _, err := Install(t.Context(), db, Options{KeepPassword: true}); err == nil || !strings.Contains(err.Error(), "a restore has yet to complete") {
+			t.Errorf("beside %s, got %v", name, err)
+		}
+		testkit.Check(t, restore.Close(t.Context()))
+		testkit.Eventually(t, "the restore to be gone", func() bool {
+			return queryText(t, watcher, "SELECT count(*) FROM pg_stat_activity WHERE application_name IN ('pg_restore', 'psql', 'deploy')") == "0"
+		})
+	}
 
 	install(t, db, Options{KeepPassword: true})
 	wantNewerLists(t, db, "after the setup")

@@ -16,7 +16,7 @@ var files embed.FS
 // It has the options' lists, so that nodes never find the schema without them.
 func InstallScript(options Options) (string, error) {
 	lists, err := listsStatement(options)
-	return begin() + concatenate("check-schema", "upgrade") + creation() + listOwn() + concatenate("namesake") + lists + concatenate("chosen") + "COMMIT;\n", err
+	return begin() + concatenate("check-schema", "upgrade", "spare-restores") + creation() + listOwn() + concatenate("namesake") + lists + concatenate("chosen") + "COMMIT;\n", err
 }
 
 // creation makes the schema and all that is in it.

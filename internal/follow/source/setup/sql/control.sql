@@ -89,7 +89,7 @@ BEGIN
   DELETE FROM fanlight.control WHERE id IS NULL;
 END $$;
 
--- Earlier releases logged the table, and gave it a plain key. A restore that was cut short leaves it without any, and one that goes on would fail to add its own.
+-- Earlier releases logged the table, and gave it a plain key. A restore that was cut short leaves it without any.
 DO $$
 BEGIN
   PERFORM fanlight.mend_triggers(true);
@@ -100,10 +100,6 @@ BEGIN
     PERFORM fanlight.keep_control(version, term, document) FROM fanlight.control;
   END IF;
   IF to_regclass('fanlight.control_pkey') IS NULL THEN
-    IF EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid()
-      AND (application_name = 'pg_restore' OR application_name = 'psql' AND backend_xmin IS NOT NULL AND pg_has_role(usesysid, fanlight.publisher(), 'MEMBER'))) THEN
-      RAISE object_in_use USING MESSAGE = 'a restore has yet to complete the schema fanlight: try again when no pg_restore or psql is at work';
-    END IF;
     ALTER TABLE fanlight.control ADD CONSTRAINT control_pkey UNIQUE (id);
   END IF;
   PERFORM fanlight.restore_control();
