@@ -10,4 +10,6 @@
 
 **Cost.** On an idle connection, such a hook can stay `stale` for up to a second longer.
 
+**Wrong guess.** The first fix ended the preload before the step that reached it was published, so after a stall the older rows flashed for one render. The same tester found that, as refix-preload-flashes-older-rows. The results are now published first.
+
 **Test.** "live rows of a node that is behind…" in `clients/js/test/preloaded.test.tsx`, which failed without the fix.

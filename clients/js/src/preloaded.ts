@@ -7,7 +7,7 @@ import { mayShow, type Origin, origins } from "./origin.js";
 import { ownerOf } from "./owner.js";
 import { parsePosition } from "./position.js";
 import { compile, type Query, type RowOf } from "./query.js";
-import { type KeepOptions, useClient, useLiveQuery } from "./react.js";
+import { type KeepOptions, useClient, useLiveQuery, viewsOf } from "./react.js";
 import type { Preloaded } from "./server.js";
 import type { Result } from "./subscription.js";
 import { clearTimer, setTimer } from "./time.js";
@@ -49,6 +49,7 @@ class Handover {
   }
 
   readonly #finish = (): void => {
+    if (!this.done) viewsOf(this.client!).catchUp(); // The step that reached the preload may not be on show yet.
     this.done = true;
     this.#listeners.emit();
   };

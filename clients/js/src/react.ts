@@ -50,7 +50,8 @@ export function useClient(): Client {
   return client;
 }
 
-function viewsOf(client: Client): Views {
+/** @internal */
+export function viewsOf(client: Client): Views {
   const views = viewsByClient.get(client) ?? new Views(client);
   viewsByClient.set(client, views);
   return views;

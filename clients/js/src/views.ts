@@ -157,8 +157,13 @@ export class Views {
 
   readonly #flush = (): void => {
     this.#timer = undefined;
-    if (this.#touched) this.#publish();
+    this.catchUp();
   };
+
+  /** Publishes what has waited for a rest to end. */
+  catchUp(): void {
+    if (this.#touched) this.#publish();
+  }
 
   /** Keeps the next publication back for a frame, or after a slow render for as long again, so that the socket can catch up. */
   #rest(): void {

@@ -238,7 +238,7 @@ test("live rows of a node that is behind a preload wait until it is not", async 
   node.step(reset(node.ids[0]!, ["1", "older"]));
   await world.pass(100);
   assert.equal(page.textContent, "stale[open]");
-  node.step();
-  await world.pass(100);
-  assert.equal(page.textContent, "live[older]");
+  node.step(reset(node.ids[0]!, ["1", "newer"]));
+  for (let task = 0; task < 2000 && page.textContent === "stale[open]"; task++) await new Promise(setImmediate);
+  assert.equal(page.textContent, "live[newer]");
 });
