@@ -687,6 +687,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [operator-primary-full-disk-starts-history](bug-operator-primary-full-disk-starts-history.md): A primary that is short of disk for seconds starts a new history
 - [operator-restore-leaves-out-others](bug-operator-restore-leaves-out-others.md): A restore leaves out tables that no pattern matched
 - [operator-restore-options](bug-operator-restore-options.md): The wrong options hold after a restore that makes the database anew
+- [operator-schema-restore-meets-reader](bug-operator-schema-restore-meets-reader.md): The reader fails a restore of one schema through psql
 - [operator-setup-goes-to-former-primary](bug-operator-setup-goes-to-former-primary.md): With several hosts, the setup changes a former primary and reports success
 - [operator-slow-standby-promoted-unseen](bug-operator-slow-standby-promoted-unseen.md): A listed standby behind a slow link is promoted unseen
 - [operator-smart-shutdown-never-ends](bug-operator-smart-shutdown-never-ends.md): Nodes keep the primary from a smart shutdown
@@ -782,6 +783,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [refix-safe-write-reported-lost](bug-refix-safe-write-reported-lost.md): A wait failed for a write that the new primary had
 - [refix-saved-rows-blank-preloaded-page](bug-refix-saved-rows-blank-preloaded-page.md): One hook's saved rows sent a preload's other hooks to `loading`
 - [refix-settled-swap-repeats-row](bug-refix-settled-swap-repeats-row.md): A settled patch that sorts repeated a row
+- [refix-setup-fails-running-restore](bug-refix-setup-fails-running-restore.md): A setup during a restore through psql fails that restore
 - [refix-simultaneous-undo-fails](bug-refix-simultaneous-undo-fails.md): Two undos at once under one login fail
 - [refix-slow-commit-resets-bystanders](bug-refix-slow-commit-resets-bystanders.md): A harmless migration with a slow COMMIT reset bystanders
 - [refix-sort-passes-refuse-query](bug-refix-sort-passes-refuse-query.md): A sort with a long list of keys was refused
