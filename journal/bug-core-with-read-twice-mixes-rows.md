@@ -17,6 +17,9 @@ The union of the needs was the first plan. It is not enough, since a view disclo
 | Rows that differ only in a column whose computation can fail tied by each copy's needs. | They tie by what it is computed from (`bind/digest.go`). To compute it would raise one reader's errors in another. |
 | `(SELECT a FROM x LIMIT 1), (SELECT b FROM x LIMIT 1)` chose outside the copies. | Limits, windows and lists that each take a copy's rows alone are paired too. |
 
+Generated views that nest such queries, 1,500 a run, then showed that the first version missed a lateral union's outer columns, grouping sets, a limit above a limited copy, and keys that become secret in one copy once the view is bound.
+`TestTwoReadersOfLateralRowsSeeTheSameRows` has most of those. The generator is not in the suite.
+
 To compute the query once was not tried, since no condition could then enter it, and it would hold all its rows.
 
 **Cost.** Such a copy reads its twins' columns too.

@@ -29,6 +29,7 @@ func TestAllReadersOfAWithQueryOrAGroupSeeTheSameRows(t *testing.T) {
 			"WITH x AS (SELECT name, phone FROM people LIMIT 1), y AS (TABLE x) SELECT a.name, b.phone FROM y a, x b, y c",
 			"WITH x AS (SELECT array_agg(name) l, array_agg(phone) m FROM people) SELECT a.l[1] AS name, b.m[1] phone FROM x a, x b",
 			"WITH x AS (SELECT name, phone FROM people) SELECT (SELECT name FROM x LIMIT 1) AS name, (SELECT phone FROM x LIMIT 1) phone",
+			"WITH x AS (SELECT name, phone FROM people LIMIT 3) SELECT p.name, q.phone FROM (SELECT name FROM x LIMIT 1) p, (SELECT phone FROM x LIMIT 1) q",
 			"WITH x AS (SELECT name, phone FROM people ORDER BY team) SELECT unnest(ARRAY(SELECT name FROM x)) AS name, unnest(ARRAY(SELECT phone FROM x)) phone",
 			"SELECT unnest(array_agg(name)) AS name, unnest(array_agg(phone)) phone FROM people",
 		} {
@@ -144,6 +145,21 @@ func TestTwoReadersOfColumnsThatCanFailSeeTheSameRows(t *testing.T) {
 	wantRows(t, db, map[string]string{"TABLE v": "(10)"})
 	db.Exec("GRANT SELECT ON t TO authenticated")
 	wantRows(t, db, map[string]string{body: "(10)", "TABLE v": "(10)"})
+}
+
+func TestTwoReadersOfLateralRowsSeeTheSameRows(t *testing.T) {
+	db := sqltest.Open(t, `CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t SELECT n * 7 % 13, n, 10 - n FROM generate_series(1, 6) n;
+		CREATE TABLE guarded (id int PRIMARY KEY, a int, b int); INSERT INTO guarded TABLE t;
+		ALTER TABLE guarded ENABLE ROW LEVEL SECURITY; GRANT SELECT ON guarded TO authenticated`)
+	for _, body := range []string{
+		"WITH x AS (SELECT l.* FROM t, LATERAL (SELECT b::text::int, a::text::int UNION ALL SELECT 0, 10) l (a, b) LIMIT 1) SELECT p.a, q.b FROM x p, x q",
+		"WITH x AS (SELECT g.* FROM (TABLE guarded) g, LATERAL (SELECT FROM t WHERE t.a = g.a ORDER BY t.b) l LIMIT 1) SELECT p.a, q.b FROM x p, x q",
+		"WITH x AS (SELECT a::text::int, b::text::int FROM t GROUP BY ROLLUP (1, 2) HAVING count(*) = 1 AND b::text::int > 0 LIMIT 1) SELECT p.a, q.b FROM x p, x q",
+		"WITH x AS (TABLE guarded) SELECT p.a + 0 AS a, q.b FROM (SELECT a FROM x LIMIT 1) p JOIN t ON t.a = p.a, (SELECT b FROM x LIMIT 1) q",
+	} {
+		db.Exec("CREATE OR REPLACE VIEW v AS " + body + "; GRANT SELECT ON v TO authenticated")
+		wantRows(t, db, map[string]string{"SELECT a + b FROM v": "(10)"})
+	}
 }
 
 func TestTwoLimitedReadersOfANumberedQuerySeeTheSameRows(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 type chooser struct {
 	*logical.Ties
 	input logical.Rel
+	order []logical.Sort
 	// twins has this one, and those that must choose alike.
 	twins []*chooser
 	// repeated is set on a limit that is computed several times.
@@ -68,19 +69,20 @@ func (s *chooserSearch) rel(r logical.Rel, read logical.Set) {
 		s.union(r, read)
 		used, inputs = nil, nil
 	case *logical.Limit:
-		c := s.note(&r.Ties, r.Input, read)
+		c := s.note(&r.Ties, r.Input, r.Order, read)
 		if s.seen != nil {
 			c.repeated, s.seen[c] = c.repeated || s.twice || s.seen[c], true
 		}
 	case *logical.Window:
 		maps.Copy(read, logical.Summarize(windowArguments(r)...).Reads)
-		s.note(&r.Ties, r.Input, read)
+		s.note(&r.Ties, r.Input, r.Order, read)
 		defer func(outer bool) { s.twice = outer }(s.twice)
 		s.twice = s.twice || slices.ContainsFunc(r.Totals, func(total *builtin.Aggregate) bool { return total != nil })
 	case *logical.Group:
 		if r.Listed() != nil {
 			needed := &logical.Group{Aggregates: slices.DeleteFunc(r.Lists(), func(a logical.Aggregate) bool { return !read[a.Var] })}
-			s.note(&r.Ties, r.Input, logical.Summarize(needed.Listed()...).Reads)
+			orders := logical.Each(r.Lists(), func(a logical.Aggregate) []logical.Sort { return a.Order })
+			s.note(&r.Ties, r.Input, slices.Concat(orders...), logical.Summarize(needed.Listed()...).Reads)
 		}
 	}
 	s.subqueries(own...)
@@ -120,9 +122,9 @@ func (s *chooserSearch) subqueries(exprs ...expr) {
 	})
 }
 
-func (s *chooserSearch) note(ties **logical.Ties, input logical.Rel, read logical.Set) *chooser {
+func (s *chooserSearch) note(ties **logical.Ties, input logical.Rel, order []logical.Sort, read logical.Set) *chooser {
 	if *ties = cmp.Or(*ties, &logical.Ties{}); s.chooserOf[*ties] == nil {
-		c := &chooser{Ties: *ties, input: input}
+		c := &chooser{Ties: *ties, input: input, order: order}
 		c.Taken, c.twins, s.chooserOf[*ties] = logical.Set{}, []*chooser{c}, c
 		s.choosers = append(s.choosers, c)
 	}
@@ -145,7 +147,9 @@ func windowArguments(r *logical.Window) []expr {
 
 // pair makes twins of the choosers of the first copy and those of another.
 func (b *Binder) pair(first []*chooser, other *query) {
-	if b.repeats = b.repeats || len(first) > 0 || logical.LacksKey(other.Rel) || logical.HidesKey(other.Rel); len(first) == 0 {
+	// In a view or a function, a key may yet become a secret.
+	b.repeats = b.repeats || len(first) > 0 || len(b.nesting) > 0 || logical.LacksKey(other.Rel) || logical.HidesKey(other.Rel)
+	if len(first) == 0 {
 		return
 	}
 	second := b.choosersOf(other)
@@ -171,17 +175,27 @@ type copyOf struct {
 
 // pairReaders makes twins of the choosers that each take the rows of a copy alone, so that all meet them in one order.
 func (b *Binder) pairReaders() {
-	first := map[*cte]*chooser{}
+	var queries []*cte
+	readers := map[*cte][]*chooser{}
 	for _, c := range b.choosers {
 		columns := c.input.Exposed()
 		if len(columns) == 0 {
 			continue
 		}
 		for _, read := range b.copies[columns[0]] {
-			if other := cmp.Or(first[read.query], c); slices.Equal(columns, read.columns) {
-				if first[read.query] = other; other.input.Exposed()[0] != columns[0] {
-					b.makeTwins(other, c)
+			if slices.Equal(columns, read.columns) {
+				if readers[read.query] = append(readers[read.query], c); len(readers[read.query]) == 1 {
+					queries = append(queries, read.query)
 				}
+			}
+		}
+	}
+	for _, query := range queries {
+		all := readers[query]
+		column := all[0].input.Exposed()[0]
+		if slices.ContainsFunc(all, func(c *chooser) bool { return c.input.Exposed()[0] != column }) {
+			for _, c := range all {
+				b.makeTwins(all[0], c)
 			}
 		}
 	}
@@ -193,7 +207,7 @@ func (b *Binder) settleTies(result *logical.Query) {
 		(&chooserSearch{Binder: b, seen: map[*chooser]bool{}}).query(result.Rel, slices.Concat(result.Outputs, logical.Keys(result.Order))...)
 	}
 	b.pairReaders()
-	hidesKey := func(c *chooser) bool { return logical.HidesKey(c.input) }
+	hidesKey := func(c *chooser) bool { return logical.HidesKey(c.input) || logical.RanksSecret(c.order) }
 	for _, c := range b.choosers {
 		copied := len(c.twins) > 1
 		if c != c.twins[0] || !copied && !c.repeated {
@@ -237,8 +251,10 @@ func (b *Binder) tieAlike(twins []*chooser) {
 	if hidden != nil {
 		by = append(by, logical.Scrambled(hidden...))
 	}
+	veiled := slices.ContainsFunc(twins, func(c *chooser) bool { return logical.RanksSecret(c.order) })
 	for _, c := range twins {
 		own := renaming(first, c.input)
+		c.Veiled = veiled
 		c.By = logical.Each(by, func(e expr) expr { return logical.Substitute(e, own) })
 	}
 }

@@ -11,50 +11,66 @@ import (
 
 // inPlaceOfFailing lists some columns of r. For one whose computation may fail it gives others that determine it.
 func (b *Binder) inPlaceOfFailing(r logical.Rel, columns logical.Set) []*logical.Var {
-	found := maps.Clone(columns)
-	var visit func(r logical.Rel)
-	visit = func(r logical.Rel) {
-		replace := func(v *logical.Var, by ...expr) {
-			if found[v] && b.mayFail(v) {
-				found = found.With(by...)
-				delete(found, v)
-			}
-		}
-		b.budget.Spend(1)
-		switch r := r.(type) {
-		case *logical.Compute:
-			for _, d := range r.Defs {
-				replace(d.Var, d.Expr)
-			}
-			visit(r.Input)
-		case *logical.Select:
-			for _, item := range slices.Backward(r.Items) {
-				visit(item.Rel)
-			}
-		case *logical.Limit:
-			visit(r.Input)
-		case *logical.Window:
-			for _, v := range r.Vars {
-				replace(v)
-			}
-			visit(r.Input)
-		case *logical.Group:
-			for _, a := range r.Aggregates {
-				replace(a.Var, keyOf(r, nil)...)
-			}
-		case *logical.Union:
-			for _, branch := range r.Branches {
-				if slices.ContainsFunc(r.Vars, func(v *logical.Var) bool { return found[v] && slices.Contains(branch.Exprs, expr(v)) }) {
-					visit(branch.Rel) // Grouping sets give the columns of their groups.
-				}
-			}
-			for _, v := range r.Vars {
-				replace(v, b.digests[v])
-			}
-		}
+	s := &basisSearch{Binder: b, found: maps.Clone(columns)}
+	s.rel(r)
+	return slices.DeleteFunc(slices.Clone(r.Exposed()), func(v *logical.Var) bool { return !s.found[v] })
+}
+
+type basisSearch struct {
+	*Binder
+	found logical.Set
+}
+
+func (s *basisSearch) replace(v *logical.Var, by ...expr) {
+	if s.found[v] && s.mayFail(v) {
+		s.found = s.found.With(by...)
+		delete(s.found, v)
 	}
-	visit(r)
-	return slices.DeleteFunc(slices.Clone(r.Exposed()), func(v *logical.Var) bool { return !found[v] })
+}
+
+func (s *basisSearch) rel(r logical.Rel) {
+	s.budget.Spend(1)
+	switch r := r.(type) {
+	case *logical.Compute:
+		for _, d := range r.Defs {
+			s.replace(d.Var, d.Expr)
+		}
+		s.rel(r.Input)
+	case *logical.Select:
+		for _, item := range slices.Backward(r.Items) {
+			s.rel(item.Rel)
+		}
+	case *logical.Limit:
+		s.rel(r.Input)
+	case *logical.Window:
+		for _, v := range r.Vars {
+			s.replace(v)
+		}
+		s.rel(r.Input)
+	case *logical.Group:
+		for _, a := range r.Aggregates {
+			s.replace(a.Var, keyOf(r, nil)...)
+		}
+	case *logical.Union:
+		s.union(r)
+	}
+}
+
+func (s *basisSearch) union(r *logical.Union) {
+	failing := slices.DeleteFunc(slices.Clone(r.Vars), func(v *logical.Var) bool { return !s.found[v] || !s.mayFail(v) })
+	if len(failing) == 0 {
+		return
+	}
+	maps.Copy(s.found, logical.SummarizeRel(r).Reads) // A digest has none of the row before a lateral union.
+	if !slices.Contains(r.Branches[0].Rel.Exposed(), failing[0]) && s.digests[failing[0]] != nil {
+		for _, v := range failing {
+			s.replace(v, s.digests[v])
+		}
+		return
+	}
+	for _, branch := range r.Branches { // Grouping sets, and the copies of a sealed body, give their branches' own columns.
+		s.rel(branch.Rel)
+	}
 }
 
 // addDigest gives a union a column that cannot fail, and differs wherever those that can do.

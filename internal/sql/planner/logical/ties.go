@@ -8,7 +8,12 @@ type Ties struct {
 	Taken Set
 	// By, if set, breaks ties ahead of the rows' identity.
 	By []Expr
+	// Veiled is set if the order of any copy keeps rows together by a Secret, so that each must act as if its own did.
+	Veiled bool
 }
+
+// Veils gives Veiled. The Ties may be nil.
+func (t *Ties) Veils() bool { return t != nil && t.Veiled }
 
 // Keys gives By. The Ties may be nil.
 func (t *Ties) Keys() []Expr {
@@ -35,6 +40,11 @@ func HidesKey(r Rel) (found bool) {
 	}
 	parts{rel: func(input Rel) { found = found || HidesKey(input) }, expr: func(Expr) {}}.visit(r)
 	return found
+}
+
+// RanksSecret reports whether an order keeps rows together by a Secret.
+func RanksSecret(order []Sort) bool {
+	return slices.ContainsFunc(order, func(key Sort) bool { return key.Among != nil && Summarize(key.Expr).Reads.HasSecret() })
 }
 
 // WindowResults gives the columns that the windows in r add.

@@ -25,9 +25,9 @@ func (s *scope) limit(r *logical.Limit, want request) stream {
 		return s.relation(r.Input, request{need: want.need, identified: want.identified})
 	}
 	r = s.limitRanks(r)
-	if ties := r.Ties.Keys(); len(ties) > 0 || ranksSecret(r.Order) {
+	if ties := r.Ties.Keys(); len(ties) > 0 || r.Ties.Veils() || logical.RanksSecret(r.Order) {
 		limit := *r
-		limit.Order, limit.Ties = breakTies(s.unranked(r.Order, ties, s.shownBy(r, want.need)), ties), nil
+		limit.Order, limit.Ties = breakTies(s.unranked(r.Order, r.Ties, s.shownBy(r, want.need)), ties), nil
 		r = &limit
 	}
 	r = s.limitGroups(r)

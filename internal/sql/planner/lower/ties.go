@@ -69,7 +69,7 @@ func (l *Lowerer) beforeKey(r logical.Rel, need logical.Set) []expr {
 
 // shownBy is beforeKey for a limit. Several subqueries may each take one column of its rows, and must all get the same rows.
 func (l *Lowerer) shownBy(r *logical.Limit, need logical.Set) []expr {
-	if !logical.HidesKey(r) && !ranksSecret(r.Order) {
+	if !logical.HidesKey(r) && !logical.RanksSecret(r.Order) {
 		return nil
 	}
 	return l.forAllReaders(r.Input, r.Listed, need)
@@ -87,7 +87,7 @@ func (l *Lowerer) forAllReaders(r logical.Rel, taken, need logical.Set) []expr {
 // windowTies is groupTies for a window.
 func (l *Lowerer) windowTies(r *logical.Window, need logical.Set) (first, shown, last []expr) {
 	keyless := logical.LacksKey(r.Input)
-	if keyless || logical.HidesKey(r.Input) || ranksSecret(r.Order) {
+	if keyless || logical.HidesKey(r.Input) || logical.RanksSecret(r.Order) {
 		shown = l.forAllReaders(r.Input, r.Ties.Taken, need)
 	}
 	if keyless {
@@ -100,7 +100,7 @@ func (l *Lowerer) windowTies(r *logical.Window, need logical.Set) (first, shown,
 // ahead of the rows' identity, ahead of a secret in it, and after it if a table has no key.
 func (l *Lowerer) groupTies(r *logical.Group, needed []logical.Aggregate) (first, shown, last []expr) {
 	unpaired := len(r.Lists()) > 1 && logical.LacksKey(r.Input)
-	if unpaired || logical.HidesKey(r.Input) || slices.ContainsFunc(needed, func(a logical.Aggregate) bool { return ranksSecret(a.Order) }) {
+	if unpaired || logical.HidesKey(r.Input) || slices.ContainsFunc(needed, func(a logical.Aggregate) bool { return logical.RanksSecret(a.Order) }) {
 		own := &logical.Group{Aggregates: needed}
 		shown = l.forAllReaders(r.Input, l.summarize(r.Listed()...).Reads, l.summarize(own.Listed()...).Reads)
 	}
@@ -121,16 +121,10 @@ func (l *Lowerer) refuseHiddenOrder(a logical.Aggregate, ties []expr) {
 	}
 }
 
-// ranksSecret reports whether an order keeps rows together by a secret.
-func ranksSecret(order []logical.Sort) bool {
-	return slices.ContainsFunc(order, func(key logical.Sort) bool { return key.Among != nil && logical.Summarize(key.Expr).Reads.HasSecret() })
-}
-
 // unranked has an order keep rows together by what is shown of the row that they come from, and then by a hash in place of its secret key.
-// If copies share their ties, one of the others may hide a key that this one shows.
-func (l *Lowerer) unranked(order []logical.Sort, shared, shown []expr) (all []logical.Sort) {
-	if len(shared) > 0 {
-		shown = shared
+func (l *Lowerer) unranked(order []logical.Sort, shared *logical.Ties, shown []expr) (all []logical.Sort) {
+	if shared.Veils() {
+		shown = shared.By
 	}
 	for _, key := range order {
 		if key.Among == nil {
@@ -138,7 +132,7 @@ func (l *Lowerer) unranked(order []logical.Sort, shared, shown []expr) (all []lo
 			continue
 		}
 		keys, row := []expr{key.Expr}, *key.Among
-		if reads := l.summarize(key.Expr).Reads; reads.HasSecret() || len(shared) > 0 && len(reads.Withheld()) > 0 {
+		if shared.Veils() || l.summarize(key.Expr).Reads.HasSecret() {
 			keys, _ = partition(shown, func(e expr) bool { return l.summarize(e).Reads.Within(row) && !slices.Contains(logical.Keys(all), e) })
 			keys = append(keys, logical.Scrambled(key.Expr))
 		}
