@@ -387,3 +387,16 @@ func TestOptionsOutlastADumpOfTheReleaseWithEventTriggers(t *testing.T) {
 	install(t, db, Options{})
 	wantNewerLists(t, db, "after the setup")
 }
+
+func TestASequenceShowsTheFirstNameWithoutASlot(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t).NewDatabase(t)
+	pgtest.Exec(t, db, "CREATE TABLE known (); CREATE SEQUENCE cards_lent_seq")
+	install(t, db, Options{LeaveOut: []string{"public.cards"}})
+	pgtest.Exec(t, db, `CREATE TABLE cards (id serial CONSTRAINT pk PRIMARY KEY); ALTER TABLE cards RENAME TO a; ALTER TABLE a OWNER TO anon;
+		CREATE TABLE cards (id int GENERATED ALWAYS AS IDENTITY); DROP TABLE known; ALTER TABLE cards RENAME TO known;
+		CREATE TABLE b (id serial PRIMARY KEY, lent int); ALTER SEQUENCE cards_lent_seq OWNED BY b.lent; ALTER TABLE b OWNER TO anon`)
+	if got := leftOut(t, db); got != "a known" {
+		t.Errorf("left out %q, want a and known", got)
+	}
+}

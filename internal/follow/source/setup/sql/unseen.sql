@@ -48,8 +48,18 @@ BEGIN
   WHERE c.oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence <> 't' AND relnamespace <> (SELECT to_regnamespace('fanlight')) AND NOT seen ? concat(c.oid);
 END $$;
 
+-- A table's name, as the sequences of its serial and identity columns have it. One of another transaction's may have been another table's.
+CREATE OR REPLACE FUNCTION fanlight.names_by_sequences(table_id oid) RETURNS SETOF text LANGUAGE plpgsql STABLE ROWS 1 AS $$
+BEGIN
+  RETURN QUERY SELECT left(stem, -length(attname) - 1) FROM pg_depend d JOIN pg_class s ON s.oid = objid AND relkind = 'S'
+  JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid), substring(concat(relname) FROM '^(.+)_seq[0-9]*$') stem
+  WHERE (classid, refclassid, refobjid) = (s.tableoid, s.tableoid, table_id) AND octet_length(relname) < 60 AND right(stem, length(attname) + 1) = concat('_', attname)
+    AND (SELECT count(DISTINCT concat(born.xmin)) FROM pg_attribute born WHERE born.attrelid IN (s.oid, table_id) AND born.attnum = -1) = 1;
+END $$;
+
 -- The names that such tables may have had, with NULL for any. One that has moved may come from any schema, and so may one whose new
--- schema was written later, by no grant or new owner. A rename writes the table's type again, and its key keeps the first name.
+-- schema was written later, by no grant or new owner. A rename writes the table's type again, and its key keeps the first name,
+-- as does a sequence that was made with it.
 --
 -- A new owner writes the type too, and is too common to be taken for a rename. A move is taken for none if no command came between
 -- it and the birth, or if the key bears the table's name. Behind all of those, the rows that a slot keeps still show a rename.
@@ -79,6 +89,7 @@ BEGIN
   SELECT t.id, s.name, n.name FROM traces t
   JOIN schemas s ON (placed <> birth AND NOT replaces OR number = concat(relnamespace)) AND (written IS NULL OR written > birth), LATERAL (
     SELECT concat(relname) UNION SELECT first_name WHERE first_name IS NOT NULL AND (typed <> birth OR census ? 'restored')
+    UNION SELECT fanlight.names_by_sequences(t.id) WHERE typed <> birth
     UNION SELECT NULL WHERE CASE WHEN (typed <> birth AND NOT replaces) IS NOT TRUE THEN false
       WHEN (typed = owned OR typed = placed AND (typed = birth + 1 OR first_name = relname)) IS NOT TRUE THEN true
       ELSE fanlight.was_renamed('pg_type'::text, reltype, 'pg_type_typname_nsp_index'::regclass,
