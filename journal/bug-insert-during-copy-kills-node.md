@@ -9,8 +9,10 @@
 **Fix.** The tables read the backlog in pages of 1 MiB (`store/backlog.go`). Its changes then go the way of any large commit: in slices, and into a rewrite once they pass the bound on replaced rows. The backlog is rewritten like any table. That holds whatever the reader sends.
 To keep rewrites rare, the reader also sizes its steps and its commits of small tables to about 4 MiB. A table that is small only on disk is copied as a large one.
 
+**Measured** once each, on three busy cores. The copy ended after 90 s with 125 transactions, and the peak was 590 MiB. With a kill amid it, that was 144 s and 601 MiB. With one transaction and steps of 1 MiB, it was 135 s and 543 MiB. Five rows were checked each time.
+
 **Cost.** Changes of over 4 kB each take more steps. A table that is small on disk and over 4 MiB in memory is read twice. A huge transaction on a table that is being copied rewrites the backlog, while later commits wait.
 
 **Wrong guesses.** Steps of 1 MiB. Each step takes about 50 ms there whatever its size, and one run had not ended after 170 s. Sizing steps in the reader alone would not do: it knows nothing of the backlog from before its stream.
 
-**Test.** `store`'s `TestWideRowsPassThroughTheBacklogOnTheDisk` and `source`'s `TestABacklogOfFewWideRowsIsReplayedInSteps`. The bounds on small tables have none.
+**Test.** `store`'s `TestWideRowsPassThroughTheBacklogOnTheDisk` and `source`'s `TestABacklogOfFewWideRowsIsReplayedInSteps`. The second was not run without the fix. The bounds on small tables have none.

@@ -18,6 +18,9 @@
 
 **Cost.** Such a start first fills its user's limit. When the spare rows are used up, that commit reads all rows again. A sort of a join, or with a subquery in its columns or order, still holds its input.
 
+**That input is counted.** A lead said that it was not. A node of 1 GiB got twelve sorts of joins, views and subqueries, over 2 million narrow rows or 1 GB of wider ones, some under a policy. They came one at a time, and then 24 at once.
+It lived, with a peak of 637 MiB. Alone, two were answered, six got `54000` and three `53000`. One, by a value of 500 kB, had no answer within 30 s, and was answered later.
+
 **Wrong guess.** That emptying a keyless table's unread columns would do. It would only have moved the bound to where `narrow` meets it.
 
 **Tests.** `TestASortOfMoreThanItsUserMayHoldIsAnswered` and `TestASortThatOutgrowsWhatItsUserMayHoldGoesOn`. Two of `TestRandomQueries`'s seeds use the operator wherever it can stand.
