@@ -35,3 +35,5 @@ If an event trigger needs a schema that others can write, or the printed script 
 
 **Tests.** `TestAnotherRolesTriggerIsDroppedUnfired`, `TestAnotherRolesObjectInTheSchemaIsRefusedByName`, `TestNoOverloadWinsACall`, `TestAnotherRolesFunctionOnTheEventTriggersPathIsNotCalled`.
 `TestANodeCallsNoFunctionThatTookTheNameOfOneOfItsOwn` has the restore. `TestANodeThatIsHeldUpCallsNoFunctionOfAnothers` is expected to fail.
+
+**Weighed again, and not built.** The check is a round trip of its own, so a lock would have to join each statement's transaction, which the driver's hook cannot do. The restore would still hand over the function.

@@ -11,3 +11,6 @@
 **Open.** The table stays unpublished. A longer wait for the lock would hold up the application's queries. Publishing its inserts alone needs no identity, but its updates would then leave no trace in the stream.
 
 **Tests.** `TestQueriesStopWaitingForAKeylessTableThatIsNeverFree`. `TestABusyTableWithoutAKeyIsPublished` is expected to fail.
+
+**Weighed again, and not built.** While some query always holds the table, an exclusive lock can only be had by making the next one wait. A direct write of `pg_class` needs no such lock, but takes a superuser and skips PostgreSQL's own checks.
+Inserts alone would need a third publication, with [the troubles of a spare one](bug-known-1.md), and a missed update would be a wrong answer where this is a delay.

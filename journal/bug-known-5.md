@@ -13,3 +13,5 @@ Reading by ranges of pages would miss a row that an update moves into a range al
 Over a Unix socket, a node that is paused while it is sent a large part of the catalogs still keeps its snapshot.
 
 **Test.** `TestACopyGivesWayToAnIndexThatIsBuiltConcurrently`. It replaces the expected failure in `TestALongFirstCopyKeepsItsSnapshot`, which held a snapshot without any copy.
+
+**Weighed again, and not built.** A read could always give way and start again after a pause in the builds. But the table is then stale for all of a `reindexdb --concurrently`, which is the bug that the limit of two mended.
