@@ -265,3 +265,13 @@ runs, or of six in the first three rows. `-slowdown 4` throttles the browser's C
 | With all 10,000 rows on the page: until rendered, p99 | 0.9–1.1 s | 3.5–5.4 s |
 
 The last row is mostly React and the browser moving 10,000 elements. Render only the rows that are in view.
+
+## One node on PostgreSQL 18, amid the fixes of 0.3.0
+
+The same job as [today's](../docs/performance.md#on-postgresql-18), each set alternating with b3c56ee2. The p99 is in ms.
+
+| commit | p99 | b3c56ee2 beside it |
+|---|---|---|
+| 37893376 | 196, 280 (an invalid run), 145 | 105, 87, 54 |
+| 43ad3364 | 115, 122, 211 | 113, 154, 41 |
+| d7dffa91 | 156, 119, 142 | 98, 58, 52 |

@@ -4,16 +4,14 @@
 
 ## Not built
 
-- Tests that are expected to fail, for the README's bugs that no `testkit.KnownBug` names.
 - No fix was built for known-40, nor for most of the harm to the database and the resets that are still listed. Their files have what was weighed.
 
 ## Not run
 
-- The recorder with all its faults at its default load, on idle cores, and on the code since the catalog's new design. Earlier runs had a subset each, and their violations were matched to bugs by symptom.
-- `pg_upgrade` from 15 to 18, which failed on the test machine without Fanlight too.
+- Key and settings files in odd encodings, clients over TLS, and `gateway/giveway.go`, by a tester.
+- The fix for tabs that close together, in a real browser for long enough to show the race.
 - The search of the physical log on any managed service, or over a slow link.
 - A search for the fix that [raised the p99](../docs/performance.md#on-postgresql-18). It rose most beside the 40,000-row transaction, so the fence's wait for possible migrations is the first suspect.
-- A tester's trial of the catalog's narrower doubts at takeovers and failovers, of the options' way through restores, of slow links, of `gateway/giveway.go`, and of the `refix` fixes.
 
 ## Leads that nobody has shown
 
@@ -25,6 +23,8 @@
 - Visitors with eight different costly queries count as eight late users, and may make a quiet node unready.
 - Three queries of views and definer's functions were 6 to 9 times as slow after the check of plans, in single runs.
 - In the TypeScript client, a saved error failed a new subscription once.
+- Before the setup, `check` passes tables that an owner's login then cannot serve.
+- Two overloaded small nodes fell over 45 s behind, while commits waited for their disks' compaction.
 
 ## Work that is only in the history
 
