@@ -40,7 +40,7 @@ A new reader starts the search at its head if that has no doubt. Otherwise it ca
 **The multixact** was a real leak too: `FOR SHARE` on a row of `pg_proc`, a savepoint and `DROP FUNCTION` passed with no doubt. While a suspect has a lock that DDL takes, each row whose `xmax` could be a multixact's number now counts.
 
 **Cost.** While a migration's statement shows no sign of work, every commit waits up to 0.5 s and the search, where it waited 10 ms after the first time. Each search takes two logins, the cluster's second
-replication seat, and that stretch of the whole server's log. Ordinary transactions, however slow, are still excused by the catalogs after 10 ms.
+replication seat, and [up to 17 MiB](bug-refix-backfill-makes-everyone-stale.md) of the whole server's log. Ordinary transactions, however slow, are still excused by the catalogs after 10 ms.
 Where the search fails, [the reset of bystanders is back](bug-withheld-log-resets.md). We could not try any managed service, and some may refuse the physical log.
 
 **Wrong guesses.** To find a prepared transaction's ID anywhere in its commit record gave false matches for small IDs. And roles, whose `xmin` stood in for their `xmax`, all looked like multixacts.

@@ -8,6 +8,6 @@
 
 **Fix.** None is possible without the leak, unless a doubt could be taken back.
 
-**Cost.** Those subscriptions are stale until the session is seen idle or at work, or ends, and are then reset. A new reader whose head has a doubt does the same, since it cannot tell where to start the search.
+**Cost.** Those subscriptions are stale until the session is seen idle or at work, or ends, and are then reset. The same goes for a migration that has no record in the last 16 MiB, unless it was known to be open after their start.
 
 **Test.** `TestAMigrationIsDoubtedIfTheLogCannotBeRead`, whose second case is expected to fail.

@@ -21,7 +21,7 @@ import (
 //   - or, after readLogAfter, the physical log has no commit record of it. Nothing else tells a long statement from a process
 //     that is stopped just after that record.
 //
-// Otherwise, and also if that log cannot be read, all that such rows bear on is in doubt.
+// Otherwise, and also if that log cannot be read or is too long, all that such rows bear on is in doubt.
 const (
 	searchAfter  = 10 * time.Millisecond
 	readLogAfter = 500 * time.Millisecond
@@ -31,7 +31,11 @@ const (
 	readLogLimit = 3 * time.Second
 )
 
-var errLogUnsearchable = errors.New("the log has pages of another size, or nothing tells where to start in it")
+// searchedTails are the most bytes of the log that are read, at first and at last. A migration that logs much has a record
+// in the short one, and its commit would come after that.
+var searchedTails = []lsn.Position{1 << 20, 16 << 20}
+
+var errLogUnsearchable = errors.New("the log has pages of another size")
 
 // stillOpenSQL comes after whatever excuses the transactions in $1. One that has committed since the tick may have been
 // logged before it, whatever its session and the catalogs show now.
@@ -42,7 +46,7 @@ func (f *Fence) excuseLingering(ctx context.Context, t *tick) error {
 	if len(f.held) == 0 {
 		return nil
 	}
-	all, needed := &f.watch.forerunners, f.held[len(f.held)-1].Position
+	all, needed := &f.watch.forerunners, f.needed()
 	if f.lingers = len(all.before(min(needed, t.previous), t.running)) > 0 || slices.ContainsFunc(f.excused, t.runs); !f.lingers {
 		return nil
 	}
@@ -90,22 +94,34 @@ func (w *watch) stillOpen(ctx context.Context, ids []uint32) (open []uint32, err
 
 // excuseByCatalogs excuses the suspects if they have changed nothing, or have held commits for long enough, or if one is doubted already.
 func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32, held time.Duration, doubted bool) error {
-	all, began := &f.watch.forerunners, time.Now()
-	found, err := f.watch.uncommitted(ctx, f.account.catalog.Stamp, t, suspects)
-	if err != nil {
-		return err
-	}
-	f.searchAt = time.Now().Add(min(searchRest*time.Since(began), readLogAfter))
-	doubt := found.doubt(nil, nil)
-	if doubt != nil && !doubted {
+	all := &f.watch.forerunners
+	doubt, err := f.uncommittedDoubt(ctx, t, suspects)
+	for _, tail := range searchedTails {
+		if err != nil || doubt == nil || doubted {
+			break
+		}
 		if held < f.readLogAfter {
 			return nil
 		}
+		unlogged, logErr := f.unlogged(ctx, suspects, tail)
+		if logErr != nil {
+			slog.Info("cannot tell whether a migration has committed, so those who depend on it wait and are reset", "error", logErr)
+			break
+		}
+		// One that is visible may have logged more after its commit.
+		if unlogged, err = f.watch.stillOpen(ctx, unlogged); err != nil {
+			break
+		}
+		all.excuse(f.needed(), unlogged...)
 		// A busy application always has one that is committing, so that counts only for one that has lingered.
-		suspects = f.excuseUnlogged(ctx, suspects)
-		if held, _ = all.hold(suspects, time.Now()); held < f.readLogAfter {
+		suspects = all.before(f.needed(), suspects)
+		if held, _ = all.hold(suspects, time.Now()); len(suspects) == 0 || held < f.readLogAfter {
 			return nil
 		}
+		doubt, err = f.uncommittedDoubt(ctx, t, suspects) // The rows may have been the others'.
+	}
+	if err != nil {
+		return err
 	}
 	if suspects, err = f.watch.stillOpen(ctx, suspects); err != nil || len(suspects) == 0 {
 		return err
@@ -119,28 +135,44 @@ func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32
 	return nil
 }
 
-// excuseUnlogged excuses the suspects that have no commit record before the last held commit, and gives the others.
-func (f *Fence) excuseUnlogged(ctx context.Context, suspects []uint32) []uint32 {
-	needed := f.held[len(f.held)-1].Position
-	logged, err := f.readLog(ctx, needed, suspects)
+// needed is the position of the last held commit.
+func (f *Fence) needed() lsn.Position { return f.held[len(f.held)-1].Position }
+
+func (f *Fence) uncommittedDoubt(ctx context.Context, t *tick, suspects []uint32) (*catalog.Doubt, error) {
+	began := time.Now()
+	found, err := f.watch.uncommitted(ctx, f.account.catalog.Stamp, t, suspects)
 	if err != nil {
-		slog.Info("cannot tell whether a migration has committed, so those who depend on it wait and are reset", "error", err)
-		return suspects
+		return nil, err
 	}
-	f.watch.forerunners.excuse(needed, slices.DeleteFunc(slices.Clone(suspects), func(id uint32) bool { return slices.Contains(logged, id) })...)
-	return logged
+	f.searchAt = time.Now().Add(min(searchRest*time.Since(began), readLogAfter))
+	return found.doubt(nil, nil), nil
 }
 
-// readLog lists the suspects that may have a commit record which matters, before a position.
-func (f *Fence) readLog(ctx context.Context, to lsn.Position, suspects []uint32) ([]uint32, error) {
-	from := f.watch.forerunners.earliest(suspects)
-	if f.config.Catalog.Doubt == nil { // So no migration was in the log there without having ended.
-		from = max(from, f.config.Head)
+// unlogged lists the suspects that some bytes before the last held commit show to have no commit record which matters up to there.
+func (f *Fence) unlogged(ctx context.Context, suspects []uint32, tail lsn.Position) ([]uint32, error) {
+	knownUpTo := func(ids ...uint32) lsn.Position {
+		known := f.watch.forerunners.earliest(ids)
+		if f.config.Catalog.Doubt == nil { // So no migration was in the log there without having ended.
+			known = max(known, f.config.Head)
+		}
+		return known
 	}
+	to := f.needed()
+	from := max(knownUpTo(suspects...), to-min(to, tail))
+	signs, err := f.searchLog(ctx, from, to, suspects)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Clone(suspects), func(id uint32) bool {
+		return signs[id] == physical.Committed || signs[id] == physical.Absent && knownUpTo(id) < from
+	}), nil
+}
+
+func (f *Fence) searchLog(ctx context.Context, from, to lsn.Position, ids []uint32) (map[uint32]physical.Sign, error) {
 	if from >= to {
 		return nil, nil
 	}
-	if from == 0 || f.watch.pageBytes != physical.PageBytes {
+	if f.watch.pageBytes != physical.PageBytes {
 		return nil, errLogUnsearchable
 	}
 	ctx, cancel := context.WithTimeout(ctx, readLogLimit)
@@ -150,7 +182,7 @@ func (f *Fence) readLog(ctx context.Context, to lsn.Position, suspects []uint32)
 		return nil, err
 	}
 	defer conn.Close(ctx)
-	return physical.Committed(ctx, conn, from, to, suspects)
+	return physical.Search(ctx, conn, from, to, ids)
 }
 
 // uncommitted finds what some of a tick's running transactions may have changed by then, if they are still open afterwards.

@@ -139,6 +139,39 @@ func TestAWriteAfterAMigrationThatIsHeldUpInItsCommitPassesInDoubt(t *testing.T)
 	end()
 }
 
+// Each case has what is in doubt, and then statements that end in a prepared migration, which nothing but the log shows to be open.
+// An ordinary transaction is open beside it, and has no record in the tail.
+func TestOnlyTheTailOfALongLogIsSearched(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off", "max_prepared_transactions=2"), true)
+	r.readLogAfter = 0
+	const migration, backfill = "BEGIN; REVOKE SELECT ON teams FROM authenticated;", "SELECT pg_logical_emit_message(true, 'test', repeat('x', 100000)) FROM generate_series(1, 200);"
+	const open, beside = "PREPARE TRANSACTION 'open'", "BEGIN; INSERT INTO private VALUES (1); PREPARE TRANSACTION 'beside'"
+	for _, c := range [][]string{
+		{"", beside, migration + backfill + open},
+		{"teams", beside, migration + open, backfill},
+	} {
+		r.exec(c[1:]...)
+		if got := r.passWrite(); got != c[0] {
+			t.Errorf("after %q, a write passes with %q in doubt", c[1:], got)
+		}
+		r.exec("ROLLBACK PREPARED 'open'", "ROLLBACK PREPARED 'beside'")
+		r.settle()
+	}
+}
+
+func TestAMigrationInASavepointIsSeenToBeOpen(t *testing.T) {
+	r := parallelRig(t)
+	r.exec("CREATE OR REPLACE FUNCTION fanlight.working_sessions() RETURNS SETOF int LANGUAGE sql AS 'SELECT 0'")
+	r.settle()
+	r.readLogAfter = time.Hour
+	_, err := pgtest.Connect(t, r.url).Exec(t.Context(), "BEGIN; SAVEPOINT s; REVOKE SELECT ON teams FROM authenticated")
+	check(t, err)
+	if got := r.passWrite(); got != "" {
+		t.Errorf("%q is in doubt", got)
+	}
+}
+
 func TestAMigrationIsDoubtedIfTheLogCannotBeRead(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, startUnconfirming(t), true)

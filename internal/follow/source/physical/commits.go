@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"slices"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -34,17 +33,31 @@ const (
 
 var errMalformed = errors.New("the database's physical log has an unknown form")
 
-// Committed lists those of some transactions that may have a commit record between two positions. It uses the connection up.
-func Committed(ctx context.Context, conn *pgconn.PgConn, from, to lsn.Position, ids []uint32) (committed []uint32, err error) {
+// Sign is what a stretch of the log shows of a transaction.
+type Sign uint8
+
+const (
+	// Absent is for one that has no record there.
+	Absent Sign = iota
+	// Working is for one that has records there, and no commit among them.
+	Working
+	// Committed is for one that may have its commit record there.
+	Committed
+)
+
+// Search finds the signs of some transactions between two positions. It uses the connection up.
+func Search(ctx context.Context, conn *pgconn.PgConn, from, to lsn.Position, ids []uint32) (map[uint32]Sign, error) {
+	signs := map[uint32]Sign{}
 	from -= from % PageBytes
-	err = transactionRecords(Open(ctx, conn, from, 0), from, to, func(record []byte) {
+	return signs, records(Open(ctx, conn, from, 0), from, to, func(record []byte) {
 		for _, id := range ids {
-			if commits(record, id) && !slices.Contains(committed, id) {
-				committed = append(committed, id)
+			if record[managerAt] == transactionManager && commits(record, id) {
+				signs[id] = Committed
+			} else if binary.LittleEndian.Uint32(record[transactionAt:]) == id {
+				signs[id] = max(signs[id], Working)
 			}
 		}
 	})
-	return committed, err
 }
 
 func commits(record []byte, id uint32) bool {
@@ -69,8 +82,8 @@ func headerBytes(page []byte) int {
 	return shortHeader
 }
 
-// transactionRecords visits the records about transactions that lie wholly between the start of a page and a position.
-func transactionRecords(log io.Reader, at, to lsn.Position, visit func(record []byte)) error {
+// records visits those that lie wholly between the start of a page and a position. Only the transaction manager's are whole.
+func records(log io.Reader, at, to lsn.Position, visit func(record []byte)) error {
 	s := splitter{visit: visit}
 	for buffer := make([]byte, PageBytes); at+shortHeader < to; at += PageBytes {
 		page := buffer[:min(PageBytes, to-at)]
@@ -127,7 +140,7 @@ func (s *splitter) take(log []byte) []byte {
 	if len(s.record) < recordHeader || s.record[managerAt] == transactionManager {
 		s.record = append(s.record, log[:n]...)
 	}
-	if s.left -= n; s.left == 0 && s.record[managerAt] == transactionManager {
+	if s.left -= n; s.left == 0 {
 		s.visit(s.record)
 	}
 	return after(log, n)

@@ -52,9 +52,9 @@ func TestJustTheCommitsInAStretchOfTheLogAreFound(t *testing.T) {
 		sender, err := pgconn.ConnectConfig(ctx, config)
 		testkit.Check(t, err)
 		defer sender.Close(ctx)
-		found, err := Committed(ctx, sender, from, to, ids)
+		signs, err := Search(ctx, sender, from, to, ids)
 		testkit.Check(t, err)
-		return found
+		return slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool { return signs[id] != Committed })
 	}
 	if found := find(starts[0], end); !slices.Equal(found, committed) {
 		t.Fatalf("found %d commits of %d", len(found), len(committed))
