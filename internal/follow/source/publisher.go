@@ -57,8 +57,7 @@ type publisher struct {
 	opened  grantWatch
 	// sawRestore is set if the last pass did.
 	sawRestore bool
-	// schemas are those that have had a published table.
-	schemas []string
+	published  published
 	// seen has when each version of a table that is to be altered was first seen. It is nil before a first copy,
 	// which is no reaction to a migration.
 	seen map[string]time.Time
@@ -153,33 +152,34 @@ func (p *publisher) pass(ctx context.Context) (done bool, err error) {
 	}
 	var drop, identify, add, rekey []uint32
 	var trapped, begun bool
-	var schemas []string
 	if listErr := p.pool.QueryRow(ctx, `SELECT array_agg(id) FILTER (WHERE chore = 'drop'), array_agg(id) FILTER (WHERE chore = 'identify'),
 		array_agg(id) FILTER (WHERE chore <> 'drop'),
 		ARRAY(SELECT id FROM fanlight.overidentified), EXISTS (SELECT FROM fanlight.trapped), `+restoreUnderWay+`
-			OR CASE WHEN bool_or(chore <> 'drop') THEN fanlight.restoring_schema($1::text[]) ELSE false END, fanlight.published_schemas()
-		FROM fanlight.chores()`, p.schemas).Scan(&drop, &identify, &add, &rekey, &trapped, &begun, &schemas); listErr != nil {
+		FROM fanlight.chores()`).Scan(&drop, &identify, &add, &rekey, &trapped, &begun); listErr != nil {
 		p.stuck = nil
 		return false, errors.Join(err, listErr)
 	}
-	p.schemas = slices.Compact(slices.Sorted(slices.Values(append(schemas, p.schemas...))))
 	restoring = restoring || begun
 	p.sawRestore = restoring
 	locks, heldErr := p.holders.look(ctx, p.Source, slices.Concat(rekey, add))
 	held := staying(locks)
-	unheld := func(tables []uint32) []uint32 {
-		return slices.DeleteFunc(slices.Clone(tables), func(table uint32) bool { return slices.Contains(held, table) })
-	}
+	unheld := func(tables []uint32) []uint32 { return without(tables, held) }
+	restored, restoredErr := p.published.beingRestored(ctx, p.pool, add)
 	// What ends the refusal of a table's updates comes first.
-	err = errors.Join(err, heldErr, p.each(ctx, "identify_by_key", unheld(rekey), 1), p.each(ctx, "drop_tables", drop, publishBatch),
+	err = errors.Join(err, heldErr, restoredErr, p.each(ctx, "identify_by_key", unheld(rekey), 1), p.each(ctx, "drop_tables", drop, publishBatch),
 		p.free(ctx, trapped), p.repair(ctx, restoring))
-	if mayAdd && !restoring {
+	if mayAdd && !restoring && restoredErr == nil {
+		add, identify := without(add, restored), without(identify, restored)
 		p.vacuums.consider(ctx, p.Source, add, identify, locks)
 		identify, settleErr := p.settled(ctx, identify)
 		err = errors.Join(err, settleErr, p.each(ctx, "identify", unheld(identify), 1), p.each(ctx, "add_tables", add, publishBatch))
 	}
 	p.stuck = slices.Concat(drop, add, rekey)
 	return err == nil && len(p.stuck) == 0 && p.missingSince.IsZero() && p.edit == "", err
+}
+
+func without(tables, others []uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(tables), func(table uint32) bool { return slices.Contains(others, table) })
 }
 
 // claimSlots has the database note how this cluster's slots are named, so that they are known after a rename.

@@ -136,11 +136,13 @@ func TestThePublisherLeavesASchemasTablesToAScriptThatRestoresThem(t *testing.T)
 	m.exec("CREATE TYPE public.mood AS ENUM ()")
 	const dumped = "COMMENT ON TYPE public.mood IS 'a dump names the schema'"
 	wantEqual(t, "the members of a schema that had none", membersBeside(dumped), "1")
-	m.exec("DROP TABLE notes;" + table)
-	wantEqual(t, "the members during the restore", membersBeside(dumped), "0")
-	wantEqual(t, "the members beside another script", membersBeside("SELECT NULL::public.mood"), "1")
+	m.exec("ALTER PUBLICATION fanlight DROP TABLE notes")
+	wantEqual(t, "the members of a schema whose table has stayed", membersBeside(dumped), "1")
+	m.exec("DROP TABLE notes;" + table + "CREATE SCHEMA other CREATE TABLE logs (id int PRIMARY KEY) GRANT SELECT ON logs TO anon; GRANT USAGE ON SCHEMA other TO anon")
+	wantEqual(t, "the members during the restore, of which one is another schema's", membersBeside(dumped), "1")
+	wantEqual(t, "the members beside another script", membersBeside("SELECT NULL::public.mood"), "2")
 
-	m.exec("DROP TABLE notes;" + table)
+	m.exec("DROP TABLE notes, other.logs;" + table)
 	p = &publisher{Source: m.source}
 	var fails error
 	if membersBeside(dumped) != "0" {

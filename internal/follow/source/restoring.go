@@ -77,3 +77,23 @@ func (s *Source) restoring(ctx context.Context) (bool, error) {
 	}
 	return seen, nil
 }
+
+// published is what a publisher has seen published: all such schemas, and the tables that are still there.
+type published struct {
+	schemas []string
+	tables  []uint32
+}
+
+// beingRestored gives those of the waiting tables that a script for their schema alone may be about to publish.
+func (p *published) beingRestored(ctx context.Context, conn querier, waiting []uint32) (restored []uint32, err error) {
+	var now published
+	err = conn.QueryRow(ctx, `SELECT ARRAY(SELECT unnest($2::text[]) UNION SELECT concat(nspname) FROM pg_namespace WHERE oid = ANY (schemas)), tables,
+			CASE WHEN cardinality($1::oid[]) > 0 THEN ARRAY(SELECT fanlight.being_restored($1::oid[], $2::text[], tables)) END
+		FROM (SELECT array_agg(DISTINCT relnamespace), array_agg(oid) FROM pg_class
+			WHERE oid = ANY (array_cat($3::oid[], ARRAY(SELECT id FROM fanlight.members)))) known (schemas, tables)`,
+		waiting, p.schemas, p.tables).Scan(&now.schemas, &now.tables, &restored)
+	if err == nil {
+		*p = now
+	}
+	return restored, err
+}

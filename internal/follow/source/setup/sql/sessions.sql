@@ -14,24 +14,19 @@ BEGIN
     UNION ALL SELECT pid FROM pg_stat_get_progress_info('CLUSTER');
 END $$;
 
--- Whether psql may be restoring one of some schemas, which had published tables, from a script that will publish them again.
--- That has dropped them all, and each of its statements until then has the schema's name, or is one of two settings.
-CREATE OR REPLACE FUNCTION fanlight.restoring_schema(schemas text[]) RETURNS boolean
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET enable_nestloop = off AS $$
+-- Those of the waiting tables that psql may be restoring, from a script that will publish them itself. It takes the schemas and tables that have been published.
+-- Such a script has dropped all those of its schema, and each of its statements until then has the schema's name, or is one of two settings.
+CREATE OR REPLACE FUNCTION fanlight.being_restored(waiting oid[], schemas text[], tables oid[]) RETURNS SETOF oid
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   PERFORM fanlight.check_caller();
-  RETURN EXISTS (
-    SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'psql' AND pg_has_role(usesysid, fanlight.publisher(), 'MEMBER')
-      AND (state = 'active' OR state_change > now() - interval '5 s') AND CASE
-      WHEN query ~ '^ALTER PUBLICATION fanlight(_by_index)? ADD TABLE ONLY ' THEN true
-      WHEN query ~ '^((CREATE|ALTER|COPY|COMMENT ON) |SELECT pg_catalog[.]|SET default_table)' THEN EXISTS (
-        SELECT FROM (
-          SELECT concat(nspname) FROM fanlight.chores() JOIN pg_class c ON c.oid = id JOIN pg_namespace n ON n.oid = relnamespace
-          INTERSECT SELECT unnest(schemas) EXCEPT SELECT unnest(fanlight.published_schemas())) emptied (name)
-        WHERE strpos(query, concat(quote_ident(name), '.')) > 0 OR starts_with(query, 'SET ')) END);
-END $$;
-
-CREATE OR REPLACE FUNCTION fanlight.published_schemas() RETURNS text[] LANGUAGE plpgsql STABLE SET jit = off SET enable_nestloop = off AS $$
-BEGIN
-  RETURN ARRAY(SELECT concat(nspname) FROM pg_namespace WHERE oid IN (SELECT relnamespace FROM pg_class WHERE oid IN (SELECT id FROM fanlight.members)));
+  RETURN QUERY WITH statements AS MATERIALIZED (
+    SELECT query FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'psql' AND pg_has_role(usesysid, fanlight.publisher(), 'MEMBER')
+      AND (state = 'active' OR state_change > now() - interval '5 s') AND query ~ '^((CREATE|ALTER|COPY|COMMENT ON) |SELECT pg_catalog[.]|SET default_table)'
+  ), replacements AS MATERIALIZED (
+    SELECT c.oid, nspname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE c.oid = ANY (waiting) AND concat(nspname) = ANY (schemas) AND n.oid NOT IN (SELECT relnamespace FROM pg_class WHERE oid = ANY (tables)))
+  SELECT unnest(waiting) WHERE EXISTS (SELECT FROM statements WHERE query ~ '^ALTER PUBLICATION fanlight(_by_index)? ADD TABLE ONLY ')
+  UNION SELECT oid FROM replacements WHERE EXISTS (
+    SELECT FROM statements, replacements named WHERE strpos(query, concat(quote_ident(named.nspname), '.')) > 0 OR starts_with(query, 'SET '));
 END $$;
