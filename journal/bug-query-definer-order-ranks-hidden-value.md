@@ -18,7 +18,7 @@ The first version stopped at an `upper` or a cast around such a function.
 This serves `jsonb_to_recordset` and `split_part` of an element again. Of a whole list, the function of a list of that one row is only a guess, so its hash goes ahead of the columns'. That is right for `translate`, `replace` or `right`.
 A function with an argument of the user's is not restated, since they could test each row with it. The cost is two more calls for each row.
 
-**Open.** A hash of hidden values still decides behind a cut by position, such as `substr`, and where a function mixes several values. So does a hash of the key, where nothing is shown of the row before a lateral subquery.
+**Open.** A hash of hidden values still decides behind a cut by position, such as `substr`, and where a function mixes several values. It does in a `WITH` query that is read twice, unless all readers show the same columns. So does a hash of the key, where nothing is shown of the row before a lateral subquery.
 One who knows the body can test guesses against the order, and serial keys are easy to guess. `TestHiddenValuesDecideNoOrderOfATextThatIsTakenApart` shows it.
 
 | option | why not |

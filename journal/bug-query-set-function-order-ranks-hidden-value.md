@@ -9,7 +9,7 @@
 | The columns of functions, `VALUES` and windows, counts, and the values of subqueries were never secret. | `conceal` takes a computed column for a secret, unless it is shown, or a function of one row's readable columns. |
 | Nothing inside a subquery or a scalar function was looked at. | It goes into both. |
 | A lateral subquery's or a function's rows came in turn by the key that the view's owner may read. | Such keys are marked (`Sort.Among`). Lowering puts what is shown of the row, and a hash, in place of a secret one. |
-| A readable table or a series that is joined to a hidden column ordered the result, as authors did their anonymous reviews. | Its columns are secret there, unless one is shown. |
+| A readable table or a series that is joined to a hidden column ordered the result, as authors did their anonymous reviews. | Its columns are secret there, [in most plain joins](bug-refix-lookup-order-ranks-hidden-column.md). |
 | A table's policies hid nothing from an order, if the user had the grant. | Behind a view or a definer, all but its key is secret. |
 | A limit that is repeated in a union's sides went by a hash of hidden columns. | What the union shows is restated for each side. |
 

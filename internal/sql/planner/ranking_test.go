@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/sqltest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // rankings each give a column name, and a column pay which is computed from a salary that is never shown.
@@ -67,4 +68,26 @@ func TestWhatIsWithheldDecidesNoOrder(t *testing.T) {
 			}
 		}
 	}
+}
+
+// orderByAuthors reports whether a view of reviews changes with their hidden authors, who are people that the user may read.
+func orderByAuthors(t *testing.T, body string) error {
+	db := sqltest.Open(t, `CREATE TABLE people (id int PRIMARY KEY, company text); INSERT INTO people SELECT generate_series(1, 3), 'acme';
+		CREATE TABLE reviews (id int PRIMARY KEY, author int, body text); INSERT INTO reviews VALUES (1, 3, 'awful'), (2, 1, 'good'), (3, 2, 'fine');
+		CREATE VIEW v AS `+body+`; GRANT SELECT ON people, v TO authenticated`)
+	live(t, db.Catalog(), "TABLE v")
+	before := outcome(db, "TABLE v")
+	db.Exec("UPDATE reviews SET author = 4 - author")
+	if after := outcome(db, "TABLE v"); after != before {
+		return fmt.Errorf("the authors turned %s into %s", before, after)
+	}
+	return nil
+}
+
+func TestAJoinRanksNoHiddenReferenceToARowThatIsShownInPart(t *testing.T) {
+	testkit.Check(t, orderByAuthors(t, "SELECT body, company FROM people p JOIN reviews ON author = p.id"))
+}
+
+func TestASubqueryRanksNoHiddenReference(t *testing.T) {
+	testkit.KnownBug(t, "refix-lookup-order-ranks-hidden-column", orderByAuthors(t, "SELECT (SELECT body FROM reviews WHERE author = p.id) FROM people p"))
 }

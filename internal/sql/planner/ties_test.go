@@ -162,6 +162,42 @@ func TestTwoReadersOfLateralRowsSeeTheSameRows(t *testing.T) {
 	}
 }
 
+func TestTwoReadersOfAWindowsColumnsSeeTheSameRows(t *testing.T) {
+	db := sqltest.Open(t, `CREATE TABLE t (id int PRIMARY KEY, g int, a int); INSERT INTO t SELECT n, n % 2, n * 37 % 97 FROM generate_series(1, 9) n;
+		CREATE VIEW v AS SELECT g, lag(a, 1, 50) OVER w AS a, lag(100 - a, 1, 50) OVER w AS b FROM t WINDOW w AS (ORDER BY id); GRANT SELECT ON v TO authenticated`)
+	wantRows(t, db, map[string]string{
+		"WITH x AS (SELECT *, row_number() OVER (ORDER BY g) n FROM v) SELECT DISTINCT p.a + q.b FROM x p JOIN x q USING (n)": "(100)",
+		"WITH x AS (TABLE v ORDER BY g LIMIT 1) SELECT (SELECT a FROM x) + (SELECT b FROM x)":                                 "(100)",
+	})
+}
+
+func TestAFunctionOfAListOfRowsWithoutColumnsIsPlanned(t *testing.T) {
+	db := sqltest.Open(t, `CREATE TABLE jobs (id int PRIMARY KEY);
+		CREATE VIEW v AS SELECT (SELECT json_agg(t) FROM (SELECT (SELECT count(*) FROM jobs) n) t)::jsonb AS stats; GRANT SELECT ON v TO authenticated`)
+	wantRows(t, db, map[string]string{"SELECT stats::text FROM v": `('[{"n": 0}]')`})
+}
+
+func TestPagesOfViewsOverTablesWithPoliciesFollowTheirKeys(t *testing.T) {
+	cat := sqltest.Open(t, `CREATE TABLE cust (id int PRIMARY KEY, name text); CREATE TABLE job (id int PRIMARY KEY, org int, cust int, at int, title text);
+		ALTER TABLE cust ENABLE ROW LEVEL SECURITY; ALTER TABLE job ENABLE ROW LEVEL SECURITY;
+		CREATE VIEW labels AS SELECT name || title AS label FROM cust JOIN job ON cust.id = job.cust;
+		CREATE VIEW counts AS SELECT job.id, at, count(*) FROM job JOIN cust ON cust.name = title GROUP BY org, job.id;
+		CREATE VIEW firsts AS SELECT split_part(string_agg(name || title, ','), ',', 1) FROM cust JOIN job ON cust.id = job.cust;
+		GRANT SELECT ON cust, job, labels, counts, firsts TO authenticated`).Catalog()
+	live(t, cat, "TABLE firsts")
+	for _, sql := range []string{"TABLE labels LIMIT 5", "TABLE counts ORDER BY at DESC LIMIT 5"} {
+		if text := plan.Explain(live(t, cat, sql)); !strings.Contains(text, "streamed limit") {
+			t.Errorf("%s reads the whole join:\n%s", sql, text)
+		}
+	}
+}
+
+func TestALongUnionOfFunctionsIsPlanned(t *testing.T) {
+	cat := sqltest.Open(t, "CREATE TABLE t (id int PRIMARY KEY, a int, l int[]); GRANT SELECT (a, l) ON t TO authenticated").Catalog()
+	const side = "SELECT a, n FROM t, unnest(l) n"
+	live(t, cat, "WITH x AS ("+strings.Repeat(side+" UNION ALL ", 60)+side+") SELECT count(*) FROM x p, x q")
+}
+
 func TestTwoLimitedReadersOfANumberedQuerySeeTheSameRows(t *testing.T) {
 	for _, key := range []string{"PRIMARY KEY", ""} {
 		db := sqltest.Open(t, `CREATE TABLE t (id int `+key+`, g int, a int, b int); INSERT INTO t SELECT n, n % 2, n, 100 - n FROM generate_series(1, 12) n;

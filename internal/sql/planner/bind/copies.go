@@ -236,7 +236,7 @@ func (b *Binder) tieAlike(twins []*chooser) {
 	if at := slices.IndexFunc(by, func(e expr) bool { return !logical.Summarize(e).Reads.Within(shown) }); at >= 0 {
 		by = by[:at]
 	}
-	for _, v := range logical.WindowResults(first) { // To order by one would keep a limit from passing its window.
+	for _, v := range logical.TotalsOf(first) { // To order by one would keep a limit from passing its window.
 		delete(taken, v)
 	}
 	var hidden []expr

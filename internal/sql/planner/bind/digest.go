@@ -44,7 +44,7 @@ func (s *basisSearch) rel(r logical.Rel) {
 		s.rel(r.Input)
 	case *logical.Window:
 		for _, v := range r.Vars {
-			s.replace(v)
+			s.replace(v, slices.Concat(r.By, logical.Keys(r.Order), windowArguments(r))...)
 		}
 		s.rel(r.Input)
 	case *logical.Group:

@@ -39,7 +39,7 @@ func (t *tracing) restate(at place, e expr) bool {
 	of := func(inner expr) expr {
 		return logical.Replace(e, func(e expr) expr { return map[expr]expr{operand: inner}[e] })
 	}
-	if g, ok := t.gatherings[operand]; ok {
+	if g, ok := t.gatherings[operand]; ok && len(g.rows) > 0 {
 		// Of a whole list it is only a guess, which is right if each part is treated alike. So it goes ahead of the columns' hash.
 		t.found = append(t.found, shownValue{logical.Scrambled(of(call(alone(g.Func), g.Args...))), t.inGathering(at, g)})
 		return false

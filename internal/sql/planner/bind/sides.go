@@ -11,6 +11,9 @@ import (
 // The rows' identity holds the order of a union or a list. Beside a hidden key, and among copies that have no key, rows tie by
 // their values first. So each also gets columns that hold its order, which are computed only there.
 
+// maxLeading bounds the columns that a long union gathers. Past it, the rows that a side's function gives for its rows take turns.
+const maxLeading = 8
+
 func sideNumber(sides int) *logical.Var {
 	return &logical.Var{Ordinal: true, Leads: true, Sides: sides}
 }
@@ -43,6 +46,9 @@ func (b *Binder) numberSides(union *logical.Union) {
 			values[i], sides = []expr{position(sides)}, sides+1
 		}
 		for _, v := range own {
+			if i > 0 && !v.Ordinal && len(added) >= maxLeading {
+				continue
+			}
 			// Numbers share their columns. Any other may be a secret in one side alone.
 			for len(values[i]) < len(added) && (!v.Ordinal || !added[len(values[i])].Ordinal) {
 				values[i] = append(values[i], logical.Null)

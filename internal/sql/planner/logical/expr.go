@@ -25,6 +25,8 @@ type Var struct {
 	Sides int
 	// Secret marks a column that the statement's user may not read, so that no order may rank it.
 	Secret bool
+	// Ungranted marks a table's column that they have no grant on.
+	Ungranted bool
 	// Shown marks one that a view or a function is known to show them.
 	Shown bool
 	// Withheld marks a column that a view or a function reads for a subscriber with other rights than theirs.

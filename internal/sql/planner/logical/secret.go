@@ -175,10 +175,11 @@ func conceal(r Rel) (withholds bool) {
 	return withholds
 }
 
-// concealJoined hides which row of a table, a list or a function a secret is joined with, unless some of that row is shown.
-// The order of those rows would rank the secret. One that the caller supplies tells them nothing that single calls would not.
+// concealJoined hides which row of a table, a list or a function a secret is joined with, since the order of those rows would rank it.
+// Not so if some of that row is shown, unless the join is on a key that is not. One that the caller supplies tells them nothing that single calls would not.
+// Tables that only their policies hide are left alone, or most pages of their views would read the whole join.
 func concealJoined(r *Select) {
-	if len(r.Items) < 2 {
+	if len(r.Items) < 2 || !HasUngranted(r) {
 		return
 	}
 	conditions := slices.Clone(r.Where)
@@ -191,16 +192,31 @@ func concealJoined(r *Select) {
 	for _, item := range r.Items {
 		columns := item.Rel.Exposed()
 		own := SetOf(columns)
-		if !slices.ContainsFunc(links, func(reads Set) bool { return reads.Meets(own) && hasSecretBeside(reads, own) }) ||
-			slices.ContainsFunc(columns, func(v *Var) bool { return v.Shown }) {
+		joinedOn := own
+		if slices.ContainsFunc(columns, func(v *Var) bool { return v.Shown }) {
+			joinedOn = unshownKey(item.Rel)
+		}
+		if !slices.ContainsFunc(links, func(reads Set) bool { return reads.Meets(joinedOn) && hasSecretBeside(reads, own) }) {
 			continue
 		}
 		sum := SummarizeRel(item.Rel)
 		fixed := !sum.Input && len(sum.Reads) == 0 && !anyScan(item.Rel, func(*Scan) bool { return true })
 		for _, v := range columns {
-			v.Secret = v.Secret || fixed || v.Withheld && !v.Ordinal
+			v.Secret = v.Secret || !v.Shown && (fixed || v.Withheld && !v.Ordinal)
 		}
 	}
+}
+
+func unshownKey(r Rel) Set {
+	key := Set{}
+	if scan, ok := r.(*Scan); ok {
+		for _, i := range scan.Table.Key {
+			if v := scan.Vars[i]; !v.Shown {
+				key[v] = true
+			}
+		}
+	}
+	return key
 }
 
 func hasSecretBeside(reads, own Set) bool {

@@ -47,13 +47,26 @@ func RanksSecret(order []Sort) bool {
 	return slices.ContainsFunc(order, func(key Sort) bool { return key.Among != nil && Summarize(key.Expr).Reads.HasSecret() })
 }
 
-// WindowResults gives the columns that the windows in r add.
-func WindowResults(r Rel) (columns []*Var) {
-	parts{rel: func(input Rel) { columns = append(columns, WindowResults(input)...) }, expr: func(Expr) {}}.visit(r)
-	if window, ok := r.(*Window); ok {
-		columns = append(columns, window.Vars...)
+// TotalsOf gives the columns that a window adds to all the rows of r alike.
+func TotalsOf(r Rel) []*Var {
+	if items := Join(r).Items; len(items) == 1 && !items[0].Outer {
+		switch r := items[0].Rel.(type) {
+		case *Window:
+			if len(r.By) == 0 && len(r.Totals) == len(r.Calls) {
+				return r.Vars
+			}
+		case *Compute:
+			return TotalsOf(r.Input)
+		case *Limit:
+			return TotalsOf(r.Input)
+		}
 	}
-	return columns
+	return nil
+}
+
+// HasUngranted reports whether the rows of r come from a table with a column that the user has no grant on.
+func HasUngranted(r Rel) bool {
+	return anyScan(r, func(s *Scan) bool { return slices.ContainsFunc(s.Vars, func(v *Var) bool { return v.Ungranted }) })
 }
 
 func anyScan(r Rel, test func(*Scan) bool) (found bool) {

@@ -201,7 +201,7 @@ func (d *deriver) place(e expr) int {
 // order gives as much of the start of an order as the scan can follow.
 func (d *deriver) order(keys []logical.Sort) (order []value.Order) {
 	for i, key := range keys {
-		placed := d.derivable(key.Expr, d.own) || d.isVar(key.Expr) || i == 0 && d.scramblesKey(key.Expr)
+		placed := d.derivable(key.Expr, d.own) || d.isVar(key.Expr) || key.Veil && d.scramblesKey(key.Expr)
 		if !placed || d.canFail(key.Expr) && (i == 0 || !d.budget.Equal(keys[i-1].Expr, fails(key.Expr))) {
 			break
 		}

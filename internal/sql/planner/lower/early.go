@@ -76,7 +76,7 @@ func (s *scope) groupEarly(r *logical.Group, aggregates []logical.Aggregate, wan
 		}
 		rows := s.relation(whole, below)
 		if rows.identity = nil; want.identified {
-			rows.identity = keyVars(r.Keys)
+			rows.identity = identityOfGroups(r)
 		}
 		return rows, true
 	}

@@ -14,7 +14,7 @@ func (l *Lowerer) limitGroups(r *logical.Limit) *logical.Limit {
 	if !ok || !l.live || r.Count == nil || l.summarizeRel(r).Volatile {
 		return r
 	}
-	keys := logical.Each(group.Keys, func(d logical.Def) expr { return d.Var })
+	keys := identityOfGroups(group)
 	if at := slices.IndexFunc(keys, isSecret); at >= 0 {
 		keys = keys[:at]
 	}

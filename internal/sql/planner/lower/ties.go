@@ -25,6 +25,23 @@ func identityOf(r *logical.Scan) []expr {
 	return logical.Each(r.Table.Key, func(column int) expr { return r.Vars[column] })
 }
 
+// identityOfGroups gives the keys that tell groups apart. A secret column is not needed for that beside its table's key.
+func identityOfGroups(r *logical.Group) []expr {
+	keys := keyVars(r.Keys)
+	for _, item := range logical.Join(r.Input).Items {
+		if limit, ok := item.Rel.(*logical.Limit); ok && len(logical.Join(limit.Input).Items) == 1 { // As limitGroups leaves it.
+			item = logical.Join(limit.Input).Items[0]
+		}
+		if scan, ok := item.Rel.(*logical.Scan); ok && coversKey(scan.Table, func(i int) bool { return slices.Contains(keys, expr(scan.Vars[i])) }) {
+			keys = slices.DeleteFunc(keys, func(key expr) bool {
+				i := slices.Index(scan.Vars, key.(*logical.Var))
+				return i >= 0 && isSecret(key) && !slices.Contains(scan.Table.Key, i)
+			})
+		}
+	}
+	return keys
+}
+
 // visible lists what the user may learn from the needed columns of r. The rows that a function gives for a row keep their order.
 // They stay together if the user may read its arguments. Otherwise those of rows that look alike take turns.
 func (l *Lowerer) visible(r logical.Rel, need logical.Set) (shown []expr) {
@@ -112,8 +129,8 @@ func (l *Lowerer) groupTies(r *logical.Group, needed []logical.Aggregate) (first
 
 // refuseHiddenOrder is for an aggregate that mixes a secret with other columns, and is then taken apart in an unknown way.
 // The secret may not be among what comes out, and its hash would still order the rest.
-func (l *Lowerer) refuseHiddenOrder(a logical.Aggregate, ties []expr) {
-	if a.Var.CutBy == "" || len(a.Order) > 0 || !slices.ContainsFunc(ties, isSecret) {
+func (l *Lowerer) refuseHiddenOrder(r *logical.Group, a logical.Aggregate, ties []expr) {
+	if a.Var.CutBy == "" || len(a.Order) > 0 || !slices.ContainsFunc(ties, isSecret) || !logical.HasUngranted(r.Input) {
 		return
 	}
 	if reads := l.summarize(a.Args...).Reads; len(reads) > 1 && reads.HasSecret() {
@@ -139,7 +156,7 @@ func (l *Lowerer) unranked(order []logical.Sort, shared *logical.Ties, shown []e
 		for _, e := range keys {
 			v, isVar := e.(*logical.Var)
 			down := key.Descending && (!isVar || !v.Ordinal)
-			all = append(all, logical.Sort{Expr: e, Descending: down, NullsFirst: down})
+			all = append(all, logical.Sort{Expr: e, Descending: down, NullsFirst: down, Veil: e != key.Expr})
 		}
 	}
 	return all
