@@ -195,7 +195,7 @@ func TestPagesOfViewsOverTablesWithPoliciesFollowTheirKeys(t *testing.T) {
 func TestALongUnionOfFunctionsIsPlanned(t *testing.T) {
 	cat := sqltest.Open(t, "CREATE TABLE t (id int PRIMARY KEY, a int, l int[]); GRANT SELECT (a, l) ON t TO authenticated").Catalog()
 	const side = "SELECT a, n FROM t, unnest(l) n"
-	live(t, cat, "WITH x AS ("+strings.Repeat(side+" UNION ALL ", 60)+side+") SELECT count(*) FROM x p, x q")
+	live(t, cat, "WITH x AS ("+strings.Repeat(side+" UNION ALL ", 60)+side+" LIMIT 3) SELECT * FROM x p, x q")
 }
 
 func TestTwoLimitedReadersOfANumberedQuerySeeTheSameRows(t *testing.T) {
