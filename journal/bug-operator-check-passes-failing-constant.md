@@ -9,3 +9,5 @@
 **Fix.** `check` gives the error of such a check, for queries and for policies. One that reads a parameter is left to the subscription.
 
 **Test.** `TestAConstantThatFailsForEveryoneIsRefused`.
+
+**Not covered.** The tester then saw it pass `LIMIT -1`, and a constant that breaks its domain's check. As in PostgreSQL, those are not folded and fail only when the query runs.

@@ -171,8 +171,9 @@ func TestAnUnreadArgumentFailsWherePostgreSQLDoesNotExpandTheCall(t *testing.T) 
 		CREATE FUNCTION twice(a int, b int) RETURNS int LANGUAGE sql STABLE AS 'SELECT a + a';
 		CREATE FUNCTION procedural(a int) RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN RETURN a; END'`,
 		"SELECT fixed(1 / (n - 1)) FROM t", "SELECT steady(1 / (n - 1)) FROM t", "SELECT calls(1 / (n - 1)) FROM t",
-		"SELECT now(), second(1 / (n - 1), first_of(1, 2)) FROM t", "SELECT twice((SELECT 1) + 1, 1 / (n - 1)) FROM t",
-		"SELECT twice(procedural(n), 1 / (n - 1)) FROM t", "SELECT twice(n + 1, 1 / (n - 1)) FROM t", "SELECT first_of((SELECT 1), 1 / (n - 1)) FROM t")
+		"SELECT now(), second(1 / (n - 1), first_of(1, 2)) FROM t", "SELECT twice((SELECT 1), 1 / (n - 1)) FROM t",
+		"SELECT twice(first_of(n, (SELECT 1)), 1 / (n - 1)) FROM t", "SELECT twice(n + 1, 1 / (n - 1)) FROM t", "SELECT first_of((SELECT 1), 1 / (n - 1)) FROM t",
+		"SELECT twice(CASE WHEN true THEN id ELSE procedural(id) END, 1 / (n - 1)) FROM t", "SELECT twice(id + coalesce(1, procedural(id)), 1 / (n - 1)) FROM t")
 }
 
 // PostgreSQL does not expand a call that would repeat over ten operators, and so computes all its arguments.

@@ -29,8 +29,6 @@ type folding struct {
 	// written has those that are all the statement's own text, and entered counts the views, functions and policies that were bound.
 	written map[expr]bool
 	entered int
-	// costs counts what makes an operand costly.
-	costs int
 	varying
 	judgement
 	// dropped is the call that a NULL argument has just made a constant.
@@ -58,11 +56,9 @@ const (
 
 // folded binds an expression, and lists it if it is a constant.
 func (s *scope) folded(node *pg.Node) operand {
-	first, before, entered, costs := len(s.constants), s.varying, s.entered, s.costs
+	first, before, entered := len(s.constants), s.varying, s.entered
 	o := s.computed(s.judged(node))
-	if node.GetSubLink() != nil {
-		s.costs++
-	}
+	o.subquery = node.GetSubLink() != nil
 	_, isVar := o.expr.(*logical.Var)
 	switch isName := node.GetColumnRef() != nil || node.GetParamRef() != nil && s.routine != nil; {
 	case o.expr == s.dropped:
@@ -73,8 +69,7 @@ func (s *scope) folded(node *pg.Node) operand {
 	case isName, isVar:
 		s.names++
 	}
-	if o.known, o.costly = nil, false; s.varying != before {
-		o.costly = s.costs > costs
+	if o.known = nil; s.varying != before {
 		return o
 	}
 	if c, ok := o.expr.(*plan.Call); ok { // It computes its arguments, so they need no place of their own.
@@ -161,7 +156,6 @@ func (b *Binder) noteUnexpanded(function *catalog.Function) {
 		b.names++
 	} else {
 		b.late++
-		b.costs++
 		b.mutable = true
 	}
 }

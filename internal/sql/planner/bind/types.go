@@ -47,8 +47,8 @@ type operand struct {
 	rowType string
 	// known is expr if PostgreSQL folds that into a constant.
 	known expr
-	// costly is set if its text has a subquery, or a call that is not expanded. PostgreSQL makes no copies of that.
-	costly bool
+	// subquery is set if it is written as one. PostgreSQL makes no copies of that.
+	subquery bool
 	// constants are those of a column of a subquery, which are folded only if it is read.
 	constants []expr
 }

@@ -90,7 +90,7 @@ func (s *scope) isEstimated(reads logical.Set) bool {
 }
 
 // expanded is the value of a call whose body isExpression. PostgreSQL calls the function after all, and so computes even the
-// arguments that it does not read, if the body breaks the function's label or would repeat a costly one.
+// arguments that it does not read, if the body breaks the function's label or would repeat a subquery.
 func (s *scope) expanded(body *scope, args []operand, guards [][]expr) expr {
 	r, before := body.routine, s.mutable
 	defer func() { s.mutable = s.mutable || before }()
@@ -106,7 +106,7 @@ func (s *scope) expanded(body *scope, args []operand, guards [][]expr) expr {
 	for i, c := range r.variables {
 		if uses := r.uses[c]; uses == 0 {
 			unread = append(append(unread, args[i].expr), guards[i]...)
-		} else if uses > 1 && args[i].costly {
+		} else if uses > 1 && args[i].subquery {
 			called = true
 		}
 	}
