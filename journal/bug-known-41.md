@@ -23,5 +23,6 @@ for a writer that its snapshot already has. That failed `TestConcurrentTotalsMis
 **Open.** A tester (a model) compared random waits with PostgreSQL 18. After [its find](bug-refix-standin-locked-join-with-view-refused.md) was fixed, 38 of 3,098 locking joins gave other rows, and 10 were refused.
 
 - PostgreSQL makes a join of an `EXISTS`, and keeps its partner. The stand-in asks again, as a statement that began after the commit would. A refusal would fail everyday updates under load. `TestALockedRowThatChangedFindsNoNewPartnerInExists` shows it.
-- PostgreSQL reads a `UNION ALL` again, and can find a new partner. It keeps the row of a sorted lateral subquery without its condition. The stand-in pads both. No fix was built: the bound plan does not tell such a union from a table's partitions.
+- PostgreSQL reads a `UNION ALL` again, and can find a new partner. The stand-in padded it, and now runs such a statement again, as before the fix. So it also sees the union's newer rows, and the plan does not tell that union from a table's children.
+- PostgreSQL keeps the row of a sorted lateral subquery without its condition, and the stand-in pads it.
 - A locking `WITH` query's volatile calls all come before the `INSERT` that reads it. We tried to read it row by row, as is done without a lock. The calls still came first, and that was undone.

@@ -123,6 +123,8 @@ type Locking struct {
 	SkipLocked, NoWait bool
 	// Partners has the outer joins, in order, whose conditions are checked again before Recheck.
 	Partners []Partner
+	// Restart is set if one of those is a union, which PostgreSQL reads again for a row that has changed.
+	Restart bool
 	// Fixed lists the target's columns from which a lateral subquery computes values that cannot be computed again.
 	Fixed []int
 	// SortKeys counts the last items of Returning, which give the rows' order. A row that changed keeps its place.

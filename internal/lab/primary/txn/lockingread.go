@@ -79,6 +79,9 @@ func (s *stepRun) keepingPlace(returned, found value.Row) (value.Row, error) {
 
 // rejoin pads the partners that no longer match the target of a source's row, which was old.
 func (s *stepRun) rejoin(source, old value.Row) (value.Row, error) {
+	if s.Locking.Restart && s.targetOf(source) != old {
+		return "", errStale
+	}
 	if slices.ContainsFunc(s.Locking.Fixed, func(column int) bool { return source.Value(column) != old.Value(column) }) {
 		return "", sqlerr.Unsupported("locking a row that was changed meanwhile in a column from which a lateral subquery computes a value")
 	}

@@ -237,6 +237,7 @@ func (b *Binder) notePartners(step *logical.Step, rows *logical.Select) {
 		}
 		if b.reuse(1, side.Where...).Reads.Meets(changing) {
 			step.Partners, changing = append(step.Partners, side), changing.With(logical.Exprs(side.Exposed())...)
+			step.Locking.Restart = step.Locking.Restart || b.mergesUnion(item.Rel)
 		}
 	}
 	for _, side := range slices.Backward(step.Partners) {
@@ -267,6 +268,19 @@ func (b *Binder) mergedInto(r logical.Rel) (merged []expr) {
 		func(input logical.Rel) logical.Rel { merged = append(merged, b.mergedInto(input)...); return input },
 		func(e expr) expr { merged = append(merged, e); return e })
 	return merged
+}
+
+// mergesUnion reports whether PostgreSQL may merge a union in r into the join around it.
+func (b *Binder) mergesUnion(r logical.Rel) bool {
+	b.budget.Spend(1)
+	switch r := r.(type) {
+	case *logical.Compute:
+		return b.mergesUnion(r.Input)
+	case *logical.Select:
+		return slices.ContainsFunc(r.Items, func(item logical.Item) bool { return b.mergesUnion(item.Rel) })
+	}
+	_, isUnion := r.(*logical.Union)
+	return isUnion
 }
 
 func recheck(target *logical.Scan, conditions ...expr) expr {

@@ -150,3 +150,14 @@ COMMIT
 => COMMIT
 b<
 => SELECT 1 (2|)
+
+-- A union is read again, and may have another partner.
+UPDATE tasks SET state = 1
+=> UPDATE 1
+BEGIN; UPDATE tasks SET state = 2
+=> UPDATE 1
+b& SELECT t.state, s.id FROM tasks t LEFT JOIN (SELECT id FROM states UNION ALL SELECT id + 2 FROM states) s ON s.id = t.state FOR UPDATE OF t
+COMMIT
+=> COMMIT
+b<
+=> SELECT 1 (2|2)
