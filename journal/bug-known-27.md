@@ -10,14 +10,11 @@
 
 **Test.** `TestADeniedBodyFailsThoughNothingReadsItsValue`.
 
-**Second fix.** Views, policies and the bodies of functions without parameters are estimated too, but only where PostgreSQL denies that object when it is read by itself.
-The first draft took every `WHERE` and `ON` of a view. It mended two of nine sample queries, and denied five that PostgreSQL answers: an outer query's column is a constant to its planner, and it removes an unread outer join first.
-The next draft denied a table whose other policy is `USING (true)`, and the one after that lost the error of an immutable call there, which `dropped.sql` caught.
-
-**Cost.** Such a view or table is also denied where PostgreSQL drops it whole, as under `WHERE false` or in an unread outer join. Whoever reads it gets `42501` from both.
-
-**Test.** `TestADeniedBodyFailsInTheEstimatesOfStoredText`.
-
-**Open.** The estimates of a condition that also has a subquery or a volatile call, of a stored outer join's `ON`, and in a function with parameters. `TestADeniedBodyFailsInAnEstimateBesideASubquery` shows the first.
-Whether PostgreSQL makes those depends on which joins its planner has removed by then, and on whether it plans for the parameters' values. A needless denial there is not the subscriber's to mend.
+**Open.** The estimates in views, policies and bodies, and in a condition that also has a subquery or a volatile call. `TestADeniedBodyFailsInTheEstimateOfAView` shows it.
+Whether PostgreSQL estimates those depends on which joins and subqueries its planner has removed by then, and a needless denial there is not the subscriber's to mend.
 To deny every such call would end `SELECT helper(id) FROM docs` for a role that sees no row, which PostgreSQL answers.
+
+**What failed.** We built the estimates for views, policies and bodies, and took them back. The first draft denied five of nine sample queries that PostgreSQL answers.
+The last left out an outer query's columns, stored outer joins, functions with parameters and a policy beside `USING (true)`, and so denied only objects that PostgreSQL denies when they are read by themselves.
+It still denied one that PostgreSQL drops whole, as under `WHERE false` or in an unread outer join, which a tester (a model) showed too. That fails a query that works, where the bug only answers one that should fail.
+A sound fix needs PostgreSQL's removal of joins. `TestADeniedBodyFailsNoViewOrTableThatIsDropped` holds those queries.

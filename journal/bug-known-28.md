@@ -28,4 +28,8 @@ Fanlight gave `23514` for a constant argument's domain, and PostgreSQL `22P02` (
 In the first, both operands of one call fail. PostgreSQL 18 plans the body for its argument's value, and so folds the second ahead of the first. In the second, it estimates a filter without the domain's check,
 and the unchecked value is too long for the result. In a select list it gives `23514` too. Both depend on its plan, and neither query can give a row.
 
+A third run had 200 seeds of each test on 18 (from 3100000) and on 15 (from 3500000), at 44c5b365: 194,535 queries. No answer differed. Three seeds had refusals that the generator does not expect:
+an array of a domain over an array (3100086), and `54001` for nested helpers (3500086, 3500112). At 7fca3075, 60 more on 18 (from 3200000) and 30 on 15 (from 3600000) made 43,697 queries.
+In 3200002 both sides failed, PostgreSQL with `P0002` from a body whose argument breaks its domain, and Fanlight with `23514`. That seed passed when it was run alone, and the cause is not known.
+
 **Test.** `domain-results.sql` and `icu.sql` in `TestAnswersOnPostgres`, `TestAFailingConstantComesBeforeADenial` and `TestTheFirstErrorIsPostgreSQLs`.

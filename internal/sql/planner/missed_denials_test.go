@@ -104,28 +104,21 @@ func TestADeniedBodyFailsThoughNothingReadsItsValue(t *testing.T) {
 		"SELECT peek() FROM t WHERE id > 5")
 }
 
-func TestADeniedBodyFailsInTheEstimatesOfStoredText(t *testing.T) {
+// PostgreSQL estimates nothing of what it drops.
+func TestADeniedBodyFailsNoViewOrTableThatIsDropped(t *testing.T) {
 	failAlike(t, deniedSchema+`;
 		CREATE VIEW filtered AS SELECT id FROM t WHERE id + 0 > 0 OR n = peek();
-		CREATE VIEW nested AS SELECT id, (SELECT max(id) FROM t u WHERE u.id + 0 > 0 OR u.n = peek()) AS most FROM t;
-		CREATE VIEW correlated AS SELECT (SELECT max(id) FROM t u WHERE u.id + 0 > 0 OR t.n = peek()) FROM t;
-		CREATE VIEW removed AS SELECT t.id FROM t LEFT JOIN t u ON u.id = t.id AND (u.id + 0 > 0 OR u.n = peek());
 		CREATE TABLE guarded (id int PRIMARY KEY, n int); INSERT INTO guarded VALUES (1, 1);
 		ALTER TABLE guarded ENABLE ROW LEVEL SECURITY; CREATE POLICY readers ON guarded USING (id + 0 > 0 OR n = peek());
-		CREATE TABLE shown (id int PRIMARY KEY, n int); INSERT INTO shown VALUES (1, 1); CREATE POLICY everyone ON shown USING (true);
-		ALTER TABLE shown ENABLE ROW LEVEL SECURITY; CREATE POLICY readers ON shown USING (id + 0 > 0 OR n = peek());
-		CREATE FUNCTION counted() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT count(*) FROM t WHERE id + 0 > 0 OR n = peek()';
-		CREATE FUNCTION unreached() RETURNS bigint LANGUAGE plpgsql STABLE AS $$BEGIN
-			IF EXISTS (SELECT FROM t WHERE id > 5) THEN RETURN (SELECT count(*) FROM t WHERE id + 0 > 0 OR n = peek()); END IF; RETURN 0; END$$;
-		GRANT SELECT ON filtered, nested, correlated, removed, guarded, shown TO authenticated`,
-		"TABLE filtered", "TABLE nested", "SELECT id FROM nested", "TABLE correlated", "TABLE removed", "TABLE guarded", "TABLE shown",
-		"SELECT counted()", "SELECT counted() FROM t WHERE id > 5", "SELECT unreached()")
+		GRANT SELECT ON filtered, guarded TO authenticated`,
+		"SELECT id FROM filtered WHERE false", "SELECT id FROM guarded WHERE false", "SELECT t.id FROM t LEFT JOIN guarded USING (id)")
 }
 
-// PostgreSQL estimates a condition that also has a subquery.
-func TestADeniedBodyFailsInAnEstimateBesideASubquery(t *testing.T) {
+// PostgreSQL estimates a view's conditions too.
+func TestADeniedBodyFailsInTheEstimateOfAView(t *testing.T) {
+	db := sqltest.Open(t, deniedSchema, "CREATE VIEW v AS SELECT id FROM t WHERE id + 0 > 0 OR n = peek(); GRANT SELECT ON v TO authenticated")
 	var wrong error
-	if outcome(sqltest.Open(t, deniedSchema), "SELECT id FROM t WHERE id + 0 > (SELECT 0) OR n = peek()") != "42501" {
+	if outcome(db, "TABLE v") != "42501" {
 		wrong = errors.New("it is answered, and PostgreSQL gives 42501")
 	}
 	testkit.KnownBug(t, "known-27", wrong)

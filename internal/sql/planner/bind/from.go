@@ -152,12 +152,7 @@ func (s *scope) join(j *pg.JoinExpr, before namespace) source {
 	pairs := s.usingPairs(j, left, right)
 	on := logical.And(logical.Each(pairs, func(p [2]*column) expr { return s.compare(plan.Equal, s.use(p[0]), s.use(p[1])) })...)
 	if j.GetQuals() != nil {
-		text := s.seeing(joined.namespace, "JOIN conditions")
-		if s.fromUser || kind == pg.JoinType_JOIN_INNER {
-			on = text.estimated(j.GetQuals(), "JOIN/ON")
-		} else { // PostgreSQL may remove the join before it estimates it.
-			on = text.condition(j.GetQuals(), "JOIN/ON")
-		}
+		on = s.seeing(joined.namespace, "JOIN conditions").estimated(j.GetQuals(), "JOIN/ON")
 	}
 	switch kind {
 	case pg.JoinType_JOIN_INNER:

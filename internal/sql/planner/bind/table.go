@@ -235,7 +235,7 @@ func (s *scope) secure(scan *logical.Scan, t *catalog.Table, row []*logical.Var,
 	if s.unfiltered {
 		fail(sqlerr.InsufficientPrivilege, "query would be affected by row-level security policy for table %q", t.Name)
 	}
-	conditions := []expr{s.policy(t, row, command, using, true)}
+	conditions := []expr{s.policy(t, row, command, using)}
 	if scan.Policy != nil {
 		conditions = append(conditions, scan.Policy)
 	}
@@ -256,9 +256,8 @@ func withCheck(p *catalog.Policy) string {
 }
 
 // policy combines one clause of the policies for a command: every restrictive one, and any
-// permissive one. Those without subqueries come first, as they are the cheapest. PostgreSQL estimates
-// the policies of rows that are scanned, and not those that check a write.
-func (s *scope) policy(t *catalog.Table, row []*logical.Var, command string, clause func(*catalog.Policy) string, scanned bool) expr {
+// permissive one. Those without subqueries come first, as they are the cheapest.
+func (s *scope) policy(t *catalog.Table, row []*logical.Var, command string, clause func(*catalog.Policy) string) expr {
 	text := s.overRow(t, row)
 	text.reentered = slices.Contains(s.expanding, t)
 	text.expanding = append(slices.Clip(s.expanding), t)
@@ -277,11 +276,7 @@ func (s *scope) policy(t *catalog.Table, row []*logical.Var, command string, cla
 		}
 		condition := func() expr {
 			return inside(s.Binder, fmt.Sprintf("policy %q on table %s", p.Name, t.Name), func() expr {
-				passes, denied := text.boundBy(p.Bindings).estimate(s.expression(clause(p)), "POLICY")
-				if scanned && denied != nil {
-					s.denial.add(deniedCall{denied})
-				}
-				return logical.Truth(passes)
+				return logical.Truth(text.boundBy(p.Bindings).condition(s.expression(clause(p)), "POLICY"))
 			})
 		}
 		if p.Restrictive {

@@ -41,24 +41,17 @@ func (s *scope) checkCallsArguments(q *query, r logical.Rel) {
 	}
 }
 
-// estimated binds a WHERE or an ON, and has it fail where its estimate does.
+// estimated binds a WHERE or an ON. To estimate its rows, PostgreSQL computes each stable value that it compares a column with.
 func (s *scope) estimated(node *pg.Node, clause string) expr {
-	condition, err := s.estimate(node, clause)
-	if err != nil {
-		s.constants = append(s.constants, logical.Raise(err))
-	}
-	return condition
-}
-
-// estimate binds a condition. To estimate its rows, PostgreSQL computes each stable value that it compares a column with, and may be denied.
-func (s *scope) estimate(node *pg.Node, clause string) (_ expr, denied error) {
 	volatile := s.volatileCalls
 	condition := s.condition(node, clause)
 	// The bound condition does not show whether a call stood in a subquery, which is not computed.
-	if s.volatileCalls == volatile && logical.Summarize(condition).Raises && !holds[*pg.SubLink](s.Binder, node) {
-		denied = s.deniedInEstimate(s.settled(condition))
+	if s.fromUser && s.volatileCalls == volatile && logical.Summarize(condition).Raises {
+		if err := s.deniedInEstimate(s.settled(condition)); err != nil && !holds[*pg.SubLink](s.Binder, node) {
+			s.constants = append(s.constants, logical.Raise(err))
+		}
 	}
-	return condition, denied
+	return condition
 }
 
 func (s *scope) deniedInEstimate(condition expr) error {
@@ -69,7 +62,7 @@ func (s *scope) deniedInEstimate(condition expr) error {
 		case *plan.And, *plan.Or, *plan.Not:
 			err = s.deniedInEstimate(operand)
 		case *plan.Compare, *plan.Quantified:
-			if logical.Summarize(operand).Raises && s.isEstimated(logical.Summarize(operands...).Reads) {
+			if logical.Summarize(operand).Raises && len(logical.Summarize(operands...).Reads) == 1 {
 				_, err = s.fold(operand)
 			}
 		}
@@ -78,15 +71,6 @@ func (s *scope) deniedInEstimate(condition expr) error {
 		}
 	}
 	return nil
-}
-
-// isEstimated reports whether PostgreSQL estimates a comparison that reads these columns. In stored text that must be
-// sure, since a needless denial there is not the user's to mend. It is not with an outer query's column, or a parameter.
-func (s *scope) isEstimated(reads logical.Set) bool {
-	if len(reads) != 1 || s.routine != nil && s.routine.parameters > 0 {
-		return false
-	}
-	return s.fromUser || reads.Within(logical.Summarize(exprsOf(s.columns)...).Reads)
 }
 
 // expanded is the value of a call whose body isExpression. PostgreSQL calls the function after all, and so computes even the

@@ -220,9 +220,9 @@ func (w *writer) policyChecks(row []*logical.Var, command string, clause func(*c
 	if w.reader.Bypasses(w.table) {
 		return nil
 	}
-	holds := w.policy(w.table, row, command, clause, false)
+	holds := w.policy(w.table, row, command, clause)
 	if w.reads() {
-		holds = logical.And(holds, w.policy(w.table, row, "SELECT", using, false))
+		holds = logical.And(holds, w.policy(w.table, row, "SELECT", using))
 	}
 	err := sqlerr.New(sqlerr.InsufficientPrivilege, "new row violates row-level security policy%s for table %q", detail, w.table.Name)
 	return []plan.Check{{Holds: holds, Err: err}}
