@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -90,4 +91,14 @@ func TestAJoinRanksNoHiddenReferenceToARowThatIsShownInPart(t *testing.T) {
 
 func TestASubqueryRanksNoHiddenReference(t *testing.T) {
 	testkit.KnownBug(t, "refix-lookup-order-ranks-hidden-column", orderByAuthors(t, "SELECT (SELECT body FROM reviews WHERE author = p.id) FROM people p"))
+}
+
+func TestAPageOfAComputedColumnBesideAnUngrantedTableStopsEarly(t *testing.T) {
+	cat := sqltest.Open(t, `CREATE TABLE cust (id int PRIMARY KEY, name text); CREATE TABLE job (id int PRIMARY KEY, cust int, title text);
+		CREATE VIEW v AS SELECT name || title AS label FROM cust JOIN job ON cust.id = job.cust; GRANT SELECT ON cust, v TO authenticated`).Catalog()
+	var wrong error
+	if live(t, cat, "TABLE v LIMIT 5").Scans[0].Order == nil {
+		wrong = errors.New("it reads the whole join")
+	}
+	testkit.KnownBug(t, "refix-page-of-view-over-private-table", wrong)
 }
