@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"cmp"
 	"sync"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -95,8 +94,9 @@ func (w *written) record(position lsn.Position, cat *catalog.Catalog, ops []entr
 			*slot = max(*slot, position)
 		}
 		for _, row := range [...]value.Row{op.Old, op.New} {
-			if byRow && row != "" {
-				w.recent.rows[rowName(t, row)] = position
+			if byRow && row != "" { // Without a key, no lock puts the commits of equal rows in order.
+				name := rowName(t, row)
+				w.recent.rows[name] = max(w.recent.rows[name], position)
 			}
 		}
 	}
@@ -127,5 +127,5 @@ func (w *written) after(position lsn.Position, t *catalog.Table, row value.Row, 
 	if keyShare {
 		recent, older = w.recent.keys, w.older.keys
 	}
-	return max(last.emptied, cmp.Or(recent[name], older[name])) > position
+	return max(last.emptied, recent[name], older[name]) > position
 }
