@@ -37,7 +37,8 @@ On the stand-in, two kills of all nodes at a bulk commit took 24 and 21 s. The n
 after all nodes had been starved, where the recorder allows 30. A build shared the cores then. Two more such faults, with no build beside them, kept that limit. No order of work can keep such a limit: every missed commit is owed as a step, so the last client waits for the sum of their costs.
 `engine`'s `TestEveryClientIsCurrentHalfAMinuteAfterAnOutage` shows that on a simulated clock, with 40 s of steps for one core, and is expected to fail.
 
-**A slow copy did not repeat.** Copying 40,000 rows again was once seen to take over 60 s with `--max-tables-mib 1` on busy cores. With no queries or writes beside it, that took 0.2 s, and 1.2 s for rows of 2 kB.
+**A slow copy.** Copying 40,000 rows again was once seen to take over 60 s with `--max-tables-mib 1` on busy cores. With no queries or writes beside it, that took 0.2 s, and 1.2 s for rows of 2 kB.
+With a `GOMEMLIMIT` of 400 MiB and wide writes to three tables that were being copied, 400,000 narrow rows took 30 to 51 s, and 46 s at 44c5b365. The cause was not looked for.
 
 **A false warning.** Nodes also logged that connected clients had fallen further behind than they had memory for, and reset them, with little memory in use.
 The log looked at its readers every 234 ms and dropped segments by that look, which missed a resume that had begun since. It also overlooked a connection that waited to join others.
