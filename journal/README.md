@@ -616,6 +616,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [insert-during-copy-kills-node](bug-insert-during-copy-kills-node.md): Wide rows that were inserted during a copy killed a node
 - [known-1](bug-known-1.md): Updates fail after a key is dropped, and an index build then costs a copy of all tables
 - [known-5](bug-known-5.md): `CREATE INDEX CONCURRENTLY` waits for a copy
+- [known-6](bug-known-6.md): A former primary that nodes have no address for keeps the slot
 - [known-7](bug-known-7.md): A table that had a left-out name between two looks is published
 - [known-8](bug-known-8.md): A dump with grants fails on a server without the nodes' role
 - [known-9](bug-known-9.md): A part of a dump takes one more option where Fanlight is not
@@ -748,6 +749,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [record-takeover-after-late-log](bug-record-takeover-after-late-log.md): A takeover after a late log takes 6 s
 - [record-work-mem-in-outage](bug-record-work-mem-in-outage.md): A harmless change during an outage or a takeover reset subscribers
 - [refix-audit-resets-everyone](bug-refix-audit-resets-everyone.md): The periodic comparison reset everyone for a temporary table
+- [refix-backfill-makes-everyone-stale](bug-refix-backfill-makes-everyone-stale.md): A backfill in a migration made everyone stale
 - [refix-bulk-update-rewrites-table](bug-refix-bulk-update-rewrites-table.md): An update of 40,000 rows rewrote a table of 1.5 million
 - [refix-busy-server-taken-for-another](bug-refix-busy-server-taken-for-another.md): A server that is full of short sessions is taken for another
 - [refix-bytes-count-twice](bug-refix-bytes-count-twice.md): A result of 16 MB of `bytea` was refused
@@ -757,6 +759,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [refix-concurrent-index-starves-copy](bug-refix-concurrent-index-starves-copy.md): Concurrent index builds keep a table from being copied
 - [refix-definer-loop-keeps-masked-rows](bug-refix-definer-loop-keeps-masked-rows.md): A definer's loop kept a masked value on show
 - [refix-deleted-conf-file-goes-unseen](bug-refix-deleted-conf-file-goes-unseen.md): A setting in a file that was deleted again went unseen
+- [refix-dropped-call-computes-unread-argument](bug-refix-dropped-call-computes-unread-argument.md): A call that is folded away made an unread argument fail
 - [refix-dropped-name-leaves-out-others](bug-refix-dropped-name-leaves-out-others.md): A drop under a pattern leaves the next unrelated table out
 - [refix-event-trigger-fails-setup](bug-refix-event-trigger-fails-setup.md): An owner's setup fails beside an ordinary event trigger
 - [refix-failing-store-ends-process](bug-refix-failing-store-ends-process.md): A store that threw at once ended a Node.js process
@@ -767,14 +770,17 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [refix-large-result-erases-offline-screens](bug-refix-large-result-erases-offline-screens.md): One large result erased all closed queries
 - [refix-list-comments](bug-refix-list-comments.md): Prose passed for a query that was commented out
 - [refix-long-migration-ends-subscriptions](bug-refix-long-migration-ends-subscriptions.md): One long migration ends all subscriptions of its table
+- [refix-lookup-order-ranks-hidden-column](bug-refix-lookup-order-ranks-hidden-column.md): Anonymous reviews come in their authors' order
 - [refix-new-key-refused-for-good](bug-refix-new-key-refused-for-good.md): A backdated token of a new key was refused for good
 - [refix-new-tables-taken-for-left-out](bug-refix-new-tables-taken-for-left-out.md): Everyday new tables are taken for left-out ones
 - [refix-offline-tenant-switch-shows-nothing](bug-refix-offline-tenant-switch-shows-nothing.md): Offline, another token showed none of its saved rows
 - [refix-old-preload-hides-converted-rows](bug-refix-old-preload-hides-converted-rows.md): An old preload hid later rows that a hook had converted
 - [refix-open-migration-resets-everyone](bug-refix-open-migration-resets-everyone.md): An open migration reset everyone
+- [refix-page-of-view-over-private-table](bug-refix-page-of-view-over-private-table.md): A page of a view that joins an ungranted table reads the whole join
 - [refix-pages-and-views-refused](bug-refix-pages-and-views-refused.md): The fixes for ties and hidden rows refused some queries
 - [refix-partitions-times-list-kill-node](bug-refix-partitions-times-list-kill-node.md): A list of keys over many partitions ended the node
 - [refix-preload-goes-back-on-lagging-node](bug-refix-preload-goes-back-on-lagging-node.md): A page went from preloaded rows back to older live ones
+- [refix-psql-taken-for-restore](bug-refix-psql-taken-for-restore.md): An ordinary psql statement is taken for a restore, and nothing is published meanwhile
 - [refix-refresh-hides-guess](bug-refix-refresh-hides-guess.md): A write just after a refresh showed no patch
 - [refix-refresh-turns-keep-previous-off](bug-refix-refresh-turns-keep-previous-off.md): A refresh with another claim turned `keepPrevious` off
 - [refix-regclass-as-text-fails](bug-refix-regclass-as-text-fails.md): `regclass::text` compared by the oid on the stand-in
@@ -790,12 +796,15 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [refix-stall-gives-up-sound-stream](bug-refix-stall-gives-up-sound-stream.md): The reader gives up a sound stream while a synchronous standby is down
 - [refix-stall-resets-policies](bug-refix-stall-resets-policies.md): A synchronous standby that is down resets the readers of tables with row security
 - [refix-standin-locked-join-with-view-refused](bug-refix-standin-locked-join-with-view-refused.md): A locking join with a view was refused after a wait
+- [refix-stats-function-fails-planner](bug-refix-stats-function-fails-planner.md): A function of a list over a subquery without `FROM` failed the planner
 - [refix-ties-pass-union-sides](bug-refix-ties-pass-union-sides.md): Shared ties went ahead of a union's sides
 - [refix-ties-still-wrong](bug-refix-ties-still-wrong.md): More orders that a hidden key upsets
 - [refix-twin-ranks-hidden-column](bug-refix-twin-ranks-hidden-column.md): Shared ties ranked a column that one copy shows for one row
 - [refix-upgrade-resets-named-queries](bug-refix-upgrade-resets-named-queries.md): An upgrade reset the subscribers of named queries
+- [refix-view-pages-refused-again](bug-refix-view-pages-refused-again.md): Pages of views over tables with policies read the whole join
 - [refix-views-and-definers-lose-probes](bug-refix-views-and-definers-lose-probes.md): The seals cost everyday queries their probes
 - [refix-watch-holds-standby-shutdown](bug-refix-watch-holds-standby-shutdown.md): The reader keeps a listed standby from a smart shutdown
+- [refix-window-columns-mix-rows](bug-refix-window-columns-mix-rows.md): Two readers of a window's columns mixed rows
 - [repair-fails-edit](bug-repair-fails-edit.md): The repair of a publication fails the operator's next edit of it
 - [report-closed-tab-keeps-revoked-rows](bug-report-closed-tab-keeps-revoked-rows.md): A revoked row that a closed tab saved stayed on the device
 - [report-dropped-partition-resets-again](bug-report-dropped-partition-resets-again.md): A dropped partition reset its parent's readers again
@@ -823,6 +832,7 @@ These are in the order of their ids. One that starts with `refix` was found by t
 - [set-aside-tables-hold-up-fetch](bug-set-aside-tables-hold-up-fetch.md): Tables that were set aside kept a node from a new history
 - [sort-holds-all-rows](bug-sort-holds-all-rows.md): The first three rows of a large table were refused
 - [stalled-commits-keep-lease](bug-stalled-commits-keep-lease.md): A reader whose commits do not pass keeps its lease
+- [standin-late-record](bug-standin-late-record.md): Under REPEATABLE READ, a delete from a table without a key could fail at its commit
 - [suite-add-and-drop-column](bug-suite-add-and-drop-column.md): A test of migrations raced the reader's look
 - [suite-cold-rows](bug-suite-cold-rows.md): The long test of cold rows was off, and failed when it was on
 - [suite-dropped-table](bug-suite-dropped-table.md): A test looked for four digits that can occur by chance
