@@ -2,7 +2,7 @@
 
 ## Problem
 
-A result may not start in the past (P3), so it waits for a heartbeat that began after its request: [bug-promises-6](bug-promises-6.md). `waitFor` does too.
+A result may not start in the past (P3), so it waits for a heartbeat that began after its request: [bug-promises-6](bugs/promises-6.md). `waitFor` does too.
 Heartbeats came every 100 ms, and a follower's status had to wait for its own turn first. Users felt 100 to 200 ms at every screen.
 
 PostgreSQL also sends only log that is flushed. On a quiet primary the last 100 ms of a large transaction were sent after its commit.

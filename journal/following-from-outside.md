@@ -34,7 +34,7 @@ its catalog. Four look-ups therefore cover all relations, functions, operators a
 number. Types, casts and the other small catalogs have no such cache and are read at each tick.
 
 **Stamps by bare name**, since planning records the bare names that it looked up ([doubts.md](doubts.md)). A
-description is read again if its own name changed, if its text mentions one that did, or if it [depends on one](bug-postgres-2.md).
+description is read again if its own name changed, if its text mentions one that did, or if it [depends on one](bugs/postgres-2.md).
 
 **The new catalog goes into the span's first commit**, not its last. Rows of the span then decode into it, by place
 and not by name: two swapped names prove nothing. If columns both came and went, the table is copied again.
@@ -99,4 +99,4 @@ Nothing was wrong or reset. The noise is larger than the 1 ms that we allowed ou
 
 - A change to a table's row in `pg_class` cannot be told from a revoked and restored grant. So `TRUNCATE` and `VACUUM FULL`
   reset its readers, as a new column did until [its updates were counted](harmless-migrations.md). An index, `VACUUM` and `ANALYZE` do not.
-- A grave [without an OID](bug-promises-2.md) can cause a second reset while a slot keeps it.
+- A grave [without an OID](bugs/promises-2.md) can cause a second reset while a slot keeps it.

@@ -4,7 +4,7 @@
 
 A new column, a grant to another role or a foreign key reset all of a table's readers, and those of every table with its name in any schema. Ten such migrations
 made 16,000 users 36 s late. Comparing two descriptions is easy. The trouble is the twin: `REVOKE`, a write, `GRANT` and then a new column leave the same row in `pg_class`
-as the new column alone. [An earlier entry](bug-promises-8.md) concluded that only a superuser can see the versions in between.
+as the new column alone. [An earlier entry](bugs/promises-8.md) concluded that only a superuser can see the versions in between.
 
 ## Options
 

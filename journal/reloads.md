@@ -35,7 +35,7 @@ The promise check held, with no violation, through two each of restarts, crashes
 Tallyhouse has no reset at a reload, a restart, a switchover or a failover: see [database-events](database-events.md).
 
 **Left.** `ALTER DATABASE … SET` also fixes a value, but the catalog does not tell that from the server's. Planning notes a setting for a type, and not for a value: `'{1}'::int[]` counts for `array_nulls`.
-With a login that may not read `pg_authid`, a restart still resets readers of tables with row security, [for another reason](bug-upstream-6.md).
+With a login that may not read `pg_authid`, a restart still resets readers of tables with row security, [for another reason](bugs/upstream-6.md).
 
 **Tests.** `TestAReloadConcernsJustThoseWhomAnotherSettingGivesOtherRows` asks PostgreSQL 47 queries under 17 settings, and wants a plan concerned exactly if its rows differ under one.
 

@@ -28,7 +28,7 @@ I first assumed that PostgreSQL's printed text, read along the path `pg_catalog`
 - A better overload or a cast that is created later would win. A dropped cast lives on in a view.
 - An implicit conversion to a domain is printed as a cast, which cuts a string where the original fails. The generated
   catalogs found this one.
-- Columns get [made-up aliases](bug-printed-aliases.md), which a whole row does not have.
+- Columns get [made-up aliases](bugs/printed-aliases.md), which a whole row does not have.
 
 Binding the node tree itself would be exact, but it is a second front end, whose format changes with each release. Counting
 `OPERATOR(…)` in the text against the tree fails when `GROUP BY` prints an expression twice. So each object carries the

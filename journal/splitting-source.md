@@ -10,7 +10,7 @@
 | `hosts` | Asks the servers, and keeps that choice. |
 | `connect` | The pool, logins, settings, the limit on connections, seats and the pin. |
 
-The first two came with [the fix for two writable servers](bug-two-servers.md). `connect` is a move with no change of behaviour, which took eight fields off `Source`. `ration` became `limiter`, and a member's `standing` became `candidacy`.
+The first two came with [the fix for two writable servers](bugs/two-servers.md). `connect` is a move with no change of behaviour, which took eight fields off `Source`. `ration` became `limiter`, and a member's `standing` became `candidacy`.
 
 **Not done.** Copying and streaming are still one package. A stream copies changed tables through its fence, so they call each other, and both were being rebuilt at the time.
 The tests of `connect` stay in `source`, since most need a lease and a stream.

@@ -25,7 +25,7 @@ type nodeCommand struct {
 	AlternateDBPassword string `name:"alternate-db-password" placeholder:"PASSWORD" help:"Is tried when the database refuses the password of --db, while that is being replaced."`
 	// DBFenced lets a failover after a crash go on without fanlight follow, so it saves the operator's or the hook's delay.
 	// It is off because a drill, while nodes cannot reach the primary, then gives wrong results. Turn it on if your tools
-	// stop the old primary for good before each promotion of a listed host. See journal/bug-two-servers.md.
+	// stop the old primary for good before each promotion of a listed host. See journal/bugs/two-servers.md.
 	DBFenced bool   `name:"db-fenced" help:"Follow a promoted host of --db without fanlight follow. Only if your tools always stop the old primary first."`
 	Dir      string `required:"" type:"path" placeholder:"DIR" help:"Where this node keeps its log and checkpoints. They hold unfiltered rows."`
 
@@ -38,7 +38,7 @@ type nodeCommand struct {
 	DrainTime      time.Duration `group:"Clients" default:"10s" help:"The longest that a stopping node takes to hand its clients over to the others."`
 	// Compress makes a large first result about a third of its size: see journal/offline.md. It is off because whoever
 	// can write into a user's result, and sees the sizes of that user's packets, can then guess the other text in it.
-	// Turn it on if nobody can do both. See journal/bug-known-33.md.
+	// Turn it on if nobody can do both. See journal/bugs/known-33.md.
 	Compress bool `group:"Clients" help:"Compress large results. Whoever can write into one and watch its packets can then guess its other text."`
 
 	JWTSecret         string   `group:"Tokens" name:"jwt-secret" placeholder:"SECRET" help:"Verifies HMAC tokens, and has 32 bytes or more. Give this, --jwks-url or both."`

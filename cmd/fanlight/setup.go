@@ -20,10 +20,10 @@ type setupCommand struct {
 	Print bool `help:"Print the SQL for review instead of running it."`
 	// UncappedSlot lets the setup pass where the slot cannot be capped, which is no gain to measure. It is off because
 	// such a slot can fill the database's disk. Turn it on only if the service bounds the log itself. See
-	// journal/bug-earlier-2.md.
+	// journal/bugs/earlier-2.md.
 	UncappedSlot bool `help:"Go on though max_slot_wal_keep_size is unlimited and cannot be set, because your service bounds the log in its own way."`
 	// Undo frees the log that the slot keeps. It is off because it is the opposite of a setup. Turn it on after the last
-	// node has stopped for good. Its gain was not measured. See journal/bug-undo-beside-copy.md.
+	// node has stopped for good. Its gain was not measured. See journal/bugs/undo-beside-copy.md.
 	Undo bool `help:"Remove what setup and the nodes made. Stop the nodes first."`
 	settingFlags
 }

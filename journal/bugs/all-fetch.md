@@ -15,7 +15,7 @@ It takes no checkpoint from a peer that has less than its own disk, and goes bac
 
 **Cost.** All but one of those nodes are stale for one more fetch, and at most 5 s longer.
 
-**Why it is open.** In a cluster of two, no other follower can go first. Nodes that cannot hear each other do not wait. After 5 s the reader [confirms alone](bug-known-59.md), so a longer wait would save nothing.
+**Why it is open.** In a cluster of two, no other follower can go first. Nodes that cannot hear each other do not wait. After 5 s the reader [confirms alone](known-59.md), so a longer wait would save nothing.
 Keeping two copies on disk would cover the first two cases, and was not built.
 
 **Test.** `TestTheHistoryOutlastsOneDiskWhileTheOthersFetch` in the simulation. Its part for two nodes is expected to fail. It used to wait until all followers were fetching, which now takes over 5 s, so it loses the disk after the first fetch.

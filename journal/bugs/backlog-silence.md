@@ -1,7 +1,7 @@
 # Nodes fell silent as a backlog ended
 
-**How it showed.** A model ran two nodes of one core at [five times their load](earlier-measurements.md#overload). As the backlog ended, each answered neither pings nor `/metrics` for some seconds, and most clients reconnected.
-In a second run, a quarter of one node's clients left at that point. Both runs had [the holding of late clients](bug-late-move.md) in its first form.
+**How it showed.** A model ran two nodes of one core at [five times their load](../earlier-measurements.md#overload). As the backlog ended, each answered neither pings nor `/metrics` for some seconds, and most clients reconnected.
+In a second run, a quarter of one node's clients left at that point. Both runs had [the holding of late clients](late-move.md) in its first form.
 
 **Cause.** A runner gave up its turn before it yielded. If many wake together while none waits for a turn, each finds the turn free, so they queue in Go's scheduler.
 A ping then waits for a slice of 2 ms from each. In the second run's worst second, `GODEBUG=schedtrace=1000` showed 246 goroutines scheduled, against the usual thousands, and 787 waiting.

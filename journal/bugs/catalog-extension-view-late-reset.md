@@ -2,7 +2,7 @@
 
 **Found** by a tester. An unrelated function brought the reset.
 
-**Cause.** That of [extension-view-uncovers-table](bug-catalog-extension-view-uncovers-table.md).
+**Cause.** That of [extension-view-uncovers-table](catalog-extension-view-uncovers-table.md).
 
 **Fix.** The same. Nobody is reset.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Patches went only at a reset `claims`, which a node sends only for an open query.
 
-**Fix.** By [the rule of origins](bug-client-tenant-switch-in-outage.md), a patch starts only on rows of its writer's claims. Any reset under other claims drops it.
+**Fix.** By [the rule of origins](client-tenant-switch-in-outage.md), a patch starts only on rows of its writer's claims. Any reset under other claims drops it.
 
 **Cost.** After a harmless change of claims, a new query's first result takes the patches of earlier writes away.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A client with no token counted as the preload's user.
 
-**Fix.** By [the rule of origins](bug-client-tenant-switch-in-outage.md), no token matches no preload. The exception is a client that hydrated those rows, which are in the page already. The hook hears of a token when it is set.
+**Fix.** By [the rule of origins](client-tenant-switch-in-outage.md), no token matches no preload. The exception is a client that hydrated those rows, which are in the page already. The hook hears of a token when it is set.
 
 **Cost.** A page that is opened before the first token shows `loading`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Any rows counted as the hook's answer.
 
-**Fix.** By [the rule of origins](bug-client-tenant-switch-in-outage.md), stale rows are an answer only if they are later than the preload. `/query` names its history. Saved rows of another history never win until a node has confirmed that history.
+**Fix.** By [the rule of origins](client-tenant-switch-in-outage.md), stale rows are an answer only if they are later than the preload. `/query` names its history. Saved rows of another history never win until a node has confirmed that history.
 
 **Cost.** None.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** `mutate` took 22 s while a closed query's table was locked.
 
-**Cause.** [An earlier fix](bug-clients-migration-forgets-closed-queries.md) keeps such a query through a migration, and `waitFor` counted it.
+**Cause.** [An earlier fix](clients-migration-forgets-closed-queries.md) keeps such a query through a migration, and `waitFor` counted it.
 
 **Fix.** Only the application's subscriptions count. A stale closed query is never handed back, so its rows cannot show.
 

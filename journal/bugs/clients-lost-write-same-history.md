@@ -4,7 +4,7 @@
 
 **How it showed.** With `synchronized_standby_slots`, a crash lost a commit that no node had seen. Its guessed row stayed, `mutate` and a query with `after` waited, and `mutate` resolved once other log had passed the position.
 
-**Cause.** [The earlier fix](bug-report-lost-write-stays-on-show.md) took only a new history for a sign of a failover. This failover keeps the history.
+**Cause.** [The earlier fix](report-lost-write-stays-on-show.md) took only a new history for a sign of a failover. This failover keeps the history.
 
 **Fix.** Both clients also doubt positions whenever they turn live again. A heartbeat from after the call that is short of the position then gives `08007`, and `after` is dropped.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** A refresh changed an unread claim during a write. When another query loaded, the deleted row came back until the write settled.
 
-**Cause.** [An earlier fix](bug-refix-guess-crosses-tenants.md) dropped the patches of other claims at any reset, also a first one.
+**Cause.** [An earlier fix](refix-guess-crosses-tenants.md) dropped the patches of other claims at any reset, also a first one.
 
 **Fix.** Only a reset that replaces a result counts. A first result takes no patch of other claims anyway.
 

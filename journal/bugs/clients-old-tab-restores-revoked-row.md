@@ -2,7 +2,7 @@
 
 **Found by** a tester (a model) of the clients.
 
-**How it showed.** As [the bug before](bug-refix-closing-tab-restores-revoked-row.md), but the tab closed a subscription before its client.
+**How it showed.** As [the bug before](refix-closing-tab-restores-revoked-row.md), but the tab closed a subscription before its client.
 
 **Cause.** That fix guarded only unchanged rows, and closing a query makes its rows count as changed.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** After it, none of five closed screens opened offline.
 
-**Cause.** [The fix before](bug-refix-large-result-erases-offline-screens.md) listed the limits that a query passes by itself, and missed about 25.
+**Cause.** [The fix before](refix-large-result-erases-offline-screens.md) listed the limits that a query passes by itself, and missed about 25.
 
 **Fix.** The client makes room only for the few limits of a connection, a user or a node.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** A scrolled list was ordered by an enum. If it was hidden, or waited for `loadMore`, when a label was renamed, it ended with `22P02` for good.
 
-**Cause.** [The earlier fix](bug-clients-pages-keep-cuts-of-old-order.md) dropped cuts only if their layout had once worked, and showing a list or loading more makes a new layout.
+**Cause.** [The earlier fix](clients-pages-keep-cuts-of-old-order.md) dropped cuts only if their layout had once worked, and showing a list or loading more makes a new layout.
 
 **Fix.** A bad cut fails the page before it too, whose rows the list has already shown. So any such error of a closed page starts the list again, once until other cuts have worked.
 

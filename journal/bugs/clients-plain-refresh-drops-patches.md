@@ -4,7 +4,7 @@
 
 **Cause.** Any reset `claims` was taken for other claims.
 
-**Fix.** By [the rule of origins](bug-client-tenant-switch-in-outage.md), a reset drops only the patches of other claims.
+**Fix.** By [the rule of origins](client-tenant-switch-in-outage.md), a reset drops only the patches of other claims.
 
 **Cost.** None.
 

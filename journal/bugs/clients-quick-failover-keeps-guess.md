@@ -4,7 +4,7 @@
 
 **How it showed.** A failover kept the history, and was over before the client turned stale. It lost a write behind 1 MB of log. 40 s later the guessed row was still in a live result, and `mutate` was pending.
 
-**Cause.** [The earlier fix](bug-clients-lost-write-same-history.md) doubted a position only after a sign of a failover, and this one gave none.
+**Cause.** [The earlier fix](clients-lost-write-same-history.md) doubted a position only after a sign of a failover, and this one gave none.
 
 **Fix.** Both clients need no sign. A heartbeat that began 2 s after the call and is short of the position gives `08007`. The client then also drops each pending `after`.
 

@@ -5,7 +5,7 @@ With `findMany`, any mode did that. A later render's object for `mapWith` went u
 
 **Cause.** A subscription's key had only the class of each column, which is the same for all custom types and for all arrays. That of a relational query had no conversions at all.
 
-**Fix.** The key describes each column of both kinds of query, down to an array's elements. A `fromDriver` is treated as [a function for `mapWith`](bug-map-with.md) is: hooks share the text, and each makes its own rows.
+**Fix.** The key describes each column of both kinds of query, down to an array's elements. A `fromDriver` is treated as [a function for `mapWith`](map-with.md) is: hooks share the text, and each makes its own rows.
 
 **Cost.** Each hook converts and holds its own rows of a query with a custom type that converts.
 

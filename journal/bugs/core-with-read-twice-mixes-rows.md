@@ -13,7 +13,7 @@ The union of the needs was the first plan. It is not enough, since a view disclo
 
 | left | now |
 |---|---|
-| A union or partitions without a key [had no shared ties](bug-refix-ties-pass-union-sides.md). | They have, after [the number of the side](bug-refix-ties-still-wrong.md). |
+| A union or partitions without a key [had no shared ties](refix-ties-pass-union-sides.md). | They have, after [the number of the side](refix-ties-still-wrong.md). |
 | Rows that differ only in a column whose computation can fail tied by each copy's needs. | They tie by what it is computed from (`bind/digest.go`). To compute it would raise one reader's errors in another. |
 | `(SELECT a FROM x LIMIT 1), (SELECT b FROM x LIMIT 1)` chose outside the copies. | Limits, windows and lists that each take a copy's rows alone are paired too. |
 

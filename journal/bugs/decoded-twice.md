@@ -1,6 +1,6 @@
 # A takeover decoded a huge transaction twice
 
-**Found by** a tester (a model) of the core, as one cause of [slow-recovery](bug-slow-recovery.md).
+**Found by** a tester (a model) of the core, as one cause of [slow-recovery](slow-recovery.md).
 
 **How it showed.** A reader took over beside a commit of 1.1 million rows, after a migration during the outage. The whole cluster stayed stale for 45 to 53 s, most of the 60 s in which clients can resume.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A `SECURITY DEFINER` set function has a condition such as `replace(note, 'a', name) = 'b'`, whose result passes 16 MiB for a row that it withholds. `… WHERE id = 2 AND card > $1` on its result then gave `54000` or no rows, by that row's `card`. A user who can store such a text could find the value.
 
-**Cause.** Calls that fail only on size [did not seal a function](bug-set-function-reads-all.md) if their operands were stored columns, so the caller's conditions decided whether the call ran.
+**Cause.** Calls that fail only on size [did not seal a function](set-function-reads-all.md) if their operands were stored columns, so the caller's conditions decided whether the call ran.
 
 **Fix.** They seal it everywhere but in its result's columns, which are computed only for rows that it gives.
 

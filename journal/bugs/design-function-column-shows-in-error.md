@@ -4,6 +4,6 @@ A tester of queries and functions found it. A division failed only for somebody 
 
 **Cause.** The column's or field's `AND` joined the user's conditions.
 
-**Fix.** That of [query-masked-column-shows-in-error](bug-query-masked-column-shows-in-error.md).
+**Fix.** That of [query-masked-column-shows-in-error](query-masked-column-shows-in-error.md).
 
 **Test.** `TestWhatIsWithheldDecidesNoRowsOrErrors`.

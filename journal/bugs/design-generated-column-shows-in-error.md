@@ -4,6 +4,6 @@ A tester of queries and functions found it. A division failed only for a private
 
 **Cause.** The expression's `AND` joined the user's conditions.
 
-**Fix.** That of [query-masked-column-shows-in-error](bug-query-masked-column-shows-in-error.md), for an expression that reads a secret column.
+**Fix.** That of [query-masked-column-shows-in-error](query-masked-column-shows-in-error.md), for an expression that reads a secret column.
 
 **Test.** `TestWhatIsWithheldDecidesNoRowsOrErrors`.

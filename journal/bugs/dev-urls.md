@@ -4,7 +4,7 @@
 
 **Cause.** `dev` gave those options of libpq's to the server, and read the engine's URL with `net/url`, whose error quotes it.
 
-**Fix.** `dev` reads the URL [as every command does](bug-libpq-options.md), and finds the password as `setup` splits a URL. It costs nothing.
+**Fix.** `dev` reads the URL [as every command does](libpq-options.md), and finds the password as `setup` splits a URL. It costs nothing.
 
 **Test.** `TestDevTakesTheURLsThatSetupDoes` in `e2e`.
 

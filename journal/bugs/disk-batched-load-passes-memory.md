@@ -10,6 +10,6 @@
 
 **Test.** `TestALoadInManyCommitsStaysWithinMemoryIfItHeedsTheStrain`, `TestTheBrakeWaitsForOneRoundOrABoundedTime`, `TestALogThatIsCutShortLetsGoOfItsRows`.
 
-**What failed.** That passed the tester's check, and a mixed load still killed the node. [The sum of a node's memory](bug-known-44.md) has the further causes.
+**What failed.** That passed the tester's check, and a mixed load still killed the node. [The sum of a node's memory](known-44.md) has the further causes.
 
 The brake also waited 14 s after each commit of 30 MiB, for the engine's own pin: a commit in slices told only of its last (`TestACommitInSlicesTellsTheBytesOfAll`).

@@ -2,7 +2,7 @@
 
 **Found** by a tester of large tables. Each changed one small column of 160 large rows.
 
-**Cause.** [The engine's log](bug-disk-wide-commits-copy-large-values.md) left its newest eight segments unpacked, whatever their size.
+**Cause.** [The engine's log](disk-wide-commits-copy-large-values.md) left its newest eight segments unpacked, whatever their size.
 
 **Fix.** Those may have 64 MiB of large rows.
 

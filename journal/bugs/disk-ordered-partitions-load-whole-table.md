@@ -4,7 +4,7 @@
 
 **Cause.** Each partition was read in batches that grew fourfold, with no bound.
 
-**Fix.** Each is read by a coroutine that waits with its next row. They share [one read's memory](bug-disk-search-loads-whole-table.md).
+**Fix.** Each is read by a coroutine that waits with its next row. They share [one read's memory](disk-search-loads-whole-table.md).
 
 **Cost.** A goroutine for each open partition. The tester's run peaks at 574 MiB.
 

@@ -6,8 +6,8 @@
 
 **Fix.** On disk they count their long keys, which may take as much as the rows and 64 MiB. Each step of a build projects its size before it writes. One that grows too large is given up. Reads do not ask for it again for a minute.
 
-**Cost.** Such reads [sort](bug-disk-sort-loads-whole-table.md). The tester's directory stays at 64 MiB.
+**Cost.** Such reads [sort](disk-sort-loads-whole-table.md). The tester's directory stays at 64 MiB.
 
 **Test.** `TestAutomaticIndexesTakeNoMoreOfTheDiskThanTheRows`.
 
-**What failed.** Counting short keys too [refused an ordinary join](bug-refix-index-budget-refuses-join.md).
+**What failed.** Counting short keys too [refused an ordinary join](refix-index-budget-refuses-join.md).

@@ -2,7 +2,7 @@
 
 **Found** by a tester. A new subscriber got a hidden row.
 
-**Cause.** As in [stale-function-body](bug-fence-stale-function-body.md). The slot's snapshot also sees commits that still wait for a standby.
+**Cause.** As in [stale-function-body](fence-stale-function-body.md). The slot's snapshot also sees commits that still wait for a standby.
 
 **Fix.** The copy waits until those are visible and have ended, and describes only then.
 

@@ -8,12 +8,12 @@
 
 **Test.** `TestAWriteAfterAMigrationThatIsOnlyLoggedPassesInDoubt`.
 
-**Second fix.** It is doubted too if, for another 0.5 s, its session is always seen active without a snapshot, or a `COMMIT PREPARED` runs. Going by the word `COMMIT` [reset bystanders](bug-refix-slow-commit-resets-bystanders.md).
+**Second fix.** It is doubted too if, for another 0.5 s, its session is always seen active without a snapshot, or a `COMMIT PREPARED` runs. Going by the word `COMMIT` [reset bystanders](refix-slow-commit-resets-bystanders.md).
 `TestAWriteAfterAMigrationThatIsHeldUpInItsCommitPassesInDoubt` hid a standby's wait from the fence, and its last case was expected to fail.
 
 **What was still open.** Under `REPEATABLE READ`, or without a separate `COMMIT`, a process that is held up just after its commit record may still have a snapshot, and then looks like a long statement. So does any that the setup's login may not see. It is missed after 0.5 s, or after 10 ms if the migration has already held commits that long. An uncommitted deletion whose `xmax` is a multixact is not seen either.
 
-**What failed.** The first fix doubted in that case too, which was sound, and [reset bystanders of everyday migrations](bug-refix-open-migration-resets-everyone.md). By our reading, `pg_xact_status` and `backend_xmin` cannot tell the two apart. The physical log could, which was not tried.
+**What failed.** The first fix doubted in that case too, which was sound, and [reset bystanders of everyday migrations](refix-open-migration-resets-everyone.md). By our reading, `pg_xact_status` and `backend_xmin` cannot tell the two apart. The physical log could, which was not tried.
 
 **A third look,** by reasoning alone, built nothing. Take a process that is stopped just before its commit record, and one that is stopped just after it. They have the same locks, snapshot, status and rows, so only the log differs.
 The first must not be waited for, since it looks like any long statement. The second must.
@@ -40,8 +40,8 @@ A new reader starts the search at its head if that has no doubt. Otherwise it ca
 **The multixact** was a real leak too: `FOR SHARE` on a row of `pg_proc`, a savepoint and `DROP FUNCTION` passed with no doubt. While a suspect has a lock that DDL takes, each row whose `xmax` could be a multixact's number now counts.
 
 **Cost.** While a migration's statement shows no sign of work, every commit waits up to 0.5 s and the search, where it waited 10 ms after the first time. Each search takes two logins, the cluster's second
-replication seat, and [up to 17 MiB](bug-refix-backfill-makes-everyone-stale.md) of the whole server's log. Ordinary transactions, however slow, are still excused by the catalogs after 10 ms.
-Where the search fails, [the reset of bystanders is back](bug-withheld-log-resets.md). We could not try any managed service, and some may refuse the physical log.
+replication seat, and [up to 17 MiB](refix-backfill-makes-everyone-stale.md) of the whole server's log. Ordinary transactions, however slow, are still excused by the catalogs after 10 ms.
+Where the search fails, [the reset of bystanders is back](withheld-log-resets.md). We could not try any managed service, and some may refuse the physical log.
 
 **Wrong guesses.** To find a prepared transaction's ID anywhere in its commit record gave false matches for small IDs. And roles, whose `xmin` stood in for their `xmax`, all looked like multixacts.
 The stream's paced socket gave the search only 20 MB/s, so a migration that logged as much made everyone stale. It has a plain one now.

@@ -6,6 +6,6 @@
 
 **Fix.** The answer to `POST /query` may take 5 s more, and then gives 57P03. The queue keeps a plain request, and any cancelled context is 57P03.
 
-**Cost.** A caller that has really gone keeps its connection until it is answered, or for those 5 s. [Streams do not linger](bug-refix-closed-streams-hold-quota.md).
+**Cost.** A caller that has really gone keeps its connection until it is answered, or for those 5 s. [Streams do not linger](refix-closed-streams-hold-quota.md).
 
 **Test.** `TestACallerMayCloseItsHalfOfTheSocket`.

@@ -6,7 +6,7 @@
 
 **Fix.** `Row.TextSize` and the quicker `TextBound` give the size of the text without printing it. The window, the encoder and the check for congestion use them. A connection also counts for its widest row, which it prints for itself, and is sent away if the node has no room for that. An error's message could quote a computed value of 16 MiB, and is cut at 4 KiB as it is sent.
 
-**Cost.** A result may print as four times the limit. At first the 16 MiB bound the text itself, which [refused results that used to work](bug-refix-bytes-count-twice.md). Each new window and each edit has its cells looked at once more.
+**Cost.** A result may print as four times the limit. At first the 16 MiB bound the text itself, which [refused results that used to work](refix-bytes-count-twice.md). Each new window and each edit has its cells looked at once more.
 
 **Test.** `TestLimitsGoByWhatAQueryBecomes`, `TestTheSizeOfAValuesTextIsKnownWithoutPrintingIt`, `TestLittleOfAStepIsEncodedAtOnceWhateverMakesItLarge`, `TestOneCommitCannotMakeEveryConnectionPrintAHugeRow`, `TestAnErrorThatQuotesAHugeValueIsCut`.
 

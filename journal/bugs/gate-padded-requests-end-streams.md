@@ -4,7 +4,7 @@
 
 **Cause.** A body counted 36 times for as long as its answer took, in a budget with no payer, where a live stream failed as readily as a new request.
 
-**Fix.** Once decoded, only the queries count. Decoding takes [a place](bug-gate-compressed-requests-stall-node.md), and the budget [has payers](bug-gate-slow-reader-refuses-others.md) and favours live streams.
+**Fix.** Once decoded, only the queries count. Decoding takes [a place](gate-compressed-requests-stall-node.md), and the budget [has payers](gate-slow-reader-refuses-others.md) and favours live streams.
 
 **Cost.** One user's new requests get three quarters of the budget.
 

@@ -1,7 +1,7 @@
 # Printing one user's results made others late
 
 **How it showed.** One user asked on 100 connections for 600,000 floats near 1e300, which are slow to print. On two cores another user was 3.9 s behind, and marked stale three times.
-Found by the model that fixed [the same fault in input](bug-gate-compressed-requests-stall-node.md), while looking for it elsewhere.
+Found by the model that fixed [the same fault in input](gate-compressed-requests-stall-node.md), while looking for it elsewhere.
 
 **Cause.** A large step is printed by a goroutine of its connection, outside any turn. By reading, a resume also hashed a whole result without a pause, and a step could hold a thousand errors that each quoted 16 MiB.
 

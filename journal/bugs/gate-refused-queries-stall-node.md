@@ -4,7 +4,7 @@
 
 **Cause.** Each was scanned on its reader's goroutine, outside any turn.
 
-**Fix.** The list is asked in [a place](bug-gate-compressed-requests-stall-node.md).
+**Fix.** The list is asked in [a place](gate-compressed-requests-stall-node.md).
 
 **Cost.** As there.
 

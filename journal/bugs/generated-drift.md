@@ -16,7 +16,7 @@ Keeping the copied values would not be exact. An update computes the column agai
 
 ## Columns that were not compared
 
-The first fix left out the comparison where it could run a less trusted role's function as the engine, and went by [signs in the catalogs](bug-generated-refused.md).
+The first fix left out the comparison where it could run a less trusted role's function as the engine, and went by [signs in the catalogs](generated-refused.md).
 Those missed a change before the first copy, above all to a table's last column. Zone files and collation libraries that changed after a copy were not compared either.
 
 | option | outcome |
@@ -39,7 +39,7 @@ The rest is what else a stored value depends on:
 
 **Cost.** These are refused by name, though they may be right: a column beside an index that calls such a function on constants, with default arguments, as an operator or through another,
 one whose comparison fails, one whose zone is no constant or has no slash, and one that differs only because the printed text cannot name its operator, as in `CASE` on `citext`.
-Zone files that were replaced before the first copy, while an older session still writes by the old ones, fall under the [assumption on zone files](bug-postgres-17.md).
+Zone files that were replaced before the first copy, while an older session still writes by the old ones, fall under the [assumption on zone files](postgres-17.md).
 
 **Test.** `e2e/host/generated_test.go`, `TestAStoredColumnIsRefusedIfItsWritersSessionBearsOnIt` and `TestComputedColumnsAreComparedAgainUnderOtherLibraries`.
 `TestPlanningIsTrustedOnlyWhereItRunsNoUntrustedFunction` holds 27 expressions, as indexes, predicates and statistics, against what PostgreSQL's planner runs.

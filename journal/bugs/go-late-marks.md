@@ -32,7 +32,7 @@ So in a busy program with four processors or more, some timers wait for a whole 
 The last row is not explained. One list cannot be marked in parallel, so a goroutine that allocates may have to wait for the collector. The one run that was traced had no late mark.
 
 The seed's three runs before the fix had 30, 6 and 7 late marks. One after it had none, with 1.85 s at most, although tests shared its cores.
-It still failed, for two [slow recoveries](bug-slow-recovery.md) of 77 and 42 s, which were marked stale. A second, alone on its cores, had no late mark either.
+It still failed, for two [slow recoveries](slow-recovery.md) of 77 and 42 s, which were marked stale. A second, alone on its cores, had no late mark either.
 
 **Cost.** One file and one goroutine in a program that has a client, and a look at each client 20 times a second.
 

@@ -1,6 +1,6 @@
 # A key of GROUP BY matches other expressions than in PostgreSQL
 
-**How it showed.** Generated grouped queries were compared with PostgreSQL 18, by a model, to check the fix of [ungrouped-column](bug-ungrouped-column.md).
+**How it showed.** Generated grouped queries were compared with PostgreSQL 18, by a model, to check the fix of [ungrouped-column](ungrouped-column.md).
 
 | query | PostgreSQL | Fanlight |
 |---|---|---|
@@ -16,7 +16,7 @@ PostgreSQL also folds a key that comes to a constant, and then does not find it 
 **What was tried.** Matching the written expressions, with the conversions that binding makes, cut the differences in `42803` from 5,158 to 155 of 34,953 queries.
 Nearly all of the rest have a cast or `COLLATE` as a key. They need PostgreSQL's own tree beside Fanlight's.
 
-**Fix.** `bind/doubtfulkey.go` refuses, with a remedy, where it cannot know what PostgreSQL finds. [The three forms](../docs/reference/sql.md#keys-of-group-by) are in the manual. A key that is written the same is never refused for its casts.
+**Fix.** `bind/doubtfulkey.go` refuses, with a remedy, where it cannot know what PostgreSQL finds. [The three forms](../../docs/reference/sql.md#keys-of-group-by) are in the manual. A key that is written the same is never refused for its casts.
 
 A model crossed keys with uses, in 6,147 queries, and compared the answers with PostgreSQL's.
 

@@ -4,7 +4,7 @@
 If half of the nodes or more are lost at once, the primary keeps the log of the next 5 to 30 s. Delivery goes on meanwhile.
 
 **Cause.** The reader confirms only what a majority of the roster has synced. Without a majority it drops the lost nodes only once they have had time to take the lease.
-[An earlier fix](bug-promises-9.md) cut that from 30 s to about 5. It is longer after a stall of the database or a large transaction.
+[An earlier fix](promises-9.md) cut that from 30 s to about 5. It is longer after a stall of the database or a large transaction.
 
 **Open.** No safe fix removes the wait. A reader cannot tell lost nodes from nodes that it is cut off from, until they fail to take the lease.
 If it confirmed at once, a majority that took over would find that the slot has let go of commits which only the former reader holds.

@@ -4,7 +4,7 @@
 If the node goes silent while a page is hidden, listeners can hear of it after 3 s. Reading `result` gives the right state at once, since that asks the clock.
 
 **Cause.** A silent node sends nothing, so only a timer can announce the mark, and a browser wakes a hidden page's timers once a second.
-[An earlier fix](bug-background-tab.md) cut the delay from up to a minute.
+[An earlier fix](background-tab.md) cut the delay from up to a minute.
 
 **Wrong guess.** This stayed open on the belief that a page cannot have a punctual timer without a worker.
 

@@ -8,7 +8,7 @@
 
 **Cost.** A node that stalls for 5 s in a first copy loses the snapshot, and copies the remaining tables one by one.
 
-**Open until [a later fix](bug-known-5.md).** The statement still waits for a copy that makes progress. A table must be read at one snapshot, so a read that gave way would start again, and a series of builds would keep a large table from ever being copied.
+**Open until [a later fix](known-5.md).** The statement still waits for a copy that makes progress. A table must be read at one snapshot, so a read that gave way would start again, and a series of builds would keep a large table from ever being copied.
 Over a Unix socket, a node that is paused while the server sends it a large part of the catalogs also keeps its snapshot. No timeout covers a blocked write there, and only reads of tables have a second session that watches them.
 
 **Test.** `TestAPausedFirstCopyLetsAnIndexBeBuilt`. `TestALongFirstCopyKeepsItsSnapshot` also shows the wait that is left, as an expected failure.

@@ -1,6 +1,6 @@
 # Wide rows that were inserted during a copy killed a node
 
-**Found by** a model, as a lead from [the update during a copy](bug-operator-update-during-copy-kills-node.md).
+**Found by** a model, as a lead from [the update during a copy](operator-update-during-copy-kills-node.md).
 
 **How it showed.** On PostgreSQL 18, a node of 1 GiB (`ulimit -d`) copied 3 million narrow rows after a first grant. Meanwhile 2,500 rows of 500 kB were inserted. It ran out of memory, with 125 transactions and with one.
 

@@ -1,6 +1,6 @@
 # Updates fail after a key is dropped, and an index build then costs a copy of all tables
 
-**Open. Found by** a tester of PostgreSQL's rules. [The first entry](bug-postgres-10.md) says why the failures stay. This one is about the copy. Nothing below was built or run.
+**Open. Found by** a tester of PostgreSQL's rules. [The first entry](postgres-10.md) says why the failures stay. This one is about the copy. Nothing below was built or run.
 
 **Cause.** The index build keeps the table from leaving its publication, so the reader drops the publication, and every membership is new.
 

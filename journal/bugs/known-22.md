@@ -1,6 +1,6 @@
 # A former primary stays live for 11 s after a listed standby is promoted
 
-**Found by** a tester who tried the cost that [the rule for two servers](bug-two-servers.md) had accepted.
+**Found by** a tester who tried the cost that [the rule for two servers](two-servers.md) had accepted.
 
 **Cause.** The reader asked the other hosts every 10 s, and then waited 2 s for a silent one even if it had its answer.
 

@@ -1,6 +1,6 @@
 # Another role's trigger runs as the superuser who reruns the setup
 
-**Found by** a tester who checked what [an earlier fix](bug-dump-by-other-role.md) had listed as its cost.
+**Found by** a tester who checked what [an earlier fix](dump-by-other-role.md) had listed as its cost.
 
 **How it showed.** After a restore under `ALTER DEFAULT PRIVILEGES GRANT ALL`, the holder put a trigger on `fanlight.control`. It ran as the nodes' role and as the setup's login.
 

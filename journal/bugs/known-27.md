@@ -1,6 +1,6 @@
 # A denied body gave no error where nothing needs its value
 
-**Found by** [a generator of queries that lack a privilege](bug-sql-10.md).
+**Found by** [a generator of queries that lack a privilege](sql-10.md).
 
 **How it showed.** `EXISTS (SELECT max(peek()) FROM t GROUP BY id)` and `WHERE id > 0 OR n = peek()` gave rows, where PostgreSQL gives `42501` for the table that `peek` reads. No answer held a hidden value.
 

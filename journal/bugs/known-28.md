@@ -13,14 +13,14 @@ That was 194,480 queries. Seven seeds differed, all of the second test. None gav
 | 1500007 | `23514` | `22003` | Two elements of an array fail. PostgreSQL converts and checks each in turn. | Fixed. |
 | 1500025 | `22P02` | rows | PostgreSQL computes an argument that the function does not read. | Fixed. |
 
-A constant now fails ahead of a denial, but only if it is all the user's own text. The binder has expanded what is denied, so another's error [could quote it](bug-sql-10.md).
+A constant now fails ahead of a denial, but only if it is all the user's own text. The binder has expanded what is denied, so another's error [could quote it](sql-10.md).
 Where the cast of an array fails, its elements are now cast and checked in turn. The unread argument was that of a `STABLE` function whose body calls a volatile one, which PostgreSQL does not expand.
 
 PostgreSQL has more reasons not to expand a function, and then computes the unread arguments. Two are now followed: an `IMMUTABLE` one with a stable body, and an argument that is read twice and is a subquery.
 Arguments that are read in some branch stay lazy: to compute them ahead would cost the probes of everyday helpers. `TestAnUnreadArgumentFailsWherePostgreSQLDoesNotExpandTheCall` has the cases.
 
 **Open.** The last reason is its cost model: an argument that is read twice, and holds over ten operators, a subquery or a call that is not expanded. The catalog has no function's `COST`, and a view's column hides its operators.
-Counting the last two [caused a false error](bug-refix-dropped-call-computes-unread-argument.md).
+Counting the last two [caused a false error](refix-dropped-call-computes-unread-argument.md).
 To refuse in doubt would refuse `f(n + 1, …)`, which both answer. `TestAnUnreadArgumentBesideALongOneFails` shows it. A parameter that cannot be read also comes after a denial, since a plan is made without parameters.
 
 Another 100 seeds of each test on 18 (from 2100000) and on 15 (from 2500000) made 97,176 queries, before these fixes. Two seeds differed, and in both each side failed.

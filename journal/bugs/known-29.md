@@ -16,7 +16,7 @@ It keeps the plan that it runs. Below the limit nothing changes, since what fits
 |---|---|
 | Choose the plan by visible rows alone, or move to the lightest. | A small tenant of a large table would get the plan that reads all other tenants' rows. |
 | Charge such queries only for their results. | The limit would no longer bound a user's joins together. |
-| Use no sketches under a policy. | By [the measured times](search-sketches.md), a search of a few million rows would get `54000`. |
+| Use no sketches under a policy. | By [the measured times](../search-sketches.md), a search of a few million rows would get `54000`. |
 
 **What is left of the user's limit.** Windows share cells, so one plan can make cells that another query then gets for nothing. Cells for each window would end that, and take memory from every user; that was not built.
 A plan that is not weighed in time does not count, and a weight stands until the running plan's rows change. Weighing every plan to its end would take up to 12 starts for each of 1,000 queries, where the error must be quick.

@@ -4,6 +4,6 @@ A review of the known issues found it. `WHERE key::int = 1` quoted a constant of
 
 **Cause.** The condition read no column, and became the guard of a probe.
 
-**Fix.** In a query that can fail, the column is tied to the view's rows, as in [seeds-condition-passes-guard](bug-seeds-condition-passes-guard.md). `tiedBranch` does that for a union's branches.
+**Fix.** In a query that can fail, the column is tied to the view's rows, as in [seeds-condition-passes-guard](seeds-condition-passes-guard.md). `tiedBranch` does that for a union's branches.
 
 **Test.** `TestWhatIsWithheldDecidesNoRowsOrErrors`.

@@ -4,7 +4,7 @@
 
 **Cause.** A preload named only its `sub`.
 
-**Fix.** It carries a hash of all claims that count, by [the rule of origins](bug-client-tenant-switch-in-outage.md). Only that of an `anon` token which says nothing of its bearer shows to all.
+**Fix.** It carries a hash of all claims that count, by [the rule of origins](client-tenant-switch-in-outage.md). Only that of an `anon` token which says nothing of its bearer shows to all.
 
 **Cost.** A server that preloads with other claims than the browser has gets `loading` after hydration. `Preloaded.user` became `owner`.
 

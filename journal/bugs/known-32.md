@@ -1,6 +1,6 @@
 # A restore publishes tables that were left out
 
-**Found by** a tester who tried what [two](bug-renamed-left-out.md) [entries](bug-restore-takes-back-options.md) had listed as remaining.
+**Found by** a tester who tried what [two](renamed-left-out.md) [entries](restore-takes-back-options.md) had listed as remaining.
 
 | Case | Cause | Fix |
 |---|---|---|
@@ -22,6 +22,6 @@ To publish nothing until a setup has run there would not help: the guide's plain
 A tester of this fix found two gaps. A login that had replaced the setup's never got a copy, and the reader now writes one. After `--no-owner` by another login, the copy was still there and was not read.
 Any role may write its own setting, so reading all would let it choose which claims the policies see. Now the latest counts among the roles that could have run the setup, by the rule that a node has for the schema's owner,
 and another login's only until the restored database has a record of its own. A former login that replicates by a managed service's role, and has neither owner's rights, is still not believed.
-One login's databases share the setting, which [was a bug of its own](bug-refix-simultaneous-undo-fails.md).
+One login's databases share the setting, which [was a bug of its own](refix-simultaneous-undo-fails.md).
 
 **Tests.** `TestARestoreForgetsNoTableThatIsLeftOut`, `TestOptionsComeBackFromANodeUnlessASetupHasChangedThem`, `TestAnyNodeBringsBackTheOptionsOfADatabaseThatIsMadeAnew`, `TestOptionsComeBackFromTheServerIfNoNodeRemembersThem`, whose case without the comment is expected to fail, `TestOptionsComeBackFromTheServerIfNodesHaveNoRole` and `TestOptionsComeBackFromTheLoginThatARestoreHasReplaced`.

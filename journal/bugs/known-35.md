@@ -1,6 +1,6 @@
 # The stand-in took damage to its last commit for a torn write
 
-**Found by** a review (by a model) of [what an earlier fix had left](bug-standin-10.md).
+**Found by** a review (by a model) of [what an earlier fix had left](standin-10.md).
 
 **How it showed.** Killed just after a commit, with one bit of that flipped, it started without the confirmed row.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A patch took the first rows that it met for those from before the write.
 
-**Fix.** By [the rule of origins](bug-client-tenant-switch-in-outage.md), a patch starts only on rows that have not changed since the write began.
+**Fix.** By [the rule of origins](client-tenant-switch-in-outage.md), a patch starts only on rows that have not changed since the write began.
 
 **Cost.** A query that first loads during a write shows it only when it arrives.
 

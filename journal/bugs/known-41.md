@@ -1,6 +1,6 @@
 # After a wait, the stand-in stored another value or found another partner
 
-**Found by** a review of the documents, by models. It was the listed cost of [two](bug-standin-reruns.md) [fixes](bug-standin-small-differences.md).
+**Found by** a review of the documents, by models. It was the listed cost of [two](standin-reruns.md) [fixes](standin-small-differences.md).
 
 | showed | cause | fix |
 |---|---|---|
@@ -14,13 +14,13 @@ A locking subquery's volatile calls must see the outer statement's writes, so th
 and they read that. They see a later commit only if the outer statement has met it, so no call sees less than an earlier one.
 
 **What failed.** The first fix refused such a subquery after any wait that led to no recheck, and was taken back. A commit is visible just before its locks are free, so a statement can wait
-for a writer that its snapshot already has. That failed `TestConcurrentTotalsMissNoItem` once in a full run, after 38 runs by itself had passed. [An earlier entry](bug-standin-small-differences.md) has the attempts before.
+for a writer that its snapshot already has. That failed `TestConcurrentTotalsMissNoItem` once in a full run, after 38 runs by itself had passed. [An earlier entry](standin-small-differences.md) has the attempts before.
 
 **Cost.** A volatile function is called twice for a row that was written meanwhile, as in PostgreSQL.
 
 **Test.** `waited-joins.sql` and the end of `waited-functions.sql` in `pgwire`'s `TestScripts`, with answers recorded from PostgreSQL 18, and `TestALockingReadThatCannotFollowAnotherTransactionIsRefused`.
 
-**Open.** A tester (a model) compared random waits with PostgreSQL 18. After [its find](bug-refix-standin-locked-join-with-view-refused.md) was fixed, 38 of 3,098 locking joins gave other rows, and 10 were refused.
+**Open.** A tester (a model) compared random waits with PostgreSQL 18. After [its find](refix-standin-locked-join-with-view-refused.md) was fixed, 38 of 3,098 locking joins gave other rows, and 10 were refused.
 
 - PostgreSQL makes a join of an `EXISTS`, and keeps its partner. The stand-in asks again, as a statement that began after the commit would. A refusal would fail everyday updates under load. `TestALockedRowThatChangedFindsNoNewPartnerInExists` shows it.
 - PostgreSQL reads a `UNION ALL` again, and can find a new partner. The stand-in padded it, and now runs such a statement again, as before the fix. So it also sees the union's newer rows, and the plan does not tell that union from a table's children.

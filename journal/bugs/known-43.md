@@ -4,7 +4,7 @@
 
 **Cause.** A row had to come into memory to be changed. Tables without a key never left it. A later copy queued its rows in memory, and the engine's log did not count its commits.
 
-**Fix.** A commit that would bring in too much [rewrites its tables on the disk](#rewrites). A later copy's rows wait in a spool, and are applied as [any load](bug-disk-batched-load-passes-memory.md) is.
+**Fix.** A commit that would bring in too much [rewrites its tables on the disk](#rewrites). A later copy's rows wait in a spool, and are applied as [any load](disk-batched-load-passes-memory.md) is.
 
 **Cost.** A rewrite takes the whole table's time and disk. The checkpoint's format is 4. The tester's runs peaked at 177 and 422 MiB.
 

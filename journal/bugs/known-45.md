@@ -1,6 +1,6 @@
 # Over cold rows, no run at 20,000 commits a second had caught up
 
-**Open.** Found by a reading of [the journal](partial-tables.md#under-the-whole-load-it-fell-over).
+**Open.** Found by a reading of [the journal](../partial-tables.md#under-the-whole-load-it-fell-over).
 
 **Tried.** We ran it again, with no fix of its own, on 32 AMD EPYC cores and PostgreSQL 15 with `fsync = off`:
 
@@ -8,7 +8,7 @@
 fanlight bench --workload workloads/tallyhouse --size archive --set history=43 --with workloads/additions/history --nodes 1 --node-cores 4 --duration 45s --db URL --dir DIR
 ```
 
-Runs took turns before and after [the one account](bug-known-44.md), on one database and directory. A run at 500 a second had come first.
+Runs took turns before and after [the one account](known-44.md), on one database and directory. A run at 500 a second had come first.
 
 | Run | One account | Sign-in | Delay: p50; p99; longest | Refused | Peak memory |
 |---|---|---|---|---|---|

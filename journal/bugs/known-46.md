@@ -1,6 +1,6 @@
 # A row of many MiB took many times that in a save or a merge
 
-**Found** by a reading of [the journal](image-as-checkpoint.md): rows of 32 MiB raised the peak by 420 MiB in a save, and by 590 in a merge.
+**Found** by a reading of [the journal](../image-as-checkpoint.md): rows of 32 MiB raised the peak by 420 MiB in a save, and by 590 in a merge.
 
 **Cause.** A value lay in one of Pebble's blocks, which is built, compressed and read whole, in buffers that grow by doubling.
 

@@ -1,6 +1,6 @@
 # An edited built-in stops the reader, and `status` does not say why
 
-**Found by** the author of [the check of built-ins](bug-postgres-18.md).
+**Found by** the author of [the check of built-ins](postgres-18.md).
 
 **Cause.** The nodes' own SQL needs the function. Results rightly go stale, but only the reader's log had the error.
 

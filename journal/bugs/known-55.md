@@ -1,6 +1,6 @@
 # A hot row, or a new tenant, holds up others
 
-**Open.** Found by a reading of the journal, in [inboxes](inboxes.md) and [harmless migrations](harmless-migrations.md).
+**Open.** Found by a reading of the journal, in [inboxes](../inboxes.md) and [harmless migrations](../harmless-migrations.md).
 
 **Measured again,** once each. Behind 300 commits to a row that 6,000 users watch, another user of a node of two cores waited 0.3 s. Beside 4,000 tables, a new tenant held up an unrelated table for 1.7 s, and for 1.3 s if its names were new.
 

@@ -2,7 +2,7 @@
 
 **Found** by a reading of the journal. Testers then showed it.
 
-**Cause.** [Steady costs](bug-pool-visitor-with-steady-cost-stalls-strangers.md) and [waits](bug-disk-visitor-waits-for-index.md) went uncounted.
+**Cause.** [Steady costs](pool-visitor-with-steady-cost-stalls-strangers.md) and [waits](disk-visitor-waits-for-index.md) went uncounted.
 
 **Fix.** As there.
 

@@ -1,6 +1,6 @@
 # Under load, a failover takes longer than the manual said
 
-**How it showed.** With 16,000 users over TLS on four nodes of one core, a killed node's users were live after 2.1 to 3.1 s, and a paused one's after 5.0 s ([the runs](handshakes-yield.md)).
+**How it showed.** With 16,000 users over TLS on four nodes of one core, a killed node's users were live after 2.1 to 3.1 s, and a paused one's after 5.0 s ([the runs](../handshakes-yield.md)).
 The manual said half a second, and about 3 s. Found by a model that read the journal and the manual against the promises.
 
 **Cause.** Those are the times after which a client leaves. A moved user then costs 0.71 ms, and each survivor gets 1,333 with half a core to spare. That alone is 1.9 s.

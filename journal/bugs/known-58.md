@@ -1,6 +1,6 @@
 # A parallel dump under another name can fail behind the reader
 
-**Found by** the author of [the first fix](bug-parallel-dump.md), as its cost.
+**Found by** the author of [the first fix](parallel-dump.md), as its cost.
 
 **Cause.** In its first 100 ms, a dump was known only by the name `pg_dump`.
 
@@ -11,6 +11,6 @@ So a definer's function now leaves the grants to a session whose last statement 
 That costs up to 30 s of stale results if a session stays connected after a restore without privileges.
 
 **What remains.** A stall of over 30 s that ends between that last look and the commit. No limit would keep results stale behind any idle `psql`: one that has finished a dump without privileges looks just like one that has stalled before them.
-The moment itself cannot be closed. A `GRANT` on a schema or a function takes no lock that an owner could hold against it, and fails if the row that it has read is replaced. The same holds for [a publication's options](bug-repair-fails-edit.md).
+The moment itself cannot be closed. A `GRANT` on a schema or a function takes no lock that an owner could hold against it, and fails if the row that it has read is replaced. The same holds for [a publication's options](repair-fails-edit.md).
 
 **Tests.** `TestNothingQueuesBehindADump`, `TestANodeLeavesTheGrantsToARestoreThatHasStalled`. `TestAGrantInTheMomentOfTheNodesOwn` is expected to fail.

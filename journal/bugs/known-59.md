@@ -1,6 +1,6 @@
 # A new history starts although no disk was lost (open)
 
-**Found** in the journal, as the cost of [two](bug-promises-9.md) [fixes](bug-stress-11.md).
+**Found** in the journal, as the cost of [two](promises-9.md) [fixes](stress-11.md).
 
 **A reader that went on alone, and is then lost for over 30 s.** The slot has let go of commits that only it holds. No fix is possible within the promises: not confirming would let dead nodes make the database keep log, and waiting for it would be an outage with no end.
 

@@ -1,6 +1,6 @@
 # A former primary that nodes have no address for keeps the slot
 
-**Open. Found by** a tester of the operator's tools. [The first entry](bug-slot-on-former-primary.md) has the cause, what was fixed and the tests. Nothing below was built.
+**Open. Found by** a tester of the operator's tools. [The first entry](slot-on-former-primary.md) has the cause, what was fixed and the tests. Nothing below was built.
 
 | Way | Why not |
 |---|---|

@@ -1,6 +1,6 @@
 # A failover just after the primary's restart copies all tables
 
-**Found** in [a trial of the database's events](database-events.md). The slot lacked its mark for 8 s.
+**Found** in [a trial of the database's events](../database-events.md). The slot lacked its mark for 8 s.
 
 **Cause.** Nodes are back before the standby, which tries every 5 s. The new stream took it for one that is down, and cleared the mark, so the standby dropped its copy of the slot.
 

@@ -1,12 +1,12 @@
 # A harmless change just before a restart or a failover reset its table's readers
 
-**Found** by the recorder, first at [takeovers](bug-record-work-mem-in-outage.md).
+**Found** by the recorder, first at [takeovers](record-work-mem-in-outage.md).
 
 **Cause.** Updates are counted from a row's last place, which was trusted only on the same run of the same server.
 
 **Fix.** It is trusted on any server that continues the stream. Replaying the log puts each version in the same place, and the slot must keep those from the head on in order to decode. Dead rows already rested on that.
 Only the list of older versions that are surely kept is dropped. It costs nothing.
 
-**Still open.** A stamp from beyond the head may be from a log that was lost, so its places are not used. Two updates during a takeover or an outage look like a change that was undone: a new reader cannot count [the commits since the last round](bug-record-open-grant-resets.md).
+**Still open.** A stamp from beyond the head may be from a log that was lost, so its places are not used. Two updates during a takeover or an outage look like a change that was undone: a new reader cannot count [the commits since the last round](record-open-grant-resets.md).
 
 **Tests.** `TestUpdatesAreCountedAcrossACrash` replaces one that wanted the reset. `TestOtherHarmlessChangesDisturbNobody` shows what is open.

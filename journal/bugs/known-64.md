@@ -1,6 +1,6 @@
 # Another schema's function or type resets the users of its name (open)
 
-**Found** with [harmless migrations](harmless-migrations.md).
+**Found** with [harmless migrations](../harmless-migrations.md).
 
 **Cause.** Planning records those look-ups by bare name.
 

@@ -1,6 +1,6 @@
 # A table that had a left-out name between two looks is published
 
-**Found by** the author of [the first fix](bug-traceless-left-out.md), who left it open.
+**Found by** the author of [the first fix](traceless-left-out.md), who left it open.
 
 **Cause.** A trace was taken for the whole story, as when a key's name cleared a renamed table.
 
@@ -19,7 +19,7 @@ A former partition is known also if its parent has grown or gone. After a restor
 
 **Fixed next, by dead rows.** After those the live catalogs are the same as after the innocent migration. But the slot keeps the old rows, and an index scan counts their entries.
 So a rewritten new table stays out if a pattern's name has just vanished from its schema, and likewise for a schema's name. A new table that has lost a parent stays out if a left-out parent has lost a child.
-Only a name that a pattern spells out counts, since [counting all under a `*` refused everyday tables](bug-refix-dropped-name-leaves-out-others.md).
+Only a name that a pattern spells out counts, since [counting all under a `*` refused everyday tables](refix-dropped-name-leaves-out-others.md).
 
 That costs a table without a usual key that is made and given an owner, or a new tenant, while the slot still keeps the rows of that very name's drop: it stays out.
 

@@ -1,6 +1,6 @@
 # A dump with grants fails on a server without the nodes' role
 
-**Fixed for a database that this release prepares. Found by** a tester of the operator's tools. [The first entry](bug-restore-without-engine-role.md) has the cause, and an attempt that was taken back.
+**Fixed for a database that this release prepares. Found by** a tester of the operator's tools. [The first entry](restore-without-engine-role.md) has the cause, and an attempt that was taken back.
 
 **Fix.** The setup grants that role nothing by name. The functions go to `pg_read_all_data`, which every server has, and nobody gets a right to write or lock the control table.
 

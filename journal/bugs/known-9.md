@@ -1,6 +1,6 @@
 # A part of a dump takes one more option where Fanlight is not
 
-**Open. Found by** a tester of the operator's tools. [The first entry](bug-partial-restore.md) has the cause and the test. Nothing more was built.
+**Open. Found by** a tester of the operator's tools. [The first entry](partial-restore.md) has the cause and the test. Nothing more was built.
 
 For one schema no fix is possible: PostgreSQL dumps a table's membership of a publication with it.
 

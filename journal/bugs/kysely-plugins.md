@@ -16,9 +16,9 @@ Any other plugin gets an empty result behind a proxy. It passes only if it hands
 
 A tester (a model) then got unchanged rows, in silence, from a plugin that awaits `super.transformResult` and goes on from there, since that too hands the result to a promise at once. So when the first rows come, the plugin must also have given back that same result, still unread.
 A subclass of `CamelCasePlugin` with a circular member, such as a logger, threw, and two with different private options shared their rows. Describing a plugin by its class, its options and what it makes of the query's words still missed keys in stored JSON and behind `*`.
-Keying by the plugin's identity is sound, but one that is made in a render would subscribe anew for ever. So hooks share a row only as it is before the plugin, and each renames its own, as with [`mapWith`](bug-map-with.md).
+Keying by the plugin's identity is sound, but one that is made in a render would subscribe anew for ever. So hooks share a row only as it is before the plugin, and each renames its own, as with [`mapWith`](map-with.md).
 
 **Cost.** Every program with Kysely must give the option `kysely`, with plugins or not, since nothing else tells. A plugin that only reads results, as for a log, is refused too. With `CamelCasePlugin`, each hook parses and holds its own rows, and a plugin that is made in a render converts them three times in each.
-With the fixes of [map-with](bug-map-with.md) and [hidden-stale](bug-hidden-stale.md), the client grew from under 15.4 kB to 16.2 kB with gzip.
+With the fixes of [map-with](map-with.md) and [hidden-stale](hidden-stale.md), the client grew from under 15.4 kB to 16.2 kB with gzip.
 
 **Test.** The last four in `clients/js/test/cluster/orm.test.ts`, and "each hook renames with its own CamelCasePlugin…" in `react.test.tsx`.

@@ -2,7 +2,7 @@
 
 **Found by** a model that ran the recorder of the promises.
 
-**How it showed.** Under [the load of slow-recovery](bug-slow-recovery.md), the recorder saw stale marks of the Go client up to 0.5 s past their 2 s. It showed before and after that fix.
+**How it showed.** Under [the load of slow-recovery](slow-recovery.md), the recorder saw stale marks of the Go client up to 0.5 s past their 2 s. It showed before and after that fix.
 
 **Cause.** A client marks its results on its one goroutine, when a read deadline passes or a record arrives. Without a core it does neither, so the event waits for the scheduler.
 

@@ -1,6 +1,6 @@
 # A client that was a minute late moved to another node, and was reset
 
-**How it showed.** A model ran two nodes at [five times their load](earlier-measurements.md#overload). The first node to recover drew the other's clients.
+**How it showed.** A model ran two nodes at [five times their load](../earlier-measurements.md#overload). The first node to recover drew the other's clients.
 Thousands of results were reset. The benchmark does not record the reasons, so the cause is from reading.
 
 **Cause.** A node keeps every step for its own late clients, but another resumes only within `--history`. Advice, and a stale client's own look at other nodes, ignore how late the client was.

@@ -5,7 +5,7 @@
 
 **Cause.** The driver takes each option that it does not know for a setting of the server. Fanlight removed a list of harmless ones, and only at some of its logins.
 
-**Fix.** Every command reads the URL through `internal/base/dburl`. It honours the limits on TLS versions, `hostaddr` and `requiressl`. It refuses by name what asks for security that the driver lacks, [as the docs list](../docs/guide/postgres.md).
+**Fix.** Every command reads the URL through `internal/base/dburl`. It honours the limits on TLS versions, `hostaddr` and `requiressl`. It refuses by name what asks for security that the driver lacks, [as the docs list](../../docs/guide/postgres.md).
 
 `PGHOSTADDR` and `PGREQUIRESSL` were missed at first, since the driver reads neither. Both count as in libpq, where the second yields to any `sslmode`. `dev` keeps the first from redirecting its own stand-in's URL.
 

@@ -2,4 +2,4 @@
 
 **Found by** a tester of load. The cluster was not ready after 75 s.
 
-**Cause, fix, cost and tests** are those of [the fence's connection](bug-load-silent-connection-stalls-cluster.md). The table is then left to the stream.
+**Cause, fix, cost and tests** are those of [the fence's connection](load-silent-connection-stalls-cluster.md). The table is then left to the stream.

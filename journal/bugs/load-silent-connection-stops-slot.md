@@ -2,4 +2,4 @@
 
 **Found by** a tester of load. All nodes were ready, and `status` had no problem.
 
-**Cause, fix, cost and tests** are those of [the fence's connection](bug-load-silent-connection-stalls-cluster.md). The same loop swallowed its statement's errors, so `status` now names one that lasts.
+**Cause, fix, cost and tests** are those of [the fence's connection](load-silent-connection-stalls-cluster.md). The same loop swallowed its statement's errors, so `status` now names one that lasts.

@@ -9,6 +9,6 @@ A server that is out of processes asks for no password, so `53300` also passes i
 
 Going stale at every refusal was considered, but a full database is an everyday thing. Comparing IP addresses misses a proxy and an address that moves.
 
-**Cost.** Results go stale after about 7 s if `pg_hba.conf` turns the reader away, or during a smart shutdown. A move from a nearly full server to one that is out of processes, behind one address, [goes unseen](bug-address-moves-between-full-servers.md) until either has room.
+**Cost.** Results go stale after about 7 s if `pg_hba.conf` turns the reader away, or during a smart shutdown. A move from a nearly full server to one that is out of processes, behind one address, [goes unseen](address-moves-between-full-servers.md) until either has room.
 
 **Tests.** `TestAReaderNoticesThatItsNameHasMovedToAServerThatRefusesIt`, `TestASessionTellsItsOwnServersRefusalFromAnothers`, `TestAReaderKeepsItsStreamWhileItsOwnServerRefusesLogins`.

@@ -2,7 +2,7 @@
 
 **Found by** a tester of the operator's tools, with `--clean --create` and with a recovery to an earlier time. Another tenant's rows, or a left-out table, were served.
 
-**Cause.** [The fix of known-32](bug-known-32.md) ordered whole records, by a number that a restored database raises by itself.
+**Cause.** [The fix of known-32](known-32.md) ordered whole records, by a number that a restored database raises by itself.
 
 **Fix.** Each list holds as a setup gave it last, in the database and on the nodes alike.
 

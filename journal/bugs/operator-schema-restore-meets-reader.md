@@ -9,7 +9,7 @@ It also waits for one that is adding tables to Fanlight's publication.
 
 **What was weighed.** Without that memory, any `psql` at work would hold up a first start or a new tenant. The nodes' own view of sessions has no statements, and misses a script between two of them.
 
-**Cost.** See [the fix of this fix](bug-refix-psql-taken-for-restore.md).
+**Cost.** See [the fix of this fix](refix-psql-taken-for-restore.md).
 
 **What remains.** A script with `--inserts`, one whose client is not `psql`, a schema with a published table that the dump lacks, and a change of reader during the restore. `--no-publications` is safe in each.
 

@@ -4,7 +4,7 @@
 
 **Cause.** It waits for all sessions to end, and says so only to a new login. The reader passed over that refusal, and its sessions never idle.
 
-**Fix.** [Such a refusal ends the stream](bug-operator-moved-address-refuses-login.md). A node whose next stream is refused with `57P03` closes its sessions. The standby then takes the lease, and does the same.
+**Fix.** [Such a refusal ends the stream](operator-moved-address-refuses-login.md). A node whose next stream is refused with `57P03` closes its sessions. The standby then takes the lease, and does the same.
 
 **Cost.** Results are stale for the rest of the shutdown.
 

@@ -4,8 +4,8 @@
 
 **Cause.** A commit was priced before its replay was expanded, and a step of 1,024 changes fetched rows of any size.
 
-**Fix and cost.** Those of [the wide cold rows](bug-operator-wide-cold-rows-kill-node.md). Each such step rewrites the table. The tester's script now passes with a peak of 432 MiB, in one run.
+**Fix and cost.** Those of [the wide cold rows](operator-wide-cold-rows-kill-node.md). Each such step rewrites the table. The tester's script now passes with a peak of 432 MiB, in one run.
 
-Wide rows that are *inserted* during a copy were [fixed later](bug-insert-during-copy-kills-node.md).
+Wide rows that are *inserted* during a copy were [fixed later](insert-during-copy-kills-node.md).
 
 **Test.** The replay in `TestChangesToRowsThatProveWideBringNoneIntoMemory`.

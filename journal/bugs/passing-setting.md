@@ -21,7 +21,7 @@ Leaving the span's heartbeats out of the log would have reset nobody. But every 
 
 ## Roles' attributes had the same hole
 
-Under a login that may not read `pg_authid`, the [doubt of roles' attributes](bug-upstream-6.md) after an outage also started only if rows were written.
+Under a login that may not read `pg_authid`, the [doubt of roles' attributes](upstream-6.md) after an outage also started only if rows were written.
 With `BYPASSRLS`, a heartbeat and `NOBYPASSRLS` while nobody watched, that heartbeat had the old result.
 
 | Option | Verdict |

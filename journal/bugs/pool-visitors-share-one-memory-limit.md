@@ -4,7 +4,7 @@
 
 **Cause.** Strangers share one set, and its limit ended the largest windows, whoever had them.
 
-**Fix.** Meeting that limit makes [a guest](bug-disk-visitor-waits-for-index.md) give up. Each visitor is then judged in its group.
+**Fix.** Meeting that limit makes [a guest](disk-visitor-waits-for-index.md) give up. Each visitor is then judged in its group.
 
 **Cost.** The abandoned work.
 

@@ -1,3 +1,3 @@
 # postgres-15
 
-It had the cause and the fix of [postgres-1](bug-postgres-1.md).
+It had the cause and the fix of [postgres-1](postgres-1.md).

@@ -4,7 +4,7 @@
 
 **Cause.** The lease was in an ordinary table.
 
-**Fix.** The table is unlogged, so no publication can carry it. [bug-upstream-3.md](bug-upstream-3.md) says how the lease outlasts a crash, and what
+**Fix.** The table is unlogged, so no publication can carry it. [bug-upstream-3.md](upstream-3.md) says how the lease outlasts a crash, and what
 that costs.
 
 **Test.** `TestHeartbeatsLogNoRowAndNoPublicationHasThem`.

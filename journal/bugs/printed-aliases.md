@@ -12,7 +12,7 @@ names in the stored tree. The text does not say which aliases the author wrote.
 **Fix.** If a tree uses a whole row that has no named type, its bindings list the alias and column names of each subquery, join and
 function. The binder takes the names from the item that could have been printed as the one it has.
 
-**Cost.** The catalog document has the optional field `rows` for those definitions. [Three rare forms](../docs/reference/sql.md#names) are
+**Cost.** The catalog document has the optional field `rows` for those definitions. [Three rare forms](../../docs/reference/sql.md#names) are
 refused, since the text cannot be matched with the tree. That holds even where the names would not have shown, as in `count(j)`.
 
 **Later columns.** A join is printed with its tables' present columns, while its row has those of the old ones that are left. If a table's

@@ -2,7 +2,7 @@
 
 **Found** by a tester, from reading. It was not shown on running nodes.
 
-**Cause.** A stamp from beyond the stream is [not trusted on another run of the server](bug-outside-reused-transaction-id-hides-migration.md), which may have lost it and given out its transaction IDs again.
+**Cause.** A stamp from beyond the stream is [not trusted on another run of the server](outside-reused-transaction-id-hides-migration.md), which may have lost it and given out its transaction IDs again.
 A run was known by its start and its timeline. But when one process crashes, as for want of memory, the server recovers and keeps both.
 
 **Fix.** A run is also known by when its statistics were reset, as each recovery does.

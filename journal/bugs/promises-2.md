@@ -26,7 +26,7 @@ A new reader whose head is before the end of any other doubt ends that later tha
 The catalogs do not say when a change was made, so only those entries knew that it was over.
 
 Under an owner's login on version 15, the promise check reports hundreds of second resets for roles. It gives that name to any unwarranted reset within 45 s of a change to a role, once for each
-subscription, so it covers three causes. In a run that logged each new reader's findings, 8 of 18 doubted [a time that no session had watched](bug-upstream-6.md), and found no grave. Two more also
+subscription, so it covers three causes. In a run that logged each new reader's findings, 8 of 18 doubted [a time that no session had watched](upstream-6.md), and found no grave. Two more also
 found a membership's grave that no stamp had counted, which is the first case above. Of that run's 51 such resets, 16 came after the one kind and 35 after the other.
 
 **Test.** `TestTheDeadRowsOfKnownRowsDisturbNobody`, `TestARowThatCameAndWentIsDoubtedOnce`, `TestACountedDeadRowHidesNoOther`.

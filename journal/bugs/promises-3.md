@@ -1,3 +1,3 @@
 # promises-3
 
-It had the cause and the fix of [promises-2](bug-promises-2.md).
+It had the cause and the fix of [promises-2](promises-2.md).

@@ -8,11 +8,11 @@
 
 A tester (a model) of the operator's tools found two more. A second `fanlight setup` reset the readers of a table named like one of its views, such as `members`. Under an owner's login an idle restart reset everyone, because any catalog that was logged in its span started the doubt.
 
-**Fix.** A doubt keeps each name's reason. The setup's relations no longer count by their names. A restart resets only if rows were written in its span. So did a setting that no query reads, until that [gave a wrong answer](bug-passing-setting.md). Until the commits have shown that, the logged stamp differs from the database there, so that a takeover forgets nothing.
+**Fix.** A doubt keeps each name's reason. The setup's relations no longer count by their names. A restart resets only if rows were written in its span. So did a setting that no query reads, until that [gave a wrong answer](passing-setting.md). Until the commits have shown that, the logged stamp differs from the database there, so that a takeover forgets nothing.
 
 **Cost.** None.
 
-**Open.** Two grants in quick succession reset their table's readers, unless [one transaction](bug-record-open-grant-resets.md) made both. So did `TRUNCATE`, [a reload or a restart amid writes](reloads.md), and an unrelated setting. Each has a twin that must reset, and that leaves the same for a reader to see:
+**Open.** Two grants in quick succession reset their table's readers, unless [one transaction](record-open-grant-resets.md) made both. So did `TRUNCATE`, [a reload or a restart amid writes](../reloads.md), and an unrelated setting. Each has a twin that must reset, and that leaves the same for a reader to see:
 
 | harmless | twin | what both leave |
 |---|---|---|
@@ -20,7 +20,7 @@ A tester (a model) of the operator's tools found two more. A second `fanlight se
 | a write, `SET work_mem` | `SET search_path`, the write, `RESET search_path`, `SET work_mem` | the same row of settings, with the last transaction's `xmin` |
 | a write, a reload or a restart | a new file, a reload, the write, the old file, a reload or a restart | the time of the last one |
 
-An update in the same page leaves no index entry, so there is no grave. The logical log leaves out transactions that change only the catalog, and a gap in the IDs may be any other transaction. The versions in between can be read only from the page or the physical log, which takes a superuser, and the files' times take one too. But they can be [counted](harmless-migrations.md), which ended the reset for a setting, a column, a grant and `TRUNCATE`. A snapshot from before would show the old version's `xmax`, and so whether only one transaction followed. But then a node would always have a transaction open on the catalogs, which holds up `CREATE INDEX CONCURRENTLY` and cleanup whenever it is paused. That was not built.
+An update in the same page leaves no index entry, so there is no grave. The logical log leaves out transactions that change only the catalog, and a gap in the IDs may be any other transaction. The versions in between can be read only from the page or the physical log, which takes a superuser, and the files' times take one too. But they can be [counted](../harmless-migrations.md), which ended the reset for a setting, a column, a grant and `TRUNCATE`. A snapshot from before would show the old version's `xmax`, and so whether only one transaction followed. But then a node would always have a transaction open on the catalogs, which holds up `CREATE INDEX CONCURRENTLY` and cleanup whenever it is paused. That was not built.
 
 **Test.** `TestAJoinedDoubtGivesEachSubscriptionItsOwnReason`, and `fence/reload_test.go`. `fence/open_test.go` shows what is open.
 

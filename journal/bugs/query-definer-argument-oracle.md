@@ -4,6 +4,6 @@ A tester of queries and functions found it. `OFFSET -1` in an argument failed on
 
 **Cause.** The argument counted as safe, so it was computed where the body used it.
 
-**Fix.** [query-handler-misses-error](bug-query-handler-misses-error.md). Each fallible argument of a user's is also computed ahead of a definer's body.
+**Fix.** [query-handler-misses-error](query-handler-misses-error.md). Each fallible argument of a user's is also computed ahead of a definer's body.
 
 **Test.** `unreached.sql` in `TestAnswers`.

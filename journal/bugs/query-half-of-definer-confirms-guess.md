@@ -4,6 +4,6 @@ A tester of queries and functions found it. A division failed only for a locked 
 
 **Cause.** The first half of the body's `AND` chose the rows.
 
-**Fix.** That of [query-masked-column-shows-in-error](bug-query-masked-column-shows-in-error.md).
+**Fix.** That of [query-masked-column-shows-in-error](query-masked-column-shows-in-error.md).
 
 **Test.** `TestWhatIsWithheldDecidesNoRowsOrErrors`.

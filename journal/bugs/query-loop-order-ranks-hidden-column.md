@@ -4,6 +4,6 @@ A tester of queries and functions found it. Names came in the order of a column 
 
 **Cause.** The loop's rows were sorted by their whole tuple.
 
-**Fix.** That of [query-definer-order-ranks-hidden-value](bug-query-definer-order-ranks-hidden-value.md).
+**Fix.** That of [query-definer-order-ranks-hidden-value](query-definer-order-ranks-hidden-value.md).
 
 **Test.** `TestOrderInsideADefinersFunctionRanksNothingHidden`.

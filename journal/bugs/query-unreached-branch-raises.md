@@ -4,6 +4,6 @@ A tester of queries and functions found it. An administrator got `P0002` from a 
 
 **Cause.** Its condition became the guard of a probe.
 
-**Fix.** That of [query-guarded-statement-runs-first](bug-query-guarded-statement-runs-first.md).
+**Fix.** That of [query-guarded-statement-runs-first](query-guarded-statement-runs-first.md).
 
 **Test.** `unreached.sql` in `TestAnswers`.

@@ -5,7 +5,7 @@
 **Cause.** No look saw the column's name, so it could have taken over any name in a query. And the decoder refused every row once columns had both come and gone.
 
 **Fix.** The name is still in an index of `pg_attribute`. Counting dead rows in ranges spells it out, a letter at a time. The usual count then checks that no dead row is left over, so a wrong search can only cost the reset.
-Only that name and whole rows are in doubt. The decoder needs no name for fields after the last column that stays, and [has names](bug-catalog-drop-then-add-copies.md) for most others.
+Only that name and whole rows are in doubt. The decoder needs no name for fields after the last column that stays, and [has names](catalog-drop-then-add-copies.md) for most others.
 
 A doubt of "any name but these" was the other way. It would have reset most joins, and changed what nodes are sent.
 

@@ -7,7 +7,7 @@
 **Fix.** Those take two commits. So a look now counts the transactions that have committed since the last round, less the stream's commits whose records are too short to hold
 a change to the catalogs, and the reader's own nudges. If at most one is left, the look is *lone*: nobody can have seen a state that the two looks did not.
 It then doubts nothing for dead rows, for further updates of a table's, function's or setting's row, or for roles' probes that could not tell.
-That also ended [the reset for one large migration](bug-reader-large-migration-resets-policies.md), and for [two grants in one transaction](bug-promises-8.md).
+That also ended [the reset for one large migration](reader-large-migration-resets-policies.md), and for [two grants in one transaction](promises-8.md).
 
 Columns are counted as before, since rows are also logged inside a transaction. The count does not start again while a transaction is visible and still has its lock: by our reading, another could undo its change before any alarm.
 

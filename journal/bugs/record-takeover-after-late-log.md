@@ -2,4 +2,4 @@
 
 **Found by** a tester who recorded clients under faults.
 
-**Cause, fix, cost and tests** are those of [a takeover after a large transaction](bug-record-takeover-after-large-commit.md).
+**Cause, fix, cost and tests** are those of [a takeover after a large transaction](record-takeover-after-large-commit.md).

@@ -25,7 +25,7 @@ Reading found the same fault in more places, which are mended too:
 **Cost.** A row whose key fails reads all of the other table, where the query used to fail. A grouped inner join in a view whose key can fail is no longer cut short by a `LIMIT`.
 
 **Test.** `TestNoPlanFailsOnARowThatAViewHides` runs every plan of generated views against PostgreSQL. `TestEachPlanFailsOnARowThatAViewShows` holds the other side.
-[Each finished plan is checked](plan-audit.md) too.
+[Each finished plan is checked](../plan-audit.md) too.
 
 **What failed.** The first fix had the third table wait for the earlier ones. That took its plans away, and missed a table that is written first.
 Taking a failed key for NULL would have lost the errors of visible rows.

@@ -4,7 +4,7 @@
 
 **How it showed.** A user with ten `/live` streams, which changed every 100 ms, had 188 of 300 refused with `53300`.
 
-**Cause.** [The fix for half-closed callers](bug-gate-half-closed-request.md) kept each call until a write failed.
+**Cause.** [The fix for half-closed callers](gate-half-closed-request.md) kept each call until a write failed.
 
 **Fix.** That is taken back for streams. **Cost.** A caller that closes its half of the socket gets no stream, as before.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** One tab was disconnected, while another heard of a revocation and saved. The first then closed, and the next offline visit had the row.
 
-**Cause.** [An earlier fix](bug-report-closed-tab-keeps-revoked-rows.md) made each last save a full one, however old its rows were.
+**Cause.** [An earlier fix](report-closed-tab-keeps-revoked-rows.md) made each last save a full one, however old its rows were.
 
 **Fix.** Unchanged rows replace another tab's only within a second of hearing a node. Otherwise only their position is saved, and only if the store still has them.
 

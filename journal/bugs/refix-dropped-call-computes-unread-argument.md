@@ -1,6 +1,6 @@
 # A call that is folded away made an unread argument fail
 
-**Found by** a tester (a model) of a fix of [known-28](bug-known-28.md), which caused it.
+**Found by** a tester (a model) of a fix of [known-28](known-28.md), which caused it.
 
 **How it showed.** `twice(CASE WHEN true THEN id ELSE slow(id) END, 1 / n)` gave `22012`, though `twice` does not read its second argument. PostgreSQL answers.
 

@@ -1,6 +1,6 @@
 # An owner's setup fails beside an ordinary event trigger
 
-**Found by** a tester of [the fix of known-25](bug-known-25.md), with another role's `public.round(float8, int)`, and with the printed script.
+**Found by** a tester of [the fix of known-25](known-25.md), with another role's `public.round(float8, int)`, and with the printed script.
 
 **Cause.** Any built-in's namesake took its schema off the trigger's path. The printed script had only the narrow first try.
 

@@ -2,7 +2,7 @@
 
 **Found by** a tester (a model) of the fixes. It is in no release.
 
-**Cause.** [An earlier fix](bug-clients-reload-loses-large-save.md), whose file tells how.
+**Cause.** [An earlier fix](clients-reload-loses-large-save.md), whose file tells how.
 
 **Fix.** Every write is made in an async function.
 

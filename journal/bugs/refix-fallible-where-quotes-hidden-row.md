@@ -1,6 +1,6 @@
 # A join's key quoted a hidden row if the hiding `WHERE` could fail too
 
-**Found by** a tester (a model) of [the fix for join keys](bug-refix-cast-in-join-key-quotes-hidden-row.md).
+**Found by** a tester (a model) of [the fix for join keys](refix-cast-in-join-key-quotes-hidden-row.md).
 
 **How it showed.** A view of `docs JOIN kinds ON kinds.id = val::int WHERE is_member(org_text::int)` gave `22P02` for another tenant's row.
 
@@ -10,7 +10,7 @@
 
 **Test.** `TestAViewsJoinKeyOrFunctionFailsOnNoHiddenRow`, and one more way of hiding in `TestNoPlanFailsOnARowThatAViewHides`.
 
-**What that left.** An `ON` that itself held a subquery or a `RAISE` kept its written place, before such a `WHERE`. [The check of plans](plan-audit.md) knows only the written order, so it did not see this.
+**What that left.** An `ON` that itself held a subquery or a `RAISE` kept its written place, before such a `WHERE`. [The check of plans](../plan-audit.md) knows only the written order, so it did not see this.
 
 **Second fix.** No order is right, since either may hide the row from the other. So in a join each such subquery first gets a trial, which drops the rows that it rules out and keeps those on which it fails.
 Only then are they all applied. A trial passes a `RAISE` only if that needs another table, so a guard still fails whatever the rows behind it hold.

@@ -2,7 +2,7 @@
 
 **How it showed.** After a switch of tenants while no node served the client, the first one's guessed row was in the second's result. Found by a tester of the fixes (a model).
 
-**Cause.** The first fix of [patches and claims](bug-client-patch-outlives-claims.md) dropped patches only at a reset `claims`, or when someone read the `loading` result.
+**Cause.** The first fix of [patches and claims](client-patch-outlives-claims.md) dropped patches only at a reset `claims`, or when someone read the `loading` result.
 
 **Fix.** Any reset drops the patches of other claims.
 

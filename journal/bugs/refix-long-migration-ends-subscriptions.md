@@ -1,6 +1,6 @@
 # One long migration ends all subscriptions of its table
 
-**Found by** a tester of [the fix for copies that never end](bug-known-49.md). A new column type, 14 quick statements, a lock of 2 minutes and three more statements gave `55000`, seconds before the copy would have been whole.
+**Found by** a tester of [the fix for copies that never end](known-49.md). A new column type, 14 quick statements, a lock of 2 minutes and three more statements gave `55000`, seconds before the copy would have been whole.
 
 **Cause.** The two minutes ran from the first lost copy to the last, so the wait behind the lock counted. The fix's test had set that limit to zero.
 

@@ -2,7 +2,7 @@
 
 **Found by** a tester (a model) of the fixes. It is in no release.
 
-**Cause.** [An earlier fix](bug-clients-withdrawn-key-locks-clients-out.md), whose file tells how.
+**Cause.** [An earlier fix](clients-withdrawn-key-locks-clients-out.md), whose file tells how.
 
 **Fix.** The latest fetch must have been for its key.
 

@@ -2,6 +2,6 @@
 
 **Found by** a tester of the day's fixes. A new tenant's tables were refused with `0A000`.
 
-**Cause, fix and cost.** [The fix for tables that nobody saw](bug-known-7.md) suspected grants and new owners of hiding a rename. That part was taken back.
+**Cause, fix and cost.** [The fix for tables that nobody saw](known-7.md) suspected grants and new owners of hiding a rename. That part was taken back.
 
 **Test.** Five cases of `TestATableThatNobodySawUnderItsLeftOutNameStaysOut`.

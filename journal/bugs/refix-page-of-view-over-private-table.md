@@ -1,8 +1,8 @@
 # A page of a view that joins an ungranted table reads the whole join
 
-**Found by** a tester (a model) of [the mends to such pages](bug-refix-view-pages-refused-again.md).
+**Found by** a tester (a model) of [the mends to such pages](refix-view-pages-refused-again.md).
 
-**How it showed.** An unordered `LIMIT 5` of only a computed column took 0.2 s before [joined keys were hidden](bug-query-set-function-order-ranks-hidden-value.md), and gets `54000` at 1,200,000 rows.
+**How it showed.** An unordered `LIMIT 5` of only a computed column took 0.2 s before [joined keys were hidden](query-set-function-order-ranks-hidden-value.md), and gets `54000` at 1,200,000 rows.
 
 **Cause.** The granted table's key is secret there, since its order would rank the hidden column that it is joined with. Rows then tie by the computed column, which no index gives.
 

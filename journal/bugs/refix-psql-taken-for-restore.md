@@ -1,6 +1,6 @@
 # An ordinary psql statement is taken for a restore, and nothing is published meanwhile
 
-**Found by** a tester of [the fix for restores of one schema](bug-operator-schema-restore-meets-reader.md), which caused it. Beside an index build on a table that had lost its key, an unrelated table had no answer for 22 s.
+**Found by** a tester of [the fix for restores of one schema](operator-schema-restore-meets-reader.md), which caused it. Beside an index build on a table that had lost its key, an unrelated table had no answer for 22 s.
 
 **Cause.** A schema counted as being restored if it had no published table, also where the reader itself had taken them out. And one such schema held up all others.
 

@@ -2,7 +2,7 @@
 
 **Found by** a tester (a model) of the fixes. It is in no release.
 
-**Cause.** [An earlier fix](bug-clients-keep-previous-crosses-tenants.md), whose file tells how.
+**Cause.** [An earlier fix](clients-keep-previous-crosses-tenants.md), whose file tells how.
 
 **Fix.** The hooks hear when the rows are owned again.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** After a colleague's commit, it showed a row that the other hooks had removed. Found by a tester of the fixes (a model).
 
-**Cause.** Since [the double count](bug-known-39.md) was fixed, it had no rows from before the write.
+**Cause.** Since [the double count](known-39.md) was fixed, it had no rows from before the write.
 
 **Fix.** A patch remembers the rows that it first met for each query, and a later hook counts from those.
 

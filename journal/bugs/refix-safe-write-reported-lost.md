@@ -4,7 +4,7 @@
 
 **How it showed.** The database's address moved while the former primary ran. A client that had once been stale gave `08007` within 15 ms, for a write that the new primary had.
 
-**Cause.** [The 2 s of grace](bug-clients-quick-failover-keeps-guess.md) applied only to a client that had never been interrupted.
+**Cause.** [The 2 s of grace](clients-quick-failover-keeps-guess.md) applied only to a client that had never been interrupted.
 
 **Fix.** An interruption replaces them only if it came after the call.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** Online the page flashed. Offline it stayed so.
 
-**Cause.** [An earlier fix](bug-clients-old-preload-hides-later-rows.md) ended a preload at once for later saved rows.
+**Cause.** [An earlier fix](clients-old-preload-hides-later-rows.md) ended a preload at once for later saved rows.
 
 **Fix.** They count as any answer, so the others have 2 s.
 

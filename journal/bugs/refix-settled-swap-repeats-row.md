@@ -2,7 +2,7 @@
 
 **How it showed.** Two clicks on "move up" gave a list with one row twice. Found by a tester of the fixes (a model).
 
-**Cause.** The fix of [settled patches](bug-report-settled-patch-stays.md) paired rows by their order.
+**Cause.** The fix of [settled patches](report-settled-patch-stays.md) paired rows by their order.
 
 **Fix.** A patch that would change nothing in the real rows applies whole. Any other is run on each guessed row by itself.
 

@@ -1,6 +1,6 @@
 # A setup during a restore through psql fails that restore
 
-**Found by** a tester of [the fix that lets a setup complete the schema](bug-refix-interrupted-restore-fails-setup.md), which caused it.
+**Found by** a tester of [the fix that lets a setup complete the schema](refix-interrupted-restore-fails-setup.md), which caused it.
 
 **Cause.** That fix took a `psql` for a restore only while it had a snapshot, which a distant one mostly lacks. Before it, the setup had failed by accident. It could always get ahead of the restore with the guard.
 

@@ -1,6 +1,6 @@
 # Two undos at once under one login fail
 
-**Found by** a tester of [the fix of known-32](bug-known-32.md), which caused it. Two of four `setup --undo` in different databases failed with `tuple concurrently updated`.
+**Found by** a tester of [the fix of known-32](known-32.md), which caused it. Two of four `setup --undo` in different databases failed with `tuple concurrently updated`.
 
 **Cause.** A login's copy of the options is one row of `pg_db_role_setting` for all its databases, and `ALTER ROLE … SET` takes no lock on it.
 Setups and readers write it too. One that had read it before another's commit, and wrote after it, also put back the other's old copy.

@@ -1,6 +1,6 @@
 # A locking join with a view was refused after a wait
 
-**Found by** a tester (a model) of the fix of [known-41](bug-known-41.md), which caused it.
+**Found by** a tester (a model) of the fix of [known-41](known-41.md), which caused it.
 
 **How it showed.** `jobs LEFT JOIN named … FOR UPDATE OF jobs` got `0A000` about a lateral subquery once it had waited for a writer of the join's column. `named` was a view with a computed column.
 

@@ -1,6 +1,6 @@
 # A function of a list over a subquery without `FROM` failed the planner
 
-**Found by** a tester (a model) of [the fix for computed secrets](bug-query-set-function-order-ranks-hidden-value.md), which caused it.
+**Found by** a tester (a model) of [the fix for computed secrets](query-set-function-order-ranks-hidden-value.md), which caused it.
 
 **How it showed.** `json_agg(t)::jsonb` over `(SELECT (SELECT count(*) …) n) t` in a view got `XX000`.
 

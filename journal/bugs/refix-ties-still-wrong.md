@@ -1,6 +1,6 @@
 # More orders that a hidden key upsets
 
-**Found by** a tester (a model) of [the fixes for ties](bug-core-with-read-twice-mixes-rows.md). The causes are from reading.
+**Found by** a tester (a model) of [the fixes for ties](core-with-read-twice-mixes-rows.md). The causes are from reading.
 
 | showed | cause | now |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 **Found by** a tester (a model) of the fixes. It is in no release.
 
-**Cause.** [An earlier fix](bug-clients-respaced-named-query-resets.md), whose file tells how.
+**Cause.** [An earlier fix](clients-respaced-named-query-resets.md), whose file tells how.
 
 **Fix.** A cursor that binds the present spelling is taken and renewed.
 

@@ -1,10 +1,10 @@
 # Pages of views over tables with policies read the whole join
 
-**Found by** a tester (a model) of [the fix for computed secrets](bug-query-set-function-order-ranks-hidden-value.md), which caused it.
+**Found by** a tester (a model) of [the fix for computed secrets](query-set-function-order-ranks-hidden-value.md), which caused it.
 
 | showed | cause | now |
 |---|---|---|
-| `LIMIT 5` of a computed column of a join got `54000` at a million rows. | A column that only a policy hides made the key that it is joined with secret. | Taken back: that needs a missing grant. So [such a view's order tells the link](bug-refix-lookup-order-ranks-hidden-column.md). |
+| `LIMIT 5` of a computed column of a join got `54000` at a million rows. | A column that only a policy hides made the key that it is joined with secret. | Taken back: that needs a missing grant. So [such a view's order tells the link](refix-lookup-order-ranks-hidden-column.md). |
 | `split_part` of a list over such a join got `0A000`. | The same. | That needs a missing grant too. |
 | A page of `GROUP BY org, id` held all groups. | The secret `org` came first in their identity. | It is left out beside its table's key. |
 | A page of a lateral join held all rows of one status. | The key's hash was indexed only as the first sort key. | It is wherever it stands for the key. |

@@ -5,7 +5,7 @@
 **How it showed.** Beside any arithmetic, a view's flag `at > now() - interval '1 hour'` got `54000`, and a definer's `owner = me OR EXISTS …` read the whole table.
 So did a definer's `sum` of a `numeric`.
 
-**Cause.** The fix of [query-masked-column-shows-in-error](bug-query-masked-column-shows-in-error.md) sealed every computed column. And a sum counted as failing, so no condition entered its function.
+**Cause.** The fix of [query-masked-column-shows-in-error](query-masked-column-shows-in-error.md) sealed every computed column. And a sum counted as failing, so no condition entered its function.
 
 **Fix.**
 

@@ -2,7 +2,7 @@
 
 **Found by** a tester of the day's fixes. The standby still ran after 20 s.
 
-**Cause.** [The reader's session there](bug-known-22.md) never ended, and a server tells only new logins that it is stopping.
+**Cause.** [The reader's session there](known-22.md) never ended, and a server tells only new logins that it is stopping.
 
 **Fix.** The reader also logs in there every 2 s, and leaves on that answer.
 

@@ -1,6 +1,6 @@
 # Two readers of a window's columns mixed rows
 
-**Found by** a tester (a model) of [the fix for computed secrets](bug-query-set-function-order-ranks-hidden-value.md), which caused it.
+**Found by** a tester (a model) of [the fix for computed secrets](query-set-function-order-ranks-hidden-value.md), which caused it.
 
 **How it showed.** Over a view with `lag(a)` and `lag(b)`, two readers of one `WITH` query paired values of different rows.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A cursor says how its plan read the claims, by a digest of all the plan's arguments in their order. The policy had reordered them, and added one that only wraps another.
 
-**Fix.** The digest covers the set of arguments that read claims other than through another argument. For a plan that differs even so, the cursor [names the claims that were read](bug-promises-7.md).
+**Fix.** The digest covers the set of arguments that read claims other than through another argument. For a plan that differs even so, the cursor [names the claims that were read](promises-7.md).
 
 **Cost.** None was measured.
 

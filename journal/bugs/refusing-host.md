@@ -11,7 +11,7 @@
 
 A node cannot tell a promoted server that refuses it from one that was installed afresh, so that fix was undone.
 
-**Fix.** Under [the rule for two servers](bug-two-servers.md), each host is asked by itself, and logins go to the chosen one alone. A host that refuses counts as one that cannot be reached. It is never taken for a standby, so it gives no ground to move, and a node with no record waits for a peer or for `fanlight follow`. Each host is offered both passwords, without changing the one in use. Only the recorded host's refusal stops a node that has a record.
+**Fix.** Under [the rule for two servers](two-servers.md), each host is asked by itself, and logins go to the chosen one alone. A host that refuses counts as one that cannot be reached. It is never taken for a standby, so it gives no ground to move, and a node with no record waits for a peer or for `fanlight follow`. Each host is offered both passwords, without changing the one in use. Only the recorded host's refusal stops a node that has a record.
 
 **Cost.** In the first case above, nodes that were down through the promotion follow the recorded server, if that still takes writes. They did so before too if it was listed first. It is the assumption that nodes can reach the successor of a server that takes writes, and the reader logs a warning every 10 s while a host refuses it.
 

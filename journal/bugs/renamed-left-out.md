@@ -15,7 +15,7 @@
 | its OID | A restore gives new ones, and on another server the old one is some other table's. |
 | its name | That is the bug. |
 
-**Fix.** Both of the last two. The setup, and the reader after each migration, note each left-out table's pattern, OID, name and server. The OID holds from the instant of the rename, so there is no race with the reader. On another server it counts only if the name is gone, which is how a rename after `pg_upgrade` looks. A name that a table gets outside its pattern is kept for good, since a dump may bring it back, and makes a new [record of options](bug-restore-takes-back-options.md). New tables that a pattern names make none, or daily partitions would leave a publication each. A pattern's tables are forgotten when it leaves the list.
+**Fix.** Both of the last two. The setup, and the reader after each migration, note each left-out table's pattern, OID, name and server. The OID holds from the instant of the rename, so there is no race with the reader. On another server it counts only if the name is gone, which is how a rename after `pg_upgrade` looks. A name that a table gets outside its pattern is kept for good, since a dump may bring it back, and makes a new [record of options](restore-takes-back-options.md). New tables that a pattern names make none, or daily partitions would leave a publication each. A pattern's tables are forgotten when it leaves the list.
 
 **Cost,** with 2,000 left-out partitions on PostgreSQL 18, three runs each through `psql`, which takes 14 ms to start:
 
@@ -53,6 +53,6 @@ A default writes its column again too, so at first a plain `CREATE TABLE` could 
 With 2,000 left-out partitions, measured as above, `coverage` takes 102 to 109 ms in place of 80 to 84. Beside 1,000 unseen tables it takes 178 to 212 ms in place of 114 to 120.
 The reader rewrites a function of its own after each new table, if any pattern is set.
 
-**What remains.** [Further changes can erase the traces](bug-traceless-left-out.md).
+**What remains.** [Further changes can erase the traces](traceless-left-out.md).
 
 **Test.** `TestATableThatNobodySawUnderItsLeftOutNameStaysOut`.

@@ -8,6 +8,6 @@
 
 **Cost.** Results are stale for a second longer after such an edit, and those of tables in `fanlight_by_index` after that was switched off.
 
-**What remains.** An edit between the repair's last look and its commit, as in [known-58](bug-known-58.md).
+**What remains.** An edit between the repair's last look and its commit, as in [known-58](known-58.md).
 
 **Test.** `TestARepairFailsNoEditOfAPublication`.

@@ -4,7 +4,7 @@
 
 **Cause.** A tab whose rows had not changed trusted its memory of what it had written.
 
-**Fix.** Every 5 s it reads the stored snapshot, and saves in full if that is not its own. A last save is in full if the tab [has just heard a node](bug-refix-closing-tab-restores-revoked-row.md).
+**Fix.** Every 5 s it reads the stored snapshot, and saves in full if that is not its own. A last save is in full if the tab [has just heard a node](refix-closing-tab-restores-revoked-row.md).
 
 **Cost.** That read, and two idle tabs replace each other's snapshot.
 

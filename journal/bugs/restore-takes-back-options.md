@@ -17,7 +17,7 @@
 
 **The comment on the schema no longer maps settings.** Release 0.2.0 let a migration write it. A restored comment cannot be told from a new one, so keeping that would keep the bug. Remembering the overwritten comments was considered, and misses any that is older than the upgrade. The setup takes the comment over once. A later one that contradicts a mapping suspends that mapping, since ignoring it would serve by a claim that the operator believes replaced.
 
-**A dump of 0.2.0 still took them back,** as a tester (a model) found by restoring the last dump from before the upgrade without [the documented steps](bug-restore-across-releases.md). The restore reports errors and goes on, and puts back functions that read the old lists. A live subscriber then got another tenant's rows. Nodes now call `fanlight.check_release`, which no older dump replaces, before they describe or publish. They stay stale until the setup has run. The setup also dropped a pattern that the setup of 0.2.0 had added after a rollback, and published its table. It now asks for `--leave-out`, since it cannot tell that pattern from a restored one.
+**A dump of 0.2.0 still took them back,** as a tester (a model) found by restoring the last dump from before the upgrade without [the documented steps](restore-across-releases.md). The restore reports errors and goes on, and puts back functions that read the old lists. A live subscriber then got another tenant's rows. Nodes now call `fanlight.check_release`, which no older dump replaces, before they describe or publish. They stay stale until the setup has run. The setup also dropped a pattern that the setup of 0.2.0 had added after a rollback, and published its table. It now asks for `--leave-out`, since it cannot tell that pattern from a restored one.
 
 **Cost.** One empty publication for each change of options, and none for a setup without any. Across databases the later setup wins, so production's dump can replace staging's options.
 

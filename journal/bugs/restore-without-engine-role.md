@@ -1,6 +1,6 @@
 # A dump does not restore on a server that lacks the engine's role
 
-**[Mostly fixed later](bug-known-8.md).** A tester (a model) of the operator's tools found it.
+**[Mostly fixed later](known-8.md).** A tester (a model) of the operator's tools found it.
 
 **How it showed.** On another server with all of the application's roles, `pg_restore --single-transaction` failed with `role "fanlight_app" does not exist`. Without that option it restores the application, and reports errors. Nothing is lost.
 

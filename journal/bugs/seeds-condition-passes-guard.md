@@ -4,6 +4,6 @@ A tester of queries and functions found it. `WHERE n > 9` computed `code::int` a
 
 **Cause.** The column read none of the function's rows, so a condition on it could go anywhere.
 
-**Fix.** `tieToRows` makes such a column a Var, and lowering puts its value into no condition that could then fail (`waitsForRow`). See [seeds-unreached-query-shows-secret](bug-seeds-unreached-query-shows-secret.md).
+**Fix.** `tieToRows` makes such a column a Var, and lowering puts its value into no condition that could then fail (`waitsForRow`). See [seeds-unreached-query-shows-secret](seeds-unreached-query-shows-secret.md).
 
 **Test.** `unreached.sql` in `TestAnswers`.

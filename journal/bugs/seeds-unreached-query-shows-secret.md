@@ -8,4 +8,4 @@ A tester of queries and functions found it. A definer's set function returned at
 
 **Test.** `unreached.sql` in `TestAnswers`, and `TestWhatIsWithheldDecidesNoRowsOrErrors`.
 
-**What failed or is left.** I first let a caller's condition guard the branch of `forcing` that is there to fail, which lost three errors in `setfunctions.sql`. The generated test then found a subquery's failing guard ahead of the outer query's. Looking for guards also spent planning steps, which cost one query of `TestCosts` its cheapest plan. [Each finished plan is checked](plan-audit.md) too.
+**What failed or is left.** I first let a caller's condition guard the branch of `forcing` that is there to fail, which lost three errors in `setfunctions.sql`. The generated test then found a subquery's failing guard ahead of the outer query's. Looking for guards also spent planning steps, which cost one query of `TestCosts` its cheapest plan. [Each finished plan is checked](../plan-audit.md) too.

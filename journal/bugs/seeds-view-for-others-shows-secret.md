@@ -4,6 +4,6 @@ A tester of queries and functions found it. `SELECT *` failed with `22P02`, and 
 
 **Cause.** The view's `WHERE EXISTS` was applied to the rows of its limit.
 
-**Fix.** That of [seeds-unreached-query-shows-secret](bug-seeds-unreached-query-shows-secret.md).
+**Fix.** That of [seeds-unreached-query-shows-secret](seeds-unreached-query-shows-secret.md).
 
 **Test.** `unreached.sql` in `TestAnswers`, and `TestWhatIsWithheldDecidesNoRowsOrErrors`.

@@ -8,7 +8,7 @@
 
 **Fix.** Every 10 s the reader logs in to the other servers that `--db` lists, and on a standby drops this database's idle slots of Fanlight. The tester's case then removed all 100,000 rows.
 
-With [failover slots](failover-slots.md) the stream keeps its slot's name across a switchover, so the reader now drops that one too, unless a tool keeps it moving.
+With [failover slots](../failover-slots.md) the stream keeps its slot's name across a switchover, so the reader now drops that one too, unless a tool keeps it moving.
 
 **Cost.** One short connection to each of those servers every 10 s.
 

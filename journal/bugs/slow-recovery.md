@@ -31,7 +31,7 @@ Totals for late users stay a minute after their last use, within the bound on al
 
 On the stand-in, two kills of all nodes at a bulk commit took 24 and 21 s. The new turns and joins alone did not cure it. On four cores, with only those, the clients were still late after 40 s.
 
-**Two more causes** showed on idle cores too, and are fixed: [totals were added up again at each catalog](bug-totals-by-catalog.md), and [a takeover decoded a huge transaction twice](bug-decoded-twice.md). The table above is from before those fixes.
+**Two more causes** showed on idle cores too, and are fixed: [totals were added up again at each catalog](totals-by-catalog.md), and [a takeover decoded a huge transaction twice](decoded-twice.md). The table above is from before those fixes.
 
 **What remains.** Results are stale while a reader takes in a huge transaction. A backlog goes only as fast as the cores have time to spare, and the user who is furthest behind is last. In one run through all 38 faults, one client took 42 s
 after all nodes had been starved, where the recorder allows 30. A build shared the cores then. Two more such faults, with no build beside them, kept that limit. No order of work can keep such a limit: every missed commit is owed as a step, so the last client waits for the sum of their costs.

@@ -1,6 +1,6 @@
 # The first three rows of a large table were refused
 
-**Found by** the [mixed load](bug-known-44.md), which a model ran.
+**Found by** the [mixed load](known-44.md), which a model ran.
 
 **How it showed.** On PostgreSQL 18, with a `GOMEMLIMIT` of 1 GiB. `logs` has 400,000 rows of 1 KB and no key, and `narrow` 2 million with one. Each query has `LIMIT 3`, and ran once on three busy cores.
 

@@ -30,7 +30,7 @@ A table or a view must be bound to give its part a type, and binding has effects
 - an immutable call on constants, in a policy that PostgreSQL folds before the one that is `USING (true)`, or in a side of a `UNION ALL` that it merges;
 - a call that may raise an error and reads no row, in the select list of an `EXISTS` that is not plain;
 - such a call in the keys of a window that nothing reads, also on a row if the window has no `PARTITION BY`. Where the window is read, it is now computed twice.
-  For the rows of partitions that first raised errors in those that a condition such as `id + 1 = 2` rules out. It is now a [late check](bug-unread-sort-key.md), which runs after such a condition;
+  For the rows of partitions that first raised errors in those that a condition such as `id + 1 = 2` rules out. It is now a [late check](unread-sort-key.md), which runs after such a condition;
 - a table in an unread column of a subquery that is planned by itself, if the statement has a `WHERE` that a literal makes false. Denying it without that filter was the other option.
   It would deny each query on a sorted or grouped view with such a column, which PostgreSQL answers. A false `ON` does not count, since PostgreSQL answered there.
 
@@ -52,6 +52,6 @@ Before the last two fixes above, a generator that puts a denied call or table in
 - Under a false filter, PostgreSQL also checks the tables of an unread column of a view, and of an unread `WITH` query. It takes `id = 1 AND id = 2` for false too.
   Those are now denied, and 20,000 queries without the second kind missed none. Cost: a few more needless denials, all beside a false filter.
 - PostgreSQL runs a function whose value nothing needs, as in the list of a grouped `EXISTS` or to estimate a filter, and its body is denied.
-  Denying every such call when it is bound would end `is_admin() AND peek()` for all other users, whom PostgreSQL answers. That is [known-27](bug-known-27.md).
+  Denying every such call when it is bound would end `is_admin() AND peek()` for all other users, whom PostgreSQL answers. That is [known-27](known-27.md).
 
 **Test.** `dropped.sql`, `guards.sql` and `unread.sql` in `TestAnswers`, `TestPrivilegeOnWhatNothingReads`, `TestALiteralNullForgivesNoPrivilege`, `TestOutcomeTellsNothingOfAValueThatIsNotGranted`, `TestWithQueryThatIsPlannedAloneTakesItsPrivileges`, and the case `postgres-open-policy-beside-private`.

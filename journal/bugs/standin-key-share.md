@@ -7,7 +7,7 @@
 **Cause.** Every lock asked whether the row had been written at all.
 
 **Fix.** A transaction lists the rows that it deletes, gives new keys or locks `FOR UPDATE`. Its commit records which of those it wrote, and `FOR KEY SHARE` asks only for such writes.
-Comparing the row's keys would miss one that was changed and changed back. [The locks](bug-standin-shared-locks.md) were changed later.
+Comparing the row's keys would miss one that was changed and changed back. [The locks](standin-shared-locks.md) were changed later.
 
 A second tester (a model) found that this missed an upsert which sets a key to the value that it has, and a third that it missed `SET id = t.id`. Any key that `SET` names now counts.
 

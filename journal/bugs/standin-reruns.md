@@ -36,7 +36,7 @@ were computed above that. The script that PostgreSQL had answered showed both.
 | `UPDATE` of all | 358 to 448 ms | 1,514 to 1,589 ms |
 | `UPDATE` of one, the second time | 1.1 to 2.0 ms | 1.0 to 1.6 ms |
 
-Tallyhouse has no such function. It was timed with this fix and those for [shared locks](bug-standin-shared-locks.md) and [waits](bug-standin-waits.md) together: size `slice`, `pgbench -M prepared -c 200` for 20 s,
+Tallyhouse has no such function. It was timed with this fix and those for [shared locks](standin-shared-locks.md) and [waits](standin-waits.md) together: size `slice`, `pgbench -M prepared -c 200` for 20 s,
 on the same three cores as the stand-in, at a load average of 19 to 30. Alternating runs gave 18,168, 13,452 and 13,714 transactions/s before, and 14,998, 13,293 and 15,392 after.
 The stand-in's processor time for each was 110, 148 and 145 µs before, and 132, 149 and 128 µs after. The noise is larger than any difference.
 

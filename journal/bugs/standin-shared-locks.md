@@ -19,6 +19,6 @@ That is what the earlier attempts missed: they always sought the newest row. A s
 `ON CONFLICT DO NOTHING` wait. And it ran the statement again on the locks' stamps, which unrelated rows share.
 
 **Cost.** One more lock for each row that is deleted, gets a new key or is locked `FOR UPDATE`. For 200,000 rows, in three runs on three cores of a busy machine, `FOR UPDATE` took 102 to 117 ms before and 143 to 214 ms after.
-A delete took 284 to 379 ms before and 346 to 460 ms after. [Tallyhouse](bug-standin-reruns.md) showed no difference. A table without a primary key still has one exclusive lock, for which `SKIP LOCKED` waits.
+A delete took 284 to 379 ms before and 346 to 460 ms after. [Tallyhouse](standin-reruns.md) showed no difference. A table without a primary key still has one exclusive lock, for which `SKIP LOCKED` waits.
 
 **Test.** `TestSkipLockedKeepsARowThatOthersOnlyShare` and `TestThoseWhoShareAKeyThroughAnOuterJoinMayAllUpdateItsRow`. In `pgwire`'s `TestScripts`, `row-locks.sql` has 12 locks and writes against each strength, and `waits.sql` the cases that broke the earlier fixes.

@@ -13,6 +13,6 @@ Another found the same under a correlated subquery or an outer join, and that a 
 A third found that those fixes missed a `WITH` query under a subquery, a union or a nested `INSERT`, a locking clause, a limit above a sorted subquery and the rows that `OFFSET` skips,
 and that they moved a subquery behind the sort. Those are fixed too.
 
-**Cost.** Those statements use one core, and the forms that are refused around `random()` are refused around such a call. Other sessions' commits are the subject of [standin-reruns](bug-standin-reruns.md).
+**Cost.** Those statements use one core, and the forms that are refused around `random()` are refused around such a call. Other sessions' commits are the subject of [standin-reruns](standin-reruns.md).
 
 **Test.** `volatile.sql` in `pgwire`'s `TestScripts`, with answers recorded from PostgreSQL.

@@ -10,7 +10,7 @@
 
 **What failed.** Testers (models) broke the first fixes. Any lock on a key, with any delete in its table, counted as giving the key up, so a bulk update ran again until its timeout.
 Deletes are now recorded by key. `ALTER SEQUENCE` held the schema while it waited for the sequence, which made deadlocks.
-The fixes for [volatile functions](bug-standin-reruns.md) and [shared row locks](bug-standin-shared-locks.md) were undone then.
+The fixes for [volatile functions](standin-reruns.md) and [shared row locks](standin-shared-locks.md) were undone then.
 
 **Cost.** A statement that runs again skips the sequence values that it had taken, and gets `40001` once nine attempts, after the first two, have met replaced rows. The record of deletes takes 512 KiB.
 A delete and `ALTER SEQUENCE` give way to others only twice, so as not to starve, and can still deadlock after that. `nextval` takes one more lock, and a delete asks for its locks twice.

@@ -4,7 +4,7 @@
 
 **Cause.** What a commit's work kept was counted only at its end, and all users were halfway at once.
 
-**Fix** (`window/admission.go`). Work counts what its set gains as it goes, and [waits in line](bug-stress-2.md) past 64 KiB.
+**Fix** (`window/admission.go`). Work counts what its set gains as it goes, and [waits in line](stress-2.md) past 64 KiB.
 That alone left a peak of three times the bound: the waiters' partial rows come on top of it, and the rows of each refused user are garbage, by which the collector let the heap double.
 So while a node is past its bound with a 64th of that in progress, the collector has a headroom of 20%. A node that is merely full keeps its usual pace.
 

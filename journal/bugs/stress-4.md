@@ -4,7 +4,7 @@
 
 **Cause.** All users applied the commit at once, and each was refused for the others' rows in progress.
 
-**Fix.** Costly work on a commit [waits in line](bug-stress-2.md), and is never refused for what others have under way. Of its own rows, only what its set gains counts against the bound.
+**Fix.** Costly work on a commit [waits in line](stress-2.md), and is never refused for what others have under way. Of its own rows, only what its set gains counts against the bound.
 
 **Cost.** Work of over 64 KiB may wait for other users' work on a commit.
 

@@ -2,7 +2,7 @@
 
 **Found** by a full run of the suite, which failed with a data race in the engine.
 
-**Cause.** That of [the merged step of another position](bug-pool-merged-step-of-another-position.md): `diff` and `looksLike` wrote to a snapshot that several scopes held.
+**Cause.** That of [the merged step of another position](pool-merged-step-of-another-position.md): `diff` and `looksLike` wrote to a snapshot that several scopes held.
 
 **Fix.** The same.
 

@@ -1,6 +1,6 @@
 # Resuming users added up a whole table at each catalog
 
-**Found by** a tester (a model) of the core, as one cause of [slow-recovery](bug-slow-recovery.md).
+**Found by** a tester (a model) of the core, as one cause of [slow-recovery](slow-recovery.md).
 
 **How it showed.** 24 users held one total over 1.1 million rows, on a node with 2 cores. They left one after another, with a migration between each two, and resumed together.
 Some took a minute, and clients of the recorder were reset with `expired`. No wrong row came of it.

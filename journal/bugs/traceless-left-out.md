@@ -1,6 +1,6 @@
 # A left-out table that leaves no trace gets published
 
-**[Partly fixed](bug-known-7.md).** It is what remained of [the fix for renamed tables](bug-renamed-left-out.md#tables-that-nobody-saw), which has the options. Grants and policies still apply to such a table.
+**[Partly fixed](known-7.md).** It is what remained of [the fix for renamed tables](renamed-left-out.md#tables-that-nobody-saw), which has the options. Grants and policies still apply to such a table.
 
 **Cause.** The catalogs keep no former names. These leave no usable trace if all steps come between two looks:
 

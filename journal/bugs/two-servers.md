@@ -19,7 +19,7 @@ Release 0.2.0 ranked writable servers by timeline, by whether nodes were using t
 
 - A node with an empty disk and no peer followed a former primary while the promoted server was down.
 - Nodes that lost the primary for over 5 s followed a standby that was promoted for a drill.
-- A node that missed an [upgrade](bug-upgrade-old-server.md) and started alone followed the old server.
+- A node that missed an [upgrade](upgrade-old-server.md) and started alone followed the old server.
 - A listed copy with nodes of its own drew the cluster at a restart of the primary.
 
 Each has a twin that looks the same to the node and calls for the opposite answer. We wrote that no fix was possible. That showed only that no guess is right: a node can also decline to guess.

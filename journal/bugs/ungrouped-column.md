@@ -9,7 +9,7 @@ or is bound alike and has the same constructs that binding may dissolve, such as
 Two needless errors went with it: a primary key now determines columns behind a join's alias, and `(t).a` is `t.a` on the padded side of a join.
 
 Of 34,953 generated grouped queries, 5,010 were answered where PostgreSQL 18 gives `42803`, and 148 still are. Another 148 got a needless `42803`, and 7 still do.
-No query that both answered is refused. What was left is in [group-keys](bug-group-keys.md).
+No query that both answered is refused. What was left is in [group-keys](group-keys.md).
 
 `TestAgainstPostgreSQL` then found one more, in seeds 71079, 71578 and 71759: a column that `FULL JOIN … USING` merges is an expression, so a subquery may not read it as a key. That test failed at any error,
 since its queries are meant to be valid. It now counts `42803` from both sides among the refusals, of which it allows one in a thousand.

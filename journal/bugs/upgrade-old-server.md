@@ -1,6 +1,6 @@
 # Nodes followed the server from before an upgrade
 
-**Found by** a tester (a model) of upgrades, and by a model that read the rules for [two servers](bug-two-servers.md).
+**Found by** a tester (a model) of upgrades, and by a model that read the rules for [two servers](two-servers.md).
 
 **How it showed.** `--db` listed the old server and then the new one, and both ran after a copying `pg_upgrade` from 17 to 18. Nodes that started took the old one, even
 while their peers read the new. They showed a revoked row as live, and drew the others after them. A restart of the new server for 2 s did the same, also after a move
@@ -23,7 +23,7 @@ If `--db` lists a trial and the primary is down for over 5 s, nodes follow the t
 The `timeline` file and statuses have two more fields, which nodes without them ignore.
 
 **Limit.** Nodes know of a move by a dump only if one of them followed the old server with several hosts listed, and may call `pg_control_system()`. Otherwise the two are
-[servers with one timeline number](bug-two-servers.md).
+[servers with one timeline number](two-servers.md).
 
-**Since then,** [the rule for two servers](bug-two-servers.md) has replaced this ranking, with its cost and its limit. Nodes move to an upgraded server or a copy on another listed host when the operator names it.
+**Since then,** [the rule for two servers](two-servers.md) has replaced this ranking, with its cost and its limit. Nodes move to an upgraded server or a copy on another listed host when the operator names it.
 `TestACopyByADumpIsFollowedOnlyOnTheOperatorsWord` and the upgrades in `TestChoose` cover that.

@@ -10,7 +10,7 @@
 
 **Cost.** Under such a login, readers of tables with row security are still reset if rows were written just then. Nothing else shows that an attribute was not switched and switched back.
 
-An outage counts the same way: it resets those readers if rows were written during it. In both cases, so does [a stranger's transaction after a heartbeat](bug-passing-setting.md#roles-attributes-had-the-same-hole).
+An outage counts the same way: it resets those readers if rows were written during it. In both cases, so does [a stranger's transaction after a heartbeat](passing-setting.md#roles-attributes-had-the-same-hole).
 
 **Test.** `TestDroppedCachesDoubtOnlyRowSecurityAndOnlyAroundWrites`, `TestARestartWithoutWritesDisturbsNobody`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The dump carries the lease, and nothing that peers exchanged said which database they follow.
 
-**Fix.** Each process asks its own `--db` for the database's identity, and ignores peers that found another. This is the same fault as [user-1](bug-user-1.md), which has the details.
+**Fix.** Each process asks its own `--db` for the database's identity, and ignores peers that found another. This is the same fault as [user-1](user-1.md), which has the details.
 
 **Cost.** A node must reach the database once at its start.
 

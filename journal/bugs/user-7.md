@@ -4,6 +4,6 @@
 
 **Cause.** A follower never logged in, and a refusal did not stop a node that had tables.
 
-**Fix.** Every node [logs in once](bug-user-1.md) before it takes anything from a peer, and stops if that is refused. A later refusal, and a reader that has had no standby for 5 s, are problems in `status`. `fanlight_login_refused` and `fanlight_standby` show them.
+**Fix.** Every node [logs in once](user-1.md) before it takes anything from a peer, and stops if that is refused. A later refusal, and a reader that has had no standby for 5 s, are problems in `status`. `fanlight_login_refused` and `fanlight_standby` show them.
 
 **Test.** `TestANodeWithAWrongLoginStopsAmongGoodPeers`, `TestAReaderSaysThatItHasNoStandby`, `TestTroubleIsAProblemThoughAllAreReady`.

@@ -4,7 +4,7 @@
 
 **Cause.** The planner believed any unique index, whatever its operator class.
 
-**Fix.** No plan's result depends on an index: see [bug-design-1.md](bug-design-1.md).
+**Fix.** No plan's result depends on an index: see [bug-design-1.md](design-1.md).
 
 **Cost.** As there.
 

@@ -4,7 +4,7 @@
 
 **Cause.** One of the query's other plans had turned the join into a test, because of the index. The window outlived the migration, as its first plan did not change.
 
-**Fix.** No plan's result depends on an index: see [bug-design-1.md](bug-design-1.md).
+**Fix.** No plan's result depends on an index: see [bug-design-1.md](design-1.md).
 
 **Cost.** As there.
 

@@ -1,6 +1,6 @@
 # An open migration resets its dependents if the physical log cannot be read
 
-**Found by** its author, as the price of [closing a leak](bug-fence-write-passes-ending-policy.md#the-fix-that-closed-it).
+**Found by** its author, as the price of [closing a leak](fence-write-passes-ending-policy.md#the-fix-that-closed-it).
 
 **How it showed.** With the reader's second replication login refused, a prepared `REVOKE` put its table in doubt although it never committed. One that writes a role doubts everyone, since nodes cannot see which.
 

@@ -30,7 +30,7 @@ export interface KeepOptions {
   /**
    * While a changed query is `loading`, gives the rows of the one before in place of none. That spares a flash of
    * empty content, a gain that was not measured. It is off because those rows answer another query. Turn it on for a
-   * search box or a filter. See journal/bug-edge-9.md.
+   * search box or a filter. See journal/bugs/edge-9.md.
    */
   keepPrevious?: boolean | undefined;
 }

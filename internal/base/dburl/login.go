@@ -13,7 +13,7 @@ import (
 
 // A login's settings travel in its options, since some proxies, such as Neon's, pass on no parameter that they do not know.
 // A pooler refuses such options or drops them, so they are read back before any statement that could leave a trace in a
-// session that the application shares. See journal/bug-dropped-login-settings.md.
+// session that the application shares. See journal/bugs/dropped-login-settings.md.
 
 // ErrPooler means that a URL must be changed.
 var ErrPooler = errors.New("the URL points at a connection pooler such as PgBouncer, or at a proxy that does not pass on a login's options: " +

@@ -18,7 +18,7 @@ import (
 
 // This takes PostgreSQL's own built-ins as the expected ones, which saves writing them by hand; that gain was not
 // measured. It is off because the test then checks nothing. Turn it on for a new major or minor release of PostgreSQL, and
-// read the diff. See journal/bug-postgres-18.md.
+// read the diff. See journal/bugs/postgres-18.md.
 var record = flag.Bool("record", false, "add to builtins.txt the release of PostgreSQL that the tests use")
 
 // lastRecorded has the newest minor release of each that builtins.txt was compared with.
