@@ -1,845 +1,137 @@
 # The journal
 
-Each entry records one decision or one bug: the problem, the options with their numbers, what failed, and why one won.
-Entries describe the code of their time. [The manual](../README.md#documentation) describes today's, and
-[known issues](../README.md#known-issues) lists the bugs that are open.
+Each entry records one decision: the problem, the options with their numbers, what failed, and why one won. [Bugs](bugs/README.md) have entries of their own.
+Entries describe the code of their time. [The manual](../README.md#documentation) describes today's.
 
-To add an entry, write `NAME.md` or `bug-NAME.md`, and add one line under its topic here.
+An entry starts with its title, and then a line such as `Topic: The cluster`. `go run ./internal/lab/journalindex` writes this page.
 
-## Decisions
+## Clients and sign-in
 
-### Foundations
+- [client-staleness](client-staleness.md): How a client knows that it is stale
+- [demo-and-example](demo-and-example.md): The demo's pages, and an example that is installed
+- [merge](merge.md): Every commit as a step, or merged steps
+- [named-queries](named-queries.md): Named queries, roles and types
+- [offline](offline.md): Opening offline, and catching up cheaply
+- [typescript-client](typescript-client.md): The TypeScript client
+- [writes-servers-workers](writes-servers-workers.md): Optimistic writes, server rendering and workers
 
-- [research](research.md): Research: what we took and what we left
-- [baseline](baseline.md): The baseline
-- [three-interfaces](three-interfaces.md): Three interfaces: reading tables, a job, and rebuilding a subscription
-- [postgres-review](postgres-review.md): A review against PostgreSQL
+## Following PostgreSQL
 
-### Following PostgreSQL
-
-- [reading-the-log](reading-the-log.md): Reading PostgreSQL's log quickly
-- [sender-headroom](sender-headroom.md): Giving PostgreSQL's sender room
-- [publishing](publishing.md): What gets published, and how tables are copied
-- [waiting-tables](waiting-tables.md): Tables that wait to be published
-- [failover-slots](failover-slots.md): A failover that copies nothing
-- [reloads](reloads.md): A reload that resets only those whom a setting could concern
-- [database-events](database-events.md): Measuring the database's everyday events
-- [splitting-source](splitting-source.md): Taking the connections out of `source`
-- [following-from-outside](following-from-outside.md): Following PostgreSQL's catalog from outside
-- [partitions](partitions.md): Reading a partitioned table as one
-- [harmless-migrations](harmless-migrations.md): Telling a harmless migration from one that was undone
-- [fence-pace](fence-pace.md): Fewer and cheaper ticks
 - [census](census.md): Passing commits without reading the catalog
-- [path-of-a-commit](path-of-a-commit.md): From a commit to the engine
+- [database-events](database-events.md): Measuring the database's everyday events
 - [doubts](doubts.md): Holding back only what a change of the catalog touches
-- [role-changes](role-changes.md): Changes to roles on PostgreSQL
-- [rewritten-tables](rewritten-tables.md): Rows that change without being logged
-- [large-transactions](large-transactions.md): Getting a large transaction to every node
+- [failover-slots](failover-slots.md): A failover that copies nothing
+- [fence-pace](fence-pace.md): Fewer and cheaper ticks
+- [following-from-outside](following-from-outside.md): Following PostgreSQL's catalog from outside
+- [harmless-migrations](harmless-migrations.md): Telling a harmless migration from one that was undone
 - [huge-transactions](huge-transactions.md): A transaction of any size
+- [large-catalogs](large-catalogs.md): Reading and logging only what a migration changed
+- [large-transactions](large-transactions.md): Getting a large transaction to every node
+- [lost-slot](lost-slot.md): Warning before the slot is lost
+- [partitions](partitions.md): Reading a partitioned table as one
+- [path-of-a-commit](path-of-a-commit.md): From a commit to the engine
+- [publishing](publishing.md): What gets published, and how tables are copied
+- [reading-the-log](reading-the-log.md): Reading PostgreSQL's log quickly
+- [reloads](reloads.md): A reload that resets only those whom a setting could concern
+- [rewritten-tables](rewritten-tables.md): Rows that change without being logged
+- [role-changes](role-changes.md): Changes to roles on PostgreSQL
+- [sender-headroom](sender-headroom.md): Giving PostgreSQL's sender room
+- [splitting-source](splitting-source.md): Taking the connections out of `source`
+- [waiting-tables](waiting-tables.md): Tables that wait to be published
 
-### The cluster
+## Foundations
 
-- [cluster-membership](cluster-membership.md): Who reads the log, and how nodes find each other
-- [cluster-log](cluster-log.md): The chain, the relay and checkpoints
-- [relay-shape](relay-shape.md): The shape of the relay
-- [early-heartbeats](early-heartbeats.md): First results without waiting for the next heartbeat
-- [takeover](takeover.md): Shortening a takeover
-- [operating-a-fleet](operating-a-fleet.md): Seeing a cluster, and changing it while it runs
-- [handing-over](handing-over.md): Handing a stopping node's clients over
-- [handshakes-yield](handshakes-yield.md): Why storms made connected users late
-- [storms](storms.md): Storms, and sending load where there is room
+- [baseline](baseline.md): The baseline
+- [manual](manual.md): The manual: rules in the pages, cases in the journal
+- [postgres-review](postgres-review.md): A review against PostgreSQL
+- [research](research.md): Research: what we took and what we left
+- [three-interfaces](three-interfaces.md): Three interfaces: reading tables, a job, and rebuilding a subscription
 
-### SQL and plans
+## Latency and load
 
-- [values](values.md): How values are held
+- [collector](collector.md): The garbage collector sets the p99
+- [cost-of-following](cost-of-following.md): What a node's CPU goes on
+- [costly-input](costly-input.md): Bounding what a query costs
+- [drafting-ahead](drafting-ahead.md): Drafting a large commit while it is open
+- [forecast](forecast.md): Grouping a large transaction for routing while it is open
+- [inboxes](inboxes.md): Routing fills inboxes, and one pool drains them
+- [lanes](lanes.md): Rear lanes: a wide commit or a hot row holds up only those whom it reaches
+- [less-garbage](less-garbage.md): Less garbage, and cheaper visits
+- [monitor-thread](monitor-thread.md): A tenth of a node's CPU was Go's monitor thread
+- [one-costly-connection](one-costly-connection.md): One connection must not stall a node
+- [query-costs](query-costs.md): What each query costs
+- [scheduling](scheduling.md): Shards, runners and crews
+- [slice-after-lanes](slice-after-lanes.md): The main job after lanes, early heartbeats and the image
+- [socket-writes](socket-writes.md): Who writes to a client's socket
+- [visits](visits.md): What a visit costs
+- [waiting-for-memory](waiting-for-memory.md): Waiting for memory
+- [where-the-heap-is](where-the-heap-is.md): Where the heap is, and what a collection costs
+
+## SQL and plans
+
 - [collations](collations.md): Ordering text as the database does
-- [settings](settings.md): Settings
-- [resolving-names](resolving-names.md): What a name resolves to
+- [derived-columns](derived-columns.md): Derived columns, and other plans that read too much
+- [eight-applications](eight-applications.md): Eight more applications
+- [extension-types](extension-types.md): Ranges, and the types of extensions
 - [function-bodies](function-bodies.md): Running function bodies exactly
+- [loops-and-handlers](loops-and-handlers.md): PL/pgSQL's loops and EXCEPTION blocks
+- [materialized-views](materialized-views.md): Materialized views
 - [planner](planner.md): The planner: one pass down, with no projections and no statistics
 - [plans-by-cost](plans-by-cost.md): Plans by cost: measure them instead of estimating
 - [recursion](recursion.md): Keeping WITH RECURSIVE live
-- [loops-and-handlers](loops-and-handlers.md): PL/pgSQL's loops and EXCEPTION blocks
-- [extension-types](extension-types.md): Ranges, and the types of extensions
-- [eight-applications](eight-applications.md): Eight more applications
+- [resolving-names](resolving-names.md): What a name resolves to
 - [search-and-paths](search-and-paths.md): Text search and JSON paths
 - [search-sketches](search-sketches.md): An index for searches that has one entry for a row
-- [derived-columns](derived-columns.md): Derived columns, and other plans that read too much
+- [settings](settings.md): Settings
+- [values](values.md): How values are held
 
-### Tables and windows
+## Tables and windows
 
-- [store-layout](store-layout.md): How the store holds versions
-- [partial-tables](partial-tables.md): Tables larger than memory
-- [image-as-checkpoint](image-as-checkpoint.md): A checkpoint that moves on by the rows that changed
 - [automatic-indexes](automatic-indexes.md): Choosing and building indexes without statistics
-- [windows](windows.md): How windows are kept current
+- [cold-rows-under-load](cold-rows-under-load.md): Cold rows under load
+- [commits-beyond-memory](commits-beyond-memory.md): Commits beyond memory
+- [image-as-checkpoint](image-as-checkpoint.md): The image as the checkpoint
 - [inheritance](inheritance.md): Inheritance between a user's windows
-- [what-windows-keep](what-windows-keep.md): Keeping only what a result needs
-- [unread-columns](unread-columns.md): Columns that a query does not read
+- [partial-tables](partial-tables.md): Tables larger than memory
 - [shared-work](shared-work.md): Work that is done once for a node
+- [store-layout](store-layout.md): How the store holds versions
+- [unread-columns](unread-columns.md): Columns that a query does not read
+- [what-windows-keep](what-windows-keep.md): Keeping only what a result needs
+- [windows](windows.md): How windows are kept current
 
-### Latency and load
+## Testing and measuring
 
-- [scheduling](scheduling.md): Shards, runners and crews
-- [lanes](lanes.md): A wide commit or a hot row holds up only those whom it reaches
-- [forecast](forecast.md): Grouping a large transaction for routing while it is open
-- [inboxes](inboxes.md): Routing fills inboxes, and one pool drains them, in place of lanes and crews
-- [slice-after-lanes](slice-after-lanes.md): The main job after lanes, early heartbeats and the image
-- [socket-writes](socket-writes.md): Who writes to a client's socket
-- [collector](collector.md): The garbage collector sets the p99
-- [where-the-heap-is](where-the-heap-is.md): Where the heap is, and what a collection costs
-- [visits](visits.md): What a visit costs, and why some wide commits are slower
-- [monitor-thread](monitor-thread.md): A tenth of a node's CPU was Go's monitor thread
-- [cost-of-following](cost-of-following.md): What a node's CPU goes on
-- [waiting-for-memory](waiting-for-memory.md): Waiting for memory
-- [query-costs](query-costs.md): What each query costs
-- [costly-input](costly-input.md): Bounding what a query costs
-- [one-costly-connection](one-costly-connection.md): One connection must not stall a node
+- [all-catalogs](all-catalogs.md): One table of all of PostgreSQL's catalogs
+- [audit](audit.md): How the audit knows the right answer
+- [cluster-simulation](cluster-simulation.md): The cluster's simulation
+- [differential-test](differential-test.md): Judging the judge
+- [earlier-measurements](earlier-measurements.md): Measurements of earlier builds
+- [fault-checker](fault-checker.md): Checking the promises from outside
+- [leads-of-clients](leads-of-clients.md): The testers' leads on the clients
+- [leads-of-queries](leads-of-queries.md): The testers' leads on queries and values
+- [leads-of-tables](leads-of-tables.md): Leads on the tables, the engine and the cluster
+- [left-to-do](left-to-do.md): What is left to do on correctness
+- [load-generator](load-generator.md): The load generator
+- [logins-that-get-no-answer](logins-that-get-no-answer.md): Results go stale if new connections fail while open ones work
+- [one-queue](one-queue.md): One queue for all tests
+- [peak-on-many-machines](peak-on-many-machines.md): The peak and its faults on many machines
+- [peers](peers.md): Comparing with Zero and with polling
+- [plan-audit](plan-audit.md): A check of each finished plan
 
-### Clients and sign-in
+## The cluster
 
-- [client-staleness](client-staleness.md): How a client knows that it is stale
-- [merge](merge.md): Every commit as a step, or merged steps
-- [offline](offline.md): Opening offline, and catching up cheaply
-- [writes-servers-workers](writes-servers-workers.md): Optimistic writes, server rendering and workers
-- [named-queries](named-queries.md): Named queries, roles and types
-- [typescript-client](typescript-client.md): The TypeScript client
+- [cluster-log](cluster-log.md): The chain, the relay and checkpoints
+- [cluster-membership](cluster-membership.md): Who reads the log, and how nodes find each other
+- [early-heartbeats](early-heartbeats.md): First results without waiting for the next heartbeat
+- [handing-over](handing-over.md): Handing a stopping node's clients over
+- [handshakes-yield](handshakes-yield.md): Why storms made connected users late
+- [losing-a-node](losing-a-node.md): Losing a node sooner and more quietly
+- [operating-a-fleet](operating-a-fleet.md): Seeing a cluster, and changing it while it runs
+- [relay-shape](relay-shape.md): The shape of the relay
+- [storms](storms.md): Storms, and sending load where there is room
+- [takeover](takeover.md): Shortening a takeover
 
-### The stand-in
+## The stand-in
 
 - [stand-in-log](stand-in-log.md): The stand-in's log and its stream
 - [stand-in-transactions](stand-in-transactions.md): Transactions on the stand-in
-
-### Testing and measuring
-
-- [audit](audit.md): How the audit knows the right answer
-- [differential-test](differential-test.md): Judging the judge
-- [fault-checker](fault-checker.md): Checking the promises from outside
-- [cluster-simulation](cluster-simulation.md): The cluster's simulation
-- [load-generator](load-generator.md): The load generator
-- [peers](peers.md): Comparing with Zero and with polling
-- [one-queue](one-queue.md): One queue for all tests
-- [all-catalogs](all-catalogs.md): One table of all of PostgreSQL's catalogs
-- [earlier-measurements](earlier-measurements.md): Measurements of earlier builds
-- [leads-of-queries](leads-of-queries.md): The testers' leads on queries and values
-- [leads-of-tables](leads-of-tables.md): Leads on the tables, the engine and the cluster
-- [logins-that-get-no-answer](logins-that-get-no-answer.md): Results go stale if new connections fail while open ones work
-- [plan-audit](plan-audit.md): A check of each finished plan
-- [leads-of-clients](leads-of-clients.md): The testers' leads on the clients
-
-## Bugs
-
-### Following PostgreSQL
-
-- [chore-before-fence](bugs/chore-before-fence.md): A node crashed as it opened a stream of whole commits
-- [copy-restarts](bugs/copy-restarts.md): A table's copy never ended while a job refilled another
-- [default-tenant](bugs/default-tenant.md): A setting's default became every subscriber's tenant
-- [dropped-login-settings](bugs/dropped-login-settings.md): A proxy dropped the login's settings
-- [earlier-1](bugs/earlier-1.md): Revoking a built-in function from PUBLIC stopped every table
-- [earlier-4](bugs/earlier-4.md): Faults that were found in work that was never released
-- [earlier-4-casts-from-text](bugs/earlier-4-casts-from-text.md): An application's cast from text ran inside the description
-- [earlier-4-first-temporary-table](bugs/earlier-4-first-temporary-table.md): A session's first temporary table reset readers of its namesake
-- [earlier-4-grant-meets-identity](bugs/earlier-4-grant-meets-identity.md): A GRANT failed when it met the reader's ALTER TABLE
-- [earlier-4-source-casts](bugs/earlier-4-source-casts.md): The application's casts from text ran in the source's SQL
-- [generated-drift](bugs/generated-drift.md): A generated column had other values than those stored
-- [generated-refused](bugs/generated-refused.md): An ordinary generated column was refused
-- [generated-scan](bugs/generated-scan.md): A stalled node's comparison held up a migration
-- [known-15](bugs/known-15.md): An index resets a table's readers if another table is locked
-- [index-waits-for-copy](bugs/index-waits-for-copy.md): An index that is built concurrently waits for a copy
-- [late-origin](bugs/late-origin.md): An origin's commit time was taken for the database's
-- [lost-column-default](bugs/lost-column-default.md): Old rows could keep a default that the database had lost
-- [passing-setting](bugs/passing-setting.md): A heartbeat inside a setting that came and went had the old answer
-- [postgres-1](bugs/postgres-1.md): Maintenance of the catalogs hung or failed beside a node
-- [postgres-2](bugs/postgres-2.md): A policy over a function's rows kept its old text
-- [postgres-3](bugs/postgres-3.md): A label that was first used and renamed in one span stayed in the rows
-- [postgres-4](bugs/postgres-4.md): One row that PostgreSQL cannot print stopped every table
-- [postgres-5](bugs/postgres-5.md): An undone setting was missed when an old grave was cleared
-- [postgres-7](bugs/postgres-7.md): See postgres-1
-- [postgres-8](bugs/postgres-8.md): REPLICA IDENTITY FULL was left behind, and failed updates for good
-- [postgres-9](bugs/postgres-9.md): A replica of FOR ALL TABLES stopped
-- [postgres-10](bugs/postgres-10.md): Updates fail just after a table loses its key
-- [postgres-12](bugs/postgres-12.md): A stalled node kept a migration waiting
-- [postgres-13](bugs/postgres-13.md): An undone policy on an unlogged partitioned table was missed
-- [postgres-14](bugs/postgres-14.md): Two built-in roles were modelled wrongly
-- [postgres-15](bugs/postgres-15.md): See postgres-1
-- [postgres-16](bugs/postgres-16.md): An extension or a range type reset everyone
-- [postgres-17](bugs/postgres-17.md): A short new period of a time zone was never learnt
-- [postgres-18](bugs/postgres-18.md): A superuser's edits of built-in objects were not followed
-- [postgres-19](bugs/postgres-19.md): More than 8 connections under an owner's login
-- [postgres-20](bugs/postgres-20.md): A table with a generated column was never copied again
-- [postgres-21](bugs/postgres-21.md): Three settings stopped the reader
-- [postgres-22](bugs/postgres-22.md): Rows were lost while a table was in the schema fanlight
-- [promises-2](bugs/promises-2.md): An old grave reset its subscriptions again
-- [promises-3](bugs/promises-3.md): See promises-2
-- [promises-8](bugs/promises-8.md): Resets where nothing that the query depends on has changed
-- [upstream-1](bugs/upstream-1.md): A replication origin switched off the guard against migrations
-- [upstream-2](bugs/upstream-2.md): Older minor releases of PostgreSQL sent an enum's old label
-- [upstream-3](bugs/upstream-3.md): The heartbeat cancelled long queries on a hot standby
-- [upstream-4](bugs/upstream-4.md): The first copy never ended on a busy database
-- [upstream-5](bugs/upstream-5.md): A login that sets its role could not fail over
-- [upstream-6](bugs/upstream-6.md): Under an owner's login, any large migration on the server reset everyone
-- [upstream-7](bugs/upstream-7.md): One session's name kept every node from reading
-- [upstream-8](bugs/upstream-8.md): A role named fanlight_… lost its memberships
-- [upstream-9](bugs/upstream-9.md): A node served another database than its `--db`
-- [upstream-10](bugs/upstream-10.md): A promoted standby's configuration was never read
-- [upstream-11](bugs/upstream-11.md): `after` missed a commit under `synchronous_commit = off`
-- [upstream-12](bugs/upstream-12.md): The first copy showed a commit that waited for its standby
-- [upstream-13](bugs/upstream-13.md): A renamed database kept its old slot
-- [visiting-partition](bugs/visiting-partition.md): A partition's visit to another parent was missed
-
-### The cluster and failover
-
-- [all-fetch](bugs/all-fetch.md): One lost disk starts a new history, just after the other nodes have fetched
-- [backlog-silence](bugs/backlog-silence.md): Nodes fell silent as a backlog ended
-- [behind-node-keeps-lease](bugs/behind-node-keeps-lease.md): A node that was far behind kept the lease
-- [cluster-2](bugs/cluster-2.md): One row that PostgreSQL cannot print failed the first copy of all tables
-- [cluster-3](bugs/cluster-3.md): `now()` stayed in the future after the database's clock was set back
-- [cluster-4](bugs/cluster-4.md): A counter beside a large value filled memory
-- [cluster-5](bugs/cluster-5.md): A reader whose disk stalled kept the lease
-- [cluster-6](bugs/cluster-6.md): A node outran its own history, and reset clients that never left
-- [cluster-7](bugs/cluster-7.md): A reader that got no log kept the lease
-- [cluster-8](bugs/cluster-8.md): Idle connections stopped a node
-- [cluster-9](bugs/cluster-9.md): One large value took ten times its size
-- [cluster-10](bugs/cluster-10.md): The file of a huge transaction stayed open
-- [cluster-11](bugs/cluster-11.md): A new node that was first up threw the history away
-- [cluster-13](bugs/cluster-13.md): A takeover made every other node erase its tables
-- [decoded-twice](bugs/decoded-twice.md): A takeover decoded a huge transaction twice
-- [earlier-4-restart-after-kill](bugs/earlier-4-restart-after-kill.md): A node that was started at once after a kill exited
-- [earlier-4-slow-first-contact](bugs/earlier-4-slow-first-contact.md): A new node stopped if the database was slow
-- [half-lost](bugs/half-lost.md): The slot stands still when half of the nodes are lost
-- [mixed-doubts](bugs/mixed-doubts.md): A node of an earlier commit misread a newer reader's doubts
-- [promises-4](bugs/promises-4.md): More than 8 connections under an owner's login
-- [promises-9](bugs/promises-9.md): Lost nodes made the database keep log for 30 s
-- [promoted-mid-query](bugs/promoted-mid-query.md): A node panicked in a failover
-- [purge-starves-fetch](bugs/purge-starves-fetch.md): Regular truncations kept a new node from joining
-- [refusing-host](bugs/refusing-host.md): A listed host that refuses the login hides the primary after it
-- [reopen-panic](bugs/reopen-panic.md): A node crashed as it went back to its own tables
-- [reopen-passes-lease](bugs/reopen-passes-lease.md): A takeover amid a migration with a backfill passed the lease round the cluster
-- [same-node-name](bugs/same-node-name.md): A node with the reader's name waited without a word
-- [silent-first-host](bugs/silent-first-host.md): Nodes never followed a promoted standby if the first host died silently
-- [slot-on-former-primary](bugs/slot-on-former-primary.md): After a switchover, the old slot kept log and stopped VACUUM
-- [traceless-left-out](bugs/traceless-left-out.md): A left-out table that leaves no trace gets published
-- [slow-dial](bugs/slow-dial.md): Followers kept hanging up on a new reader
-- [slow-reader](bugs/slow-reader.md): A reader with a slow link kept the lease
-- [standby-wants-tls](bugs/standby-wants-tls.md): A node stopped if it started during an outage, beside a standby that wants TLS
-- [tools-on-standby](bugs/tools-on-standby.md): The tools stopped at a standby that the URL listed first
-- [two-servers](bugs/two-servers.md): Nodes mixed up two servers that take writes
-- [user-1](bugs/user-1.md): A node on a restored copy joined the original's cluster
-- [user-3](bugs/user-3.md): Nodes of two releases accepted each other
-- [user-6](bugs/user-6.md): Replacing the database password could stop the whole cluster
-- [user-7](bugs/user-7.md): A node with a wrong login was ready
-- [user-9](bugs/user-9.md): A renamed database kept its old slot
-- [user-10](bugs/user-10.md): A frozen database still had a reader
-- [user-13](bugs/user-13.md): An empty variable stood for the working directory
-
-### Windows, memory and load
-
-- [checks-without-text](bugs/checks-without-text.md): A migration killed nodes that served a query with a computed parameter
-- [deferred-after-reset](bugs/deferred-after-reset.md): A subscription ignored every migration after a resume that was reset
-- [design-1](bugs/design-1.md): Plans relied on a unique index at commits before it was made
-- [design-2](bugs/design-2.md): A refresh was judged by a plan that a migration had replaced
-- [design-3](bugs/design-3.md): One user's catch-up built a gigabyte of indexes over the log
-- [design-4](bugs/design-4.md): One user's refreshes kept every newcomer waiting
-- [design-5](bugs/design-5.md): Any request from a user with many routes stopped the shard
-- [design-6](bugs/design-6.md): A child's row was taken for the padding of an outer join
-- [earlier-4-reset-inside-doubt](bugs/earlier-4-reset-inside-doubt.md): A resume that was due a reset lost its subscriptions inside a doubt
-- [grown-query](bugs/grown-query.md): A query that had outgrown the limits on a start cost its connection steps
-- [promises-1](bugs/promises-1.md): A node that was short of CPU ended a cheap query for good
-- [slow-recovery](bugs/slow-recovery.md): Clients stayed stale for minutes on saturated cores
-- [stress-1](bugs/stress-1.md): One commit for many users took a node out of memory
-- [stress-2](bugs/stress-2.md): A storm of costly queries never ended
-- [stress-3](bugs/stress-3.md): One user's `ORDER BY` kept twelve times the table
-- [stress-4](bugs/stress-4.md): A bulk update ended live queries on a node that was half full
-- [stress-5](bugs/stress-5.md): Each migration kept a copy of the whole catalog
-- [stress-6](bugs/stress-6.md): A node was ready while all of its users were a minute late
-- [stress-7](bugs/stress-7.md): One anonymous visitor stalled the others
-- [stress-8](bugs/stress-8.md): First results passed the node's limit on unsent output
-- [stress-9](bugs/stress-9.md): Plans counted towards no limit
-- [stress-10](bugs/stress-10.md): Overload that outlasted the history reset clients that never left
-- [stress-11](bugs/stress-11.md): Nodes kept dying in a log whose table was gone
-- [totals-by-catalog](bugs/totals-by-catalog.md): Resuming users added up a whole table at each catalog
-- [windows-1](bugs/windows-1.md): A function's `SET` clause opened a table to the user's other queries
-- [windows-2](bugs/windows-2.md): A helper's guard dropped an error amid a commit, and then missed a revocation
-- [windows-3](bugs/windows-3.md): A window kept a plan that relied on a dropped unique index
-- [windows-4](bugs/windows-4.md): Ties in a window function followed the plan
-- [windows-5](bugs/windows-5.md): Shared totals counted rows twice where the ranges of one probe overlapped
-- [windows-6](bugs/windows-6.md): After an error amid a commit, a shared total was never dropped
-- [windows-7](bugs/windows-7.md): Shared totals ran a user's expressions on hidden rows
-- [windows-8](bugs/windows-8.md): A condition that tells equal keys apart went below a window or a group
-- [windows-9](bugs/windows-9.md): `FILTER` did not guard an aggregate's argument
-- [windows-10](bugs/windows-10.md): A unique index that is finer than `=` was taken to mean one row
-- [windows-11](bugs/windows-11.md): A comparison with a shifted `now()` failed on a row near either end of time
-
-### SQL and policies
-
-- [carried-order](bugs/carried-order.md): A subquery's order was lost in window functions and in UNION ALL
-- [definer-size](bugs/definer-size.md): A huge stored text could tell of a definer's withheld rows
-- [earlier-3](bugs/earlier-3.md): A hidden row that a node cannot handle failed other users' queries
-- [earlier-4-spared-row](bugs/earlier-4-spared-row.md): A probe spared a row on which a helper fails
-- [earlier-4-strict-null](bugs/earlier-4-strict-null.md): NULL met a domain, a collation or a later cast in another way than in PostgreSQL
-- [extension-off-path](bugs/extension-off-path.md): `citext` compared by case on Supabase
-- [final-sigma](bugs/final-sigma.md): A sigma was taken for final where PostgreSQL does not
-- [group-keys](bugs/group-keys.md): A key of GROUP BY matches other expressions than in PostgreSQL
-- [initcap-words](bugs/initcap-words.md): `initcap` found other words than PostgreSQL
-- [join-alias-row](bugs/join-alias-row.md): The whole row of a join's alias
-- [negated-class](bugs/negated-class.md): `[\W_]` and `[\s\S]` were refused
-- [plain-view-leak](bugs/plain-view-leak.md): An error quoted a row that a plain view hides
-- [printed-aliases](bugs/printed-aliases.md): A whole row in a view had made-up names
-- [printed-parameters](bugs/printed-parameters.md): A function's parameter was taken for a column, or for another parameter
-- [regex-classes](bugs/regex-classes.md): Everyday text ended live queries with `\s`, `\w` or `\y`
-- [scalar-name](bugs/scalar-name.md): A scalar subquery with * had no name
-- [set-function-reads-all](bugs/set-function-reads-all.md): Everyday set functions read all their rows, and a guard still depended on the caller
-- [sql-1](bugs/sql-1.md): A deep chain of operators killed the node
-- [sql-2](bugs/sql-2.md): The limit on computed values told of hidden rows
-- [sql-3](bugs/sql-3.md): A guard in a column that nothing reads was skipped
-- [sql-4](bugs/sql-4.md): Errors told of rows behind a barrier view or a definer's function
-- [sql-5](bugs/sql-5.md): A row stayed visible for up to a second past its policy's deadline
-- [sql-6](bugs/sql-6.md): A short list of numerics printed as gigabytes
-- [sql-6-ranges](bugs/sql-6-ranges.md): One long key was copied for each of a scan's ranges
-- [sql-7](bugs/sql-7.md): Planning, or one call, ran far past the limit
-- [sql-8](bugs/sql-8.md): The order of rows ranked a column that the user may not read
-- [sql-9](bugs/sql-9.md): Text was ordered and folded by Fanlight's tables
-- [sql-10](bugs/sql-10.md): A public table gave 42501 for a policy that PostgreSQL drops
-- [sql-11](bugs/sql-11.md): `CASE` and other fences did not guard
-- [sql-12](bugs/sql-12.md): A policy's error quoted a value
-- [sql-13](bugs/sql-13.md): Wrong values in edge cases
-- [sql-14](bugs/sql-14.md): Rows came where PostgreSQL fails
-- [sql-small-differences](bugs/sql-small-differences.md): Small differences from PostgreSQL's SQL
-- [ucs-basic](bugs/ucs-basic.md): `ucs_basic` was taken for `"C"`
-- [ungrouped-column](bugs/ungrouped-column.md): A column that cannot matter did not have to be grouped
-- [unread-sort-key](bugs/unread-sort-key.md): A sort key that nothing reads raised no error
-- [upstream-14](bugs/upstream-14.md): Some inputs were read by the rules of another release
-
-### Sign-in and the gateway
-
-- [claim-not-jsonb](bugs/claim-not-jsonb.md): One claim that jsonb cannot hold hid all the others
-- [edge-1](bugs/edge-1.md): A refresh kept an expired token's rows coming
-- [edge-2](bugs/edge-2.md): Streams at `/live` took all of a node's files
-- [edge-3](bugs/edge-3.md): Parameters filled a node's memory
-- [edge-4](bugs/edge-4.md): Output filled a node's memory
-- [edge-5](bugs/edge-5.md): On a slow link a large result never arrived
-- [edge-6](bugs/edge-6.md): Merged steps and resumes of one user stalled the others
-- [edge-12](bugs/edge-12.md): A withdrawn key went on working, and a published one was refused for good
-- [edge-13](bugs/edge-13.md): A stale mark earned a whole result from before a revocation
-- [edge-16](bugs/edge-16.md): Some tokens that must be refused were accepted, and a failed start printed passwords
-- [jwks-start](bugs/jwks-start.md): A node could not restart while its key server was down
-- [key-rotation](bugs/key-rotation.md): A new key's tokens were turned away while it was being fetched
-- [live-refused](bugs/live-refused.md): `/live` never answered a query that its node refused
-- [marked-pem](bugs/marked-pem.md): A byte order mark spoilt certificates, keys and key sets
-- [merge-migration-panic](bugs/merge-migration-panic.md): A merging connection crashed its node at a migration
-- [origin-port](bugs/origin-port.md): An allowed origin with its default port matched no page
-- [other-issuer](bugs/other-issuer.md): A key set accepted another issuer's tokens
-- [pointer-into-array](bugs/pointer-into-array.md): A JSON pointer into an array found no claim
-- [promises-6](bugs/promises-6.md): A new subscription got a row that had been revoked before it was asked for
-- [promises-7](bugs/promises-7.md): A refresh of unread claims reset a connection that had resumed with a stale result
-- [promises-10](bugs/promises-10.md): A cursor was signed for a later token than its rows
-- [provider-tokens](bugs/provider-tokens.md): Common providers' tokens did not work as issued
-- [refresh-after-policy](bugs/refresh-after-policy.md): A refresh ended a stale result after a policy that reads no claim
-- [refresh-resets](bugs/refresh-resets.md): `auth.jwt() @> '{…}'` made every refresh a reset
-- [replaced-key](bugs/replaced-key.md): A key that was replaced under its `kid` was refused for 5 minutes
-- [result-after-expiry](bugs/result-after-expiry.md): A slow client got a result after its token had expired
-- [role-claim](bugs/role-claim.md): Policies read no role in a token that names none
-- [user-11](bugs/user-11.md): A key that was mended with `chown` was never read
-- [whole-claims](bugs/whole-claims.md): Computing with the whole claims made each refresh a reset
-
-### Clients
-
-- [activity](bugs/activity.md): A hook in an `Activity` that was shown again had old rows as `live`
-- [background-tab](bugs/background-tab.md): A background tab showed rows a minute old as live
-- [browser-attempts](bugs/browser-attempts.md): A browser stayed stale for 48 s behind a balancer
-- [cached-token](bugs/cached-token.md): A client gave up when its application's cache outlived a token
-- [column-conversions](bugs/column-conversions.md): Hooks got the values of another Drizzle schema
-- [drizzle](bugs/drizzle.md): Under Drizzle, a Date selected the wrong day, and a subquery as a field threw
-- [edge-7](bugs/edge-7.md): A client never resumed over a slow uplink
-- [edge-8](bugs/edge-8.md): Kysely's dates selected the wrong day, and `bytea` was no Buffer
-- [edge-9](bugs/edge-9.md): `keepPrevious` showed the former user's rows
-- [edge-10](bugs/edge-10.md): Both clients gave up while they held a good token
-- [edge-11](bugs/edge-11.md): An old first result was called live in TypeScript
-- [edge-14](bugs/edge-14.md): The Go client went back to the former user
-- [edge-15](bugs/edge-15.md): `waitFor` resolved while a result lacked the write
-- [extras-key](bugs/extras-key.md): Two hooks got the keys of one `findMany`
-- [hidden-stale](bugs/hidden-stale.md): A hidden page's listeners hear of a stale mark late
-- [kysely-plugins](bugs/kysely-plugins.md): Keys inside JSON missed Kysely's CamelCasePlugin
-- [late-marks](bugs/late-marks.md): Go clients marked results stale late on a starved machine
-- [late-move](bugs/late-move.md): A client that was a minute late moved to another node, and was reset
-- [lingering-limit](bugs/lingering-limit.md): Unmounted hooks took the subscriptions of those on show
-- [known-20](bugs/known-20.md): After a long scroll, the visible rows stay loading
-- [map-with](bugs/map-with.md): Hooks got wrong values from Drizzle's `mapWith`
-- [null-elements](bugs/null-elements.md): A NULL in an array of Drizzle's read as 0, or ended the subscription
-- [old-error](bugs/old-error.md): A hook that mounted got an error that no longer held
-- [old-pages](bugs/old-pages.md): useLivePages rendered old rows as live
-- [own-date](bugs/own-date.md): A Date from an application's own conversion selected other rows
-- [pages-bulk](bugs/pages-bulk.md): One large commit ended a list of pages
-- [promises-5](bugs/promises-5.md): A client that was held up showed old results before it said `stale`
-- [retry-in-outage](bugs/retry-in-outage.md): One hook's retry took the error from the others in an outage
-- [sorted-rows](bugs/sorted-rows.md): Sorting a result's rows in place spoilt later results
-- [type-names](bugs/type-names.md): Types that a node holds as text reached clients under internal names
-- [unanswered-refresh](bugs/unanswered-refresh.md): A refresh that was never answered cost a reset
-- [wait-after-failover](bugs/wait-after-failover.md): After a failover, `waitFor` ended before the write showed
-
-### The demo and the dashboard
-
-- [pages-1](bugs/pages-1.md): Assign took another job than the one aimed at
-- [pages-2](bugs/pages-2.md): Start finished a job
-- [pages-3](bugs/pages-3.md): A stale page reported a write that did not happen
-- [pages-4](bugs/pages-4.md): The dashboard showed false figures after all nodes restarted
-- [pages-5](bugs/pages-5.md): A selected query was lost when its rank changed
-
-### Tests
-
-- [cluster-12](bugs/cluster-12.md): The simulation failed about one seed in 200
-- [flaky-1](bugs/flaky-1.md): An old first result was handed over as live
-- [flaky-2](bugs/flaky-2.md): The clients handed over late steps with no mark
-- [flaky-3](bugs/flaky-3.md): `TestTheDashboardInABrowser` failed one run in three
-- [flaky-4](bugs/flaky-4.md): A test of refreshes raced the refresh
-- [flaky-5](bugs/flaky-5.md): A test of shared steps had to move 40 MiB in 10 s
-- [flaky-6](bugs/flaky-6.md): A test raced the end of a table's read
-- [flaky-7](bugs/flaky-7.md): Two tests of the source raced the product
-- [flaky-8](bugs/flaky-8.md): The checker's rule for stale marks depended on the scheduler
-- [flaky-9](bugs/flaky-9.md): CI starved its own tests
-- [flaky-10](bugs/flaky-10.md): Smaller faults of the suite
-- [flaky-early-eviction](bugs/flaky-early-eviction.md): A test's first node evicted one that was still being set up
-- [flaky-fast-machine](bugs/flaky-fast-machine.md): A fast machine finished a query that a test took for too costly
-- [flaky-long-read](bugs/flaky-long-read.md): A test's read outlasted the server's patience
-- [flaky-running-sender](bugs/flaky-running-sender.md): A test could not read the state of a running sender
-- [flaky-socket-dir](bugs/flaky-socket-dir.md): A test needed a temporary directory that every account may write in
-- [flaky-timed-totals](bugs/flaky-timed-totals.md): The test of cost failed on a starved machine
-- [promises-11](bugs/promises-11.md): Fault tests and promises were loosened after 4179e33
-
-### The stand-in
-
-- [cluster-1](bugs/cluster-1.md): A row of over 8 MiB made the stand-in's log unreadable
-- [failed-sync](bugs/failed-sync.md): After a failed sync, the stand-in confirmed commits that a power cut lost
-- [leave-out-on-stand-in](bugs/leave-out-on-stand-in.md): The stand-in ignored `--leave-out`
-- [standin-1](bugs/standin-1.md): One statement ended the stand-in for good
-- [standin-2](bugs/standin-2.md): Stored definitions lost their parentheses
-- [standin-3](bugs/standin-3.md): A migration changed what a view or a policy meant
-- [standin-4](bugs/standin-4.md): A table's owner read every table of the stand-in
-- [standin-5](bugs/standin-5.md): The stand-in lost updates and missed conflicts
-- [standin-6](bugs/standin-6.md): Constraints that were declared did not hold
-- [standin-7](bugs/standin-7.md): A generated column was not computed on write
-- [standin-8](bugs/standin-8.md): A sequence's restart took effect though it was rolled back
-- [standin-9](bugs/standin-9.md): A long cascade overflowed the stand-in's stack
-- [standin-10](bugs/standin-10.md): One wrong bit erased the commits after it
-- [standin-11](bugs/standin-11.md): Gaps in the stand-in's privileges
-- [standin-12](bugs/standin-12.md): Statements that differed from PostgreSQL on the stand-in
-- [standin-advice](bugs/standin-advice.md): The stand-in's advice for a damaged log destroyed commits
-- [standin-cascade-conflict](bugs/standin-cascade-conflict.md): A cascade under REPEATABLE READ was reported as a violation
-- [standin-constraint-index](bugs/standin-constraint-index.md): The stand-in dropped a unique constraint's index
-- [standin-effects](bugs/standin-effects.md): On the stand-in, a statement's effects were lost or came in another order
-- [standin-key-share](bugs/standin-key-share.md): On the stand-in, FOR KEY SHARE failed after an update that kept the keys
-- [standin-migrations](bugs/standin-migrations.md): On the stand-in, a migration skipped a check or lost a column
-- [standin-mutable-index](bugs/standin-mutable-index.md): The stand-in took indexes that are not immutable
-- [standin-reruns](bugs/standin-reruns.md): On the stand-in, a volatile function missed a commit that its statement waited for
-- [standin-search-path](bugs/standin-search-path.md): The stand-in dropped a search path, and emptied another table
-- [standin-shared-locks](bugs/standin-shared-locks.md): On the stand-in, SKIP LOCKED left out rows that others only shared
-- [standin-shared-sequence](bugs/standin-shared-sequence.md): The stand-in gave a stored sequence value again
-- [standin-small-differences](bugs/standin-small-differences.md): Small differences of the stand-in's locks and migrations
-- [standin-unchecked](bugs/standin-unchecked.md): The stand-in checked more, or less, than PostgreSQL
-- [standin-upserts](bugs/standin-upserts.md): On the stand-in, an upsert lost its row or changed another
-- [standin-volatile](bugs/standin-volatile.md): On the stand-in, a volatile function missed its statement's rows
-- [standin-waits](bugs/standin-waits.md): On the stand-in, a statement that met another transaction gave a wrong answer
-- [user-2](bugs/user-2.md): A node erased the stand-in's database
-- [user-8](bugs/user-8.md): An upgraded stand-in ignored its functions' domains
-
-### Setup, dumps, restores and upgrades
-
-- [copies-share-role](bugs/copies-share-role.md): Two restored copies got the same engine role
-- [dev-start-cut](bugs/dev-start-cut.md): `dev --dir` never started again after its first start was cut short
-- [dev-urls](bugs/dev-urls.md): dev refused URLs that setup takes
-- [dump-by-other-role](bugs/dump-by-other-role.md): A backup role's dump fails on Fanlight's schema
-- [earlier-2](bugs/earlier-2.md): Without a superuser, or beside another slot, nothing capped the slot
-- [leave-out-after-upgrade](bugs/leave-out-after-upgrade.md): An upgrade kept publishing tables that `--leave-out` had missed
-- [libpq-options](bugs/libpq-options.md): URLs that psql takes were refused
-- [merge-span-skips-undone](bugs/merge-span-skips-undone.md): A merged span started after changes that no position had covered
-- [owner-restore-locks-setup](bugs/owner-restore-locks-setup.md): After the owner restored a dump, no login could run or undo the setup
-- [parallel-dump](bugs/parallel-dump.md): A parallel dump failed behind the reader
-- [partial-restore](bugs/partial-restore.md): A part of a dump does not restore where Fanlight is not
-- [postgres-6](bugs/postgres-6.md): A restored copy under the database's name was never followed
-- [postgres-11](bugs/postgres-11.md): A plain dump did not restore over the live database
-- [reassigned-setup](bugs/reassigned-setup.md): After `REASSIGN OWNED`, the setup's errors led nowhere
-- [refused-at-restore](bugs/refused-at-restore.md): A restore during a migration went unannounced, or stranded a subscription
-- [renamed-left-out](bugs/renamed-left-out.md): A renamed table that was left out got published
-- [restore-across-releases](bugs/restore-across-releases.md): A dump from an earlier release does not restore with `--clean`
-- [restore-data-only](bugs/restore-data-only.md): A dump of data alone could not be restored
-- [restore-grant-race](bugs/restore-grant-race.md): Nodes made a plain restore fail among its grants
-- [restore-no-acl](bugs/restore-no-acl.md): A restore without privileges stopped the cluster
-- [restore-takes-back-options](bugs/restore-takes-back-options.md): A restore takes back a newer `--leave-out` or `--setting`
-- [restore-without-engine-role](bugs/restore-without-engine-role.md): A dump does not restore on a server that lacks the engine's role
-- [setting-after-schema](bugs/setting-after-schema.md): The setup committed the schema before `--setting`
-- [setting-comment](bugs/setting-comment.md): Other line ends or a note undid `--setting`
-- [setting-without-comments](bugs/setting-without-comments.md): A restore without comments lost `--setting`
-- [silent-seize](bugs/silent-seize.md): Nodes on an earlier release's setup waited in silence
-- [swap-keeps-copys-role](bugs/swap-keeps-copys-role.md): A copy that took over the name kept the copy's role
-- [undo-beside-copy](bugs/undo-beside-copy.md): The setup could not be undone beside a restored copy
-- [undo-drops-tables](bugs/undo-drops-tables.md): Undoing the setup dropped the application's tables
-- [undo-keeps-login](bugs/undo-keeps-login.md): After two databases swapped names, undoing the setup left a login
-- [undo-without-schema](bugs/undo-without-schema.md): `setup --undo` left the slot or the role once the schema was gone
-- [upgrade-old-server](bugs/upgrade-old-server.md): Nodes followed the server from before an upgrade
-- [user-4](bugs/user-4.md): --leave-out silently left tables in
-- [user-5](bugs/user-5.md): A table that was left out stayed on every disk
-- [user-12](bugs/user-12.md): The setup printed a URL that nodes could not use
-
-## Bugs found before 0.3.0
-
-These are in the order of their ids. One that starts with `refix` was found by trying to break another's fix. [What is left to do](left-to-do.md) has the unfinished work and the leads.
-
-- [address-moves-between-full-servers](bugs/address-moves-between-full-servers.md): An address that moves from a nearly full server to a full one goes unseen
-- [app-database-vacuum-full-resets](bugs/app-database-vacuum-full-resets.md): VACUUM FULL of the database reset readers
-- [app-owner-search-path-refuses-all](bugs/app-owner-search-path-refuses-all.md): `setup` and `check` pass, and nodes refuse every query
-- [app-standin-custom-settings](bugs/app-standin-custom-settings.md): The stand-in dropped SET FROM CURRENT, and forgot custom settings
-- [app-standin-pgbench-init](bugs/app-standin-pgbench-init.md): PostgreSQL 18's `pgbench -i` failed on the stand-in
-- [app-standin-second-grant-inherits](bugs/app-standin-second-grant-inherits.md): On the stand-in, a second GRANT undid INHERIT FALSE
-- [balancer-chooses-paused-node](bugs/balancer-chooses-paused-node.md): With no node ready, HAProxy's example chose a paused one
-- [bulk-updates-pass-memory](bugs/bulk-updates-pass-memory.md): A run of bulk updates took a small node past its memory
-- [catalog-drop-then-add-copies](bugs/catalog-drop-then-add-copies.md): Columns that go and come have their table copied (open)
-- [catalog-dropped-tenant-resets-others](bugs/catalog-dropped-tenant-resets-others.md): A dropped table reset the readers of its namesakes
-- [catalog-extension-view-late-reset](bugs/catalog-extension-view-late-reset.md): A view that joined an extension was reset later
-- [catalog-extension-view-uncovers-table](bugs/catalog-extension-view-uncovers-table.md): A view that joined an extension uncovered a table
-- [catalog-handler-misses-passing-grant](bugs/catalog-handler-misses-passing-grant.md): A handler missed a brief grant
-- [catalog-heir-leaves-unseen](bugs/catalog-heir-leaves-unseen.md): An heir left unnoticed
-- [catalog-other-roles-grants-reset](bugs/catalog-other-roles-grants-reset.md): A grant to another role reset subscribers
-- [catalog-partition-not-null-ahead](bugs/catalog-partition-not-null-ahead.md): A partition's NOT NULL was trusted too early
-- [catalog-passing-database-owner](bugs/catalog-passing-database-owner.md): A brief owner of the database went unnoticed
-- [catalog-renamed-schema-hides-unseen](bugs/catalog-renamed-schema-hides-unseen.md): A schema that was briefly on the path went unnoticed
-- [catalog-replaced-extension-function](bugs/catalog-replaced-extension-function.md): A replaced function of an extension was answered as shipped
-- [catalog-result-type-swapped-back](bugs/catalog-result-type-swapped-back.md): Fields of a result swapped names and back
-- [catalog-second-namesake-unseen](bugs/catalog-second-namesake-unseen.md): A second sequence of one name went unnoticed
-- [catalog-two-settings-cancel-out](bugs/catalog-two-settings-cancel-out.md): Two first settings cancelled out
-- [catalog-virtual-column-copies](bugs/catalog-virtual-column-copies.md): A new virtual column had its table copied
-- [client-giving-up-leaves-rows](bugs/client-giving-up-leaves-rows.md): Giving up left the rows of earlier claims
-- [client-idle-tab-saves-after-sign-out](bugs/client-idle-tab-saves-after-sign-out.md): An idle tab saved rows after a sign-out
-- [client-late-marks](bugs/client-late-marks.md): The TypeScript client told of stale results late
-- [client-patch-outlives-claims](bugs/client-patch-outlives-claims.md): One tenant's guessed row showed in another's result
-- [client-preload-in-another-zone](bugs/client-preload-in-another-zone.md): A preload with a Date was not found in another zone
-- [client-preload-shown-to-next-user](bugs/client-preload-shown-to-next-user.md): One user's preload showed to the next
-- [client-quick-worker-never-catches-up](bugs/client-quick-worker-never-catches-up.md): A quick worker never caught up
-- [client-reload-loses-last-save](bugs/client-reload-loses-last-save.md): The last save before a reload was never written
-- [client-saved-rows-replace-preload](bugs/client-saved-rows-replace-preload.md): Older saved rows replaced preloaded ones
-- [client-tenant-switch-in-outage](bugs/client-tenant-switch-in-outage.md): One tenant's rows stayed under another's token
-- [client-unchanged-row-is-new-object](bugs/client-unchanged-row-is-new-object.md): Unchanged rows became new objects
-- [clients-after-of-lost-write-never-loads](bugs/clients-after-of-lost-write-never-loads.md): A query with a lost write's position never loaded
-- [clients-closed-query-holds-up-writes](bugs/clients-closed-query-holds-up-writes.md): A closed query held up every write
-- [clients-closing-tabs-lose-saved-rows](bugs/clients-closing-tabs-lose-saved-rows.md): Tabs that closed together could leave no saved rows
-- [clients-copy-keeps-guess-on-show](bugs/clients-copy-keeps-guess-on-show.md): A guess stayed while a migration held up another result
-- [clients-failed-write-stays-on-show](bugs/clients-failed-write-stays-on-show.md): `keepPrevious` kept a failed write's guess
-- [clients-go-hung-token-blocks-set-token](bugs/clients-go-hung-token-blocks-set-token.md): A hung `RefreshToken` kept the Go client offline
-- [clients-go-worker-drowns-in-empty-items](bugs/clients-go-worker-drowns-in-empty-items.md): A slow worker fell ever further behind a quiet query
-- [clients-keep-previous-crosses-tenants](bugs/clients-keep-previous-crosses-tenants.md): `keepPrevious` kept one tenant's rows under another's token
-- [clients-kysely-hook-shows-half-transaction](bugs/clients-kysely-hook-shows-half-transaction.md): A hook of Kysely showed half a transaction
-- [clients-kysely-pages-repeat-rows](bugs/clients-kysely-pages-repeat-rows.md): An endless list of Kysely repeated a row
-- [clients-kysely-schema-cannot-resume](bugs/clients-kysely-schema-cannot-resume.md): A query with `withSchema` could not use rows at hand
-- [clients-late-token-resets-worker](bugs/clients-late-token-resets-worker.md): A late token made a worker miss transactions
-- [clients-lost-write-reported-as-done](bugs/clients-lost-write-reported-as-done.md): A wait resolves for a write that a failover lost (open)
-- [clients-lost-write-same-history](bugs/clients-lost-write-same-history.md): A write that a failover lost stayed on show if the history went on
-- [clients-mapwith-keeps-old-values](bugs/clients-mapwith-keeps-old-values.md): An inline `mapWith` that read a store kept its old values
-- [clients-migration-forgets-closed-queries](bugs/clients-migration-forgets-closed-queries.md): A migration took closed queries out of the store for good
-- [clients-mounting-after-refresh-drops-patch](bugs/clients-mounting-after-refresh-drops-patch.md): A new query dropped the patches after a harmless refresh
-- [clients-new-loop-ignores-set-token](bugs/clients-new-loop-ignores-set-token.md): A worker's new loop ignored the token that was set
-- [clients-old-preload-hides-later-rows](bugs/clients-old-preload-hides-later-rows.md): A hook without an answer kept an old preload on show for the others
-- [clients-old-tab-restores-revoked-row](bugs/clients-old-tab-restores-revoked-row.md): A disconnected tab that closed a query brought a revoked row back
-- [clients-orm-parameter-differs-from-pg](bugs/clients-orm-parameter-differs-from-pg.md): Some parameters found other rows than under `pg`
-- [clients-own-limit-erases-offline-screens](bugs/clients-own-limit-erases-offline-screens.md): A recursion that went too deep erased all closed queries
-- [clients-pages-keep-cuts-of-old-order](bugs/clients-pages-keep-cuts-of-old-order.md): An endless list repeated rows after a change of collation
-- [clients-pages-stay-failed-after-migration](bugs/clients-pages-stay-failed-after-migration.md): An endless list stayed failed after a label was renamed
-- [clients-patch-hits-other-query](bugs/clients-patch-hits-other-query.md): A patch reached a select that it did not name
-- [clients-plain-refresh-drops-patches](bugs/clients-plain-refresh-drops-patches.md): A plain refresh dropped all patches
-- [clients-prefetched-preload-undoes-write](bugs/clients-prefetched-preload-undoes-write.md): A prefetched preload showed rows from before an awaited write
-- [clients-quick-failover-keeps-guess](bugs/clients-quick-failover-keeps-guess.md): After a quick failover, a lost write stayed on show
-- [clients-released-clients-rows-outlast-giving-up](bugs/clients-released-clients-rows-outlast-giving-up.md): An earlier client's rows outlasted a refused token
-- [clients-reload-loses-large-save](bugs/clients-reload-loses-large-save.md): A large last save before a reload was lost
-- [clients-respaced-named-query-resets](bugs/clients-respaced-named-query-resets.md): A new line break in a named query made a worker miss transactions
-- [clients-scrolled-list-does-not-open-offline](bugs/clients-scrolled-list-does-not-open-offline.md): A list that was scrolled far did not open offline
-- [clients-settled-add-returns](bugs/clients-settled-add-returns.md): A patch went on after its `mutate` had resolved
-- [clients-tenant-round-trip-erases-screens](bugs/clients-tenant-round-trip-erases-screens.md): A visit to another tenant erased the first one's closed queries
-- [clients-typed-json-parameter-finds-other-rows](bugs/clients-typed-json-parameter-finds-other-rows.md): A generated function took an array for JSON, and found other rows
-- [clients-withdrawn-key-locks-clients-out](bugs/clients-withdrawn-key-locks-clients-out.md): After a key was withdrawn, its users never asked for new tokens
-- [clients-write-reported-lost-too-soon](bugs/clients-write-reported-lost-too-soon.md): A write to a new primary could be reported as lost
-- [core-distant-readers-pass-lease-round](bugs/core-distant-readers-pass-lease-round.md): Healthy readers handed over when the database was far away
-- [core-heir-by-two-paths-doubles-rows](bugs/core-heir-by-two-paths-doubles-rows.md): A table that inherits by two paths gave each row twice
-- [core-history-cut-at-small-load](bugs/core-history-cut-at-small-load.md): A few large transactions cut the history of a node with memory to spare
-- [core-keyless-aggregates-pair-wrong-rows](bugs/core-keyless-aggregates-pair-wrong-rows.md): Lists over a table without a key did not pair up
-- [core-left-joined-loop-panics](bugs/core-left-joined-loop-panics.md): A looping set function under `LEFT JOIN LATERAL` gave `XX000`
-- [core-locked-empty-partition-resets](bugs/core-locked-empty-partition-resets.md): A new empty partition resets its parent's readers if it is locked (open)
-- [core-long-name-in-function-refused](bugs/core-long-name-in-function-refused.md): A table that a function names with over 63 bytes is not published
-- [core-lookup-by-id-quotes-hidden-row](bugs/core-lookup-by-id-quotes-hidden-row.md): A function of one row in a view's `FROM` ran before its `WHERE`
-- [core-ntile-after-null](bugs/core-ntile-after-null.md): `ntile` was NULL for a partition whose first argument was
-- [core-total-counts-other-rows](bugs/core-total-counts-other-rows.md): A subquery that a plan computes twice chose other rows each time
-- [core-union-all-fallback-wins](bugs/core-union-all-fallback-wins.md): A default beat an override in `UNION ALL … LIMIT 1`
-- [core-unnest-after-view-loses-order](bugs/core-unnest-after-view-loses-order.md): Beside a hidden key, `unnest` gave its elements sorted
-- [core-with-read-twice-mixes-rows](bugs/core-with-read-twice-mixes-rows.md): Two readers of one `WITH` query saw different rows
-- [crash-after-new-column-copies](bugs/crash-after-new-column-copies.md): A crash just after a new column had its table copied
-- [design-function-column-shows-in-error](bugs/design-function-column-shows-in-error.md): An error revealed what a definer's result masks
-- [design-generated-column-shows-in-error](bugs/design-generated-column-shows-in-error.md): An error revealed the column behind a generated one
-- [disk-batched-load-passes-memory](bugs/disk-batched-load-passes-memory.md): A load in small transactions ended the node
-- [disk-bulk-updates-copy-large-values](bugs/disk-bulk-updates-copy-large-values.md): Thirty updates of 40 MiB took 800
-- [disk-cold-reads-never-freed](bugs/disk-cold-reads-never-freed.md): Rows that were read from the disk stayed in memory
-- [disk-default-column-stops-restart](bugs/disk-default-column-stops-restart.md): After a new column with a default, no node could start
-- [disk-drop-then-large-load-ends-nodes](bugs/disk-drop-then-large-load-ends-nodes.md): A dropped table and then a large transaction ended all nodes
-- [disk-keyless-new-column-resets](bugs/disk-keyless-new-column-resets.md): A new column of a table without a key had it copied
-- [disk-many-cores-pass-limit](bugs/disk-many-cores-pass-limit.md): On many busy cores, a node died under `ulimit -d`
-- [disk-many-partitions-stay-in-memory](bugs/disk-many-partitions-stay-in-memory.md): Many small partitions never went to disk
-- [disk-ordered-partitions-load-whole-table](bugs/disk-ordered-partitions-load-whole-table.md): An ordered search of partitions ended the node
-- [disk-queries-multiply-disk](bugs/disk-queries-multiply-disk.md): A visitor's queries multiplied the directory
-- [disk-search-loads-whole-table](bugs/disk-search-loads-whole-table.md): One search of a large table ended the node
-- [disk-sort-loads-whole-table](bugs/disk-sort-loads-whole-table.md): A sort without an index ended the node
-- [disk-truncate-during-index-hangs-user](bugs/disk-truncate-during-index-hangs-user.md): A TRUNCATE during an index's build hung a user's queries
-- [disk-truncated-rows-stay-on-disk](bugs/disk-truncated-rows-stay-on-disk.md): An emptied table's rows stayed on the disk
-- [disk-visitor-waits-for-index](bugs/disk-visitor-waits-for-index.md): One visitor's wait for an index held up others
-- [disk-wide-commits-copy-large-values](bugs/disk-wide-commits-copy-large-values.md): Updates of a small table with a few large values ended the node
-- [disk-wide-keys-pass-budget](bugs/disk-wide-keys-pass-budget.md): With a long key, indexes took three times the budget
-- [fence-first-copy-stale-function](bugs/fence-first-copy-stale-function.md): A function that was replaced during the first copy kept its old body
-- [fence-stale-function-body](bugs/fence-stale-function-body.md): A replaced function kept its old body
-- [fence-write-passes-ending-policy](bugs/fence-write-passes-ending-policy.md): A write passed a migration that was logged and had not ended
-- [flaky-pebble-heap](bugs/flaky-pebble-heap.md): A test of memory failed in half of all runs
-- [gate-check-ignores-annotations](bugs/gate-check-ignores-annotations.md): `check` ignored roles and names
-- [gate-column-names-fill-memory](bugs/gate-column-names-fill-memory.md): Headings of empty results filled a node
-- [gate-comment-inside-keywords](bugs/gate-comment-inside-keywords.md): A comment inside `NOT IN` was a syntax error
-- [gate-commented-query-lends-roles](bugs/gate-commented-query-lends-roles.md): A query that was commented out lent its roles to the next
-- [gate-compressed-requests-stall-node](bugs/gate-compressed-requests-stall-node.md): One user's compressed requests made others late
-- [gate-explain-named-query](bugs/gate-explain-named-query.md): `explain` gave a syntax error for a query's name
-- [gate-half-closed-request](bugs/gate-half-closed-request.md): A caller that closed its half got XX000
-- [gate-nested-rows-kill-node](bugs/gate-nested-rows-kill-node.md): A query of 156 bytes printed as 6 GB
-- [gate-padded-requests-end-streams](bugs/gate-padded-requests-end-streams.md): A visitor's padded requests ended another's stream
-- [gate-printing-stalls-node](bugs/gate-printing-stalls-node.md): Printing one user's results made others late
-- [gate-query-replaces-bad-bytes](bugs/gate-query-replaces-bad-bytes.md): POST /query answered for other text than was sent
-- [gate-raised-sql-limit](bugs/gate-raised-sql-limit.md): `--max-sql-bytes` could not raise the limit
-- [gate-refused-queries-stall-node](bugs/gate-refused-queries-stall-node.md): One user's refused queries made others late
-- [gate-short-parameters-kill-node](bugs/gate-short-parameters-kill-node.md): Short parameters were parsed to gigabytes
-- [gate-slow-reader-refuses-others](bugs/gate-slow-reader-refuses-others.md): One slow reader kept others from their results
-- [gate-stranger-outstays-sign-in](bugs/gate-stranger-outstays-sign-in.md): A stranger outstayed the time to sign in
-- [gate-swapped-list-goes-unseen](bugs/gate-swapped-list-goes-unseen.md): A list of the same size and time was never loaded
-- [gate-unread-pongs-fill-memory](bugs/gate-unread-pongs-fill-memory.md): Unread pongs took memory without bound
-- [go-late-marks](bugs/go-late-marks.md): The Go client announced stale marks late
-- [go-lost-position](bugs/go-lost-position.md): The Go client waited for a position that a failover had lost
-- [haproxy-refuses-when-all-are-late](bugs/haproxy-refuses-when-all-are-late.md): HAProxy's example refused everyone when all nodes were late
-- [insert-during-copy-kills-node](bugs/insert-during-copy-kills-node.md): Wide rows that were inserted during a copy killed a node
-- [known-1](bugs/known-1.md): Updates fail after a key is dropped, and an index build then costs a copy of all tables
-- [known-5](bugs/known-5.md): `CREATE INDEX CONCURRENTLY` waits for a copy
-- [known-6](bugs/known-6.md): A former primary that nodes have no address for keeps the slot
-- [known-7](bugs/known-7.md): A table that had a left-out name between two looks is published
-- [known-8](bugs/known-8.md): A dump with grants fails on a server without the nodes' role
-- [known-9](bugs/known-9.md): A part of a dump takes one more option where Fanlight is not
-- [known-10](bugs/known-10.md): A dump from under an earlier release does not restore with `--clean`
-- [known-16](bugs/known-16.md): REINDEX CONCURRENTLY copied a table again if its identity was a plain index
-- [known-22](bugs/known-22.md): A former primary stays live for 11 s after a listed standby is promoted
-- [known-23](bugs/known-23.md): A former primary stays live while its successor refuses the login
-- [known-24](bugs/known-24.md): A reload that is undone can have failed a query unseen
-- [known-25](bugs/known-25.md): Another role's trigger runs as the superuser who reruns the setup
-- [known-26](bugs/known-26.md): Withdrawn keys were trusted for as long as the key server failed
-- [known-27](bugs/known-27.md): A denied body gave no error where nothing needs its value
-- [known-28](bugs/known-28.md): Fresh seeds of the differential tests still gave differences
-- [known-29](bugs/known-29.md): Hidden rows decide some verdicts on limits
-- [known-30](bugs/known-30.md): An error quoted a view's constant
-- [known-31](bugs/known-31.md): One tenant's preload showed under another's token
-- [known-32](bugs/known-32.md): A restore publishes tables that were left out
-- [known-33](bugs/known-33.md): The sizes of compressed packets told of a result's text
-- [known-34](bugs/known-34.md): An insert of a cold row's key went unnoticed
-- [known-35](bugs/known-35.md): The stand-in took damage to its last commit for a torn write
-- [known-36](bugs/known-36.md): Edits to the server's word lists went unseen
-- [known-37](bugs/known-37.md): Vector distances had the digits of one build of pgvector
-- [known-38](bugs/known-38.md): A library that tells no release, or a later one, was taken on trust
-- [known-39](bugs/known-39.md): A query that loaded during a write counted it twice
-- [known-41](bugs/known-41.md): After a wait, the stand-in stored another value or found another partner
-- [known-42](bugs/known-42.md): Deleted rows stayed on the nodes' disks with no bound
-- [known-43](bugs/known-43.md): One large transaction, or a first grant, ended every node
-- [known-44](bugs/known-44.md): Nothing bounded the sum of a node's memory
-- [known-45](bugs/known-45.md): Over cold rows, no run at 20,000 commits a second had caught up
-- [known-46](bugs/known-46.md): A row of many MiB took many times that in a save or a merge
-- [known-47](bugs/known-47.md): A long transfer of a checkpoint started again without end
-- [known-48](bugs/known-48.md): A busy new table without a key leaves its readers stale
-- [known-49](bugs/known-49.md): A table that keeps being rewritten or locked is never copied
-- [known-50](bugs/known-50.md): Two nodes that are paused amid their logins keep everyone from reading
-- [known-51](bugs/known-51.md): A node could not start after a merge had filled its disk
-- [known-52](bugs/known-52.md): A damaged image counted as a copy until it was read
-- [known-53](bugs/known-53.md): An edited built-in stops the reader, and `status` does not say why
-- [known-54](bugs/known-54.md): Late nodes passed `/readyz` after a migration
-- [known-55](bugs/known-55.md): A hot row, or a new tenant, holds up others
-- [known-56](bugs/known-56.md): One visitor held up 63 others
-- [known-57](bugs/known-57.md): Under load, a failover takes longer than the manual said
-- [known-58](bugs/known-58.md): A parallel dump under another name can fail behind the reader
-- [known-59](bugs/known-59.md): A new history starts although no disk was lost (open)
-- [known-60](bugs/known-60.md): A failover just after the primary's restart copies all tables
-- [known-61](bugs/known-61.md): A slow shutdown needs `fanlight follow`
-- [known-62](bugs/known-62.md): A harmless change just before a restart or a failover resets its table's readers (open)
-- [known-63](bugs/known-63.md): Empty partitions that are made in quick succession reset their parent's readers (open)
-- [known-64](bugs/known-64.md): Another schema's function or type resets the users of its name (open)
-- [known-65](bugs/known-65.md): A slow key server delayed a new key by a failed fetch
-- [known-66](bugs/known-66.md): An effect could loop on an inline `mapWith`
-- [listed-name-moves](bugs/listed-name-moves.md): A listed standby's name moves to a promoted server
-- [load-cascade-misses-migration](bugs/load-cascade-misses-migration.md): On the stand-in, a cascade that waited for a migration went by the old keys
-- [load-create-table-as-takes-no-snapshot](bugs/load-create-table-as-takes-no-snapshot.md): On the stand-in, copying and then emptying a table lost a row
-- [load-silent-connection-stalls-cluster](bugs/load-silent-connection-stalls-cluster.md): One silent connection stops all results
-- [load-silent-connection-stalls-first-copy](bugs/load-silent-connection-stalls-first-copy.md): One silent connection stops the first copy
-- [load-silent-connection-stops-slot](bugs/load-silent-connection-stops-slot.md): One silent connection stops the slot
-- [load-slow-peer-holds-new-node](bugs/load-slow-peer-holds-new-node.md): A new node stays with a slow peer
-- [load-stand-in-fails-where-postgres-waits](bugs/load-stand-in-fails-where-postgres-waits.md): The stand-in failed statements that PostgreSQL lets wait
-- [merged-reset-names-no-span](bugs/merged-reset-names-no-span.md): A merged step with only a first result named no span
-- [node-log-damage](bugs/node-log-damage.md): Damage to a node's log before its checkpoint discarded a usable copy
-- [opaque-modifiers](bugs/opaque-modifiers.md): The modifier of a type that nodes only hold was ignored
-- [operator-check-passes-failing-constant](bugs/operator-check-passes-failing-constant.md): `check` passed a query that fails for everyone
-- [operator-editor-files-fail-check](bugs/operator-editor-files-fail-check.md): An editor's lock file failed the list of queries
-- [operator-foreign-timeline-never-ready](bugs/operator-foreign-timeline-never-ready.md): A node with another cluster's directory ignores its peers' word on the primary
-- [operator-moved-address-refuses-login](bugs/operator-moved-address-refuses-login.md): The address moves to a server that refuses the login, and the old one stays live
-- [operator-nodes-trigger-fails-restore](bugs/operator-nodes-trigger-fails-restore.md): Nodes make their trigger during a restore, which then fails
-- [operator-old-dump-voids-left-out](bugs/operator-old-dump-voids-left-out.md): A dump from under 4179e33, restored with `--create`, voids the options
-- [operator-old-node-loses-its-directory](bugs/operator-old-node-loses-its-directory.md): An upgraded peer's checkpoint destroyed an old node's own
-- [operator-other-publication-hides-partition](bugs/operator-other-publication-hides-partition.md): An edit of the other publication loses a partition's writes
-- [operator-primary-full-disk-starts-history](bugs/operator-primary-full-disk-starts-history.md): A primary that is short of disk for seconds starts a new history
-- [operator-restore-leaves-out-others](bugs/operator-restore-leaves-out-others.md): A restore leaves out tables that no pattern matched
-- [operator-restore-options](bugs/operator-restore-options.md): The wrong options hold after a restore that makes the database anew
-- [operator-schema-restore-meets-reader](bugs/operator-schema-restore-meets-reader.md): The reader fails a restore of one schema through psql
-- [operator-setup-goes-to-former-primary](bugs/operator-setup-goes-to-former-primary.md): With several hosts, the setup changes a former primary and reports success
-- [operator-slow-standby-promoted-unseen](bugs/operator-slow-standby-promoted-unseen.md): A listed standby behind a slow link is promoted unseen
-- [operator-smart-shutdown-never-ends](bugs/operator-smart-shutdown-never-ends.md): Nodes keep the primary from a smart shutdown
-- [operator-undo-drops-foreign-slot](bugs/operator-undo-drops-foreign-slot.md): Nodes and `setup --undo` drop the application's slots
-- [operator-update-during-copy-kills-node](bugs/operator-update-during-copy-kills-node.md): An update during a table's copy killed a node
-- [operator-upgrade-ends-subscriptions](bugs/operator-upgrade-ends-subscriptions.md): Amid a rolling upgrade, upgraded nodes end subscriptions with `0A000`
-- [operator-upgrade-fails-a-dump](bugs/operator-upgrade-fails-a-dump.md): The upgrade's setup spoils a dump that is under way
-- [operator-upgrade-resets-for-roles](bugs/operator-upgrade-resets-for-roles.md): An upgrade resets each role that has a membership or a setting
-- [operator-vacuum-full-copies-table](bugs/operator-vacuum-full-copies-table.md): VACUUM FULL of the database copies tables that once got a default
-- [operator-whole-restore-not-announced](bugs/operator-whole-restore-not-announced.md): A late client was not told of a restore of every disk
-- [operator-wide-cold-rows-kill-node](bugs/operator-wide-cold-rows-kill-node.md): An update of wide rows among narrow ones killed a node
-- [ops-going-back-publishes-left-out](bugs/ops-going-back-publishes-left-out.md): The setup of 0.2.0 publishes what a later one left out
-- [ops-listed-former-primary-keeps-slot](bugs/ops-listed-former-primary-keeps-slot.md): A listed former primary keeps its slot
-- [ops-moved-address-goes-unnoticed](bugs/ops-moved-address-goes-unnoticed.md): The database's address moves, and the old server stays live
-- [ops-restore-meets-publication](bugs/ops-restore-meets-publication.md): The reader fails a restore through psql
-- [ops-setup-fails-a-dump](bugs/ops-setup-fails-a-dump.md): Running the setup again fails a dump
-- [ops-upgrade-before-setup](bugs/ops-upgrade-before-setup.md): Nodes that are upgraded before the setup look well until none can read
-- [ops-upgrade-keeps-old-description](bugs/ops-upgrade-keeps-old-description.md): An upgrade kept the old release's description
-- [ops-upgrade-resets-everyone](bugs/ops-upgrade-resets-everyone.md): A rolling upgrade from 0.2.0 reset everyone
-- [outside-cleared-storage-undoes-sign-out](bugs/outside-cleared-storage-undoes-sign-out.md): Clearing the site's storage undid a sign-out
-- [outside-huge-pages-use-up-address-limit](bugs/outside-huge-pages-use-up-address-limit.md): A small node died under a large `ulimit -v`
-- [outside-lost-column-starts-history](bugs/outside-lost-column-starts-history.md): A failover that loses an `ADD COLUMN` starts a new history
-- [outside-lost-write-keeps-old-label](bugs/outside-lost-write-keeps-old-label.md): A row kept its old label after a failover
-- [outside-reused-transaction-id-hides-migration](bugs/outside-reused-transaction-id-hides-migration.md): A transaction ID that was used again hid a migration
-- [outside-sending-checkpoint-takes-all-files](bugs/outside-sending-checkpoint-takes-all-files.md): Sending a checkpoint took all open files
-- [outside-stalled-key-connection](bugs/outside-stalled-key-connection.md): One silent connection kept a withdrawn key trusted
-- [pool-merged-step-of-another-position](bugs/pool-merged-step-of-another-position.md): A merging client got the step of another position
-- [pool-old-route-meets-new-type](bugs/pool-old-route-meets-new-type.md): A change of a column's type ended the node
-- [pool-visitor-with-steady-cost-stalls-strangers](bugs/pool-visitor-with-steady-cost-stalls-strangers.md): One visitor's steady cost made others 10 s late
-- [pool-visitors-share-one-memory-limit](bugs/pool-visitors-share-one-memory-limit.md): Visitors ended each other's queries
-- [process-crash-keeps-stamp](bugs/process-crash-keeps-stamp.md): The crash of one server process could hide a migration
-- [query-aggregates-pair-wrong-rows](bugs/query-aggregates-pair-wrong-rows.md): Two aggregates paired wrong rows
-- [query-climb-runs-past-its-end](bugs/query-climb-runs-past-its-end.md): A bounded climb failed on a cycle
-- [query-definer-argument-oracle](bugs/query-definer-argument-oracle.md): A failing argument told whether a hidden row exists
-- [query-definer-order-ranks-hidden-value](bugs/query-definer-order-ranks-hidden-value.md): An order in a definer's function ranked hidden values
-- [query-guarded-statement-runs-first](bugs/query-guarded-statement-runs-first.md): A statement behind a definer's guard ran first
-- [query-half-of-definer-confirms-guess](bugs/query-half-of-definer-confirms-guess.md): An error told that half of a definer's condition holds
-- [query-handler-misses-error](bugs/query-handler-misses-error.md): A handler missed the errors of aggregates and OFFSET
-- [query-handler-misses-raised-class](bugs/query-handler-misses-raised-class.md): WHEN OTHERS missed an application's error of class 53
-- [query-loop-order-ranks-hidden-column](bugs/query-loop-order-ranks-hidden-column.md): A definer's loop ranked hidden salaries
-- [query-masked-column-shows-in-error](bugs/query-masked-column-shows-in-error.md): An error revealed a masked value
-- [query-nested-recursions-stall-planning](bugs/query-nested-recursions-stall-planning.md): Nested recursions stalled planning
-- [query-raised-code-taken-for-overload](bugs/query-raised-code-taken-for-overload.md): A function's own 53000 left a subscriber without an answer
-- [query-repeated-row-stalls-recursion](bugs/query-repeated-row-stalls-recursion.md): A recursion escaped the limit on time
-- [query-set-function-confirms-guess](bugs/query-set-function-confirms-guess.md): A set function's error confirmed a guess
-- [query-set-function-order-ranks-hidden-value](bugs/query-set-function-order-ranks-hidden-value.md): Orders ranked what a view or a function computes from hidden values
-- [query-unreached-branch-raises](bugs/query-unreached-branch-raises.md): A branch that is never reached raised its error
-- [reader-large-migration-resets-policies](bugs/reader-large-migration-resets-policies.md): Under an owner's login, one large migration reset readers of tables with row security
-- [record-column-after-takeover](bugs/record-column-after-takeover.md): A new column reset readers after a dropped one and a takeover
-- [record-column-comes-and-goes](bugs/record-column-comes-and-goes.md): A column that came and went had its table copied
-- [record-distant-switchover](bugs/record-distant-switchover.md): A clean switchover is missed at a round trip of 80 ms
-- [record-dropped-namesake](bugs/record-dropped-namesake.md): Dropping another schema's table reset this one's readers
-- [record-open-grant-resets](bugs/record-open-grant-resets.md): An open GRANT resets its role at other roles' changes (open)
-- [record-reset-reaches-back](bugs/record-reset-reaches-back.md): After a takeover, a reset covers steps from long before its migration (open)
-- [record-revoked-role-resets-again](bugs/record-revoked-role-resets-again.md): A revoked membership reset its role again
-- [record-switchover-after-migration](bugs/record-switchover-after-migration.md): A clean switchover is missed while the stream is being opened
-- [record-takeover-after-large-commit](bugs/record-takeover-after-large-commit.md): A takeover after a large transaction takes 8 s
-- [record-takeover-after-late-log](bugs/record-takeover-after-late-log.md): A takeover after a late log takes 6 s
-- [record-work-mem-in-outage](bugs/record-work-mem-in-outage.md): A harmless change during an outage or a takeover reset subscribers
-- [refix-audit-resets-everyone](bugs/refix-audit-resets-everyone.md): The periodic comparison reset everyone for a temporary table
-- [refix-backfill-makes-everyone-stale](bugs/refix-backfill-makes-everyone-stale.md): A backfill in a migration made everyone stale
-- [refix-bulk-update-rewrites-table](bugs/refix-bulk-update-rewrites-table.md): An update of 40,000 rows rewrote a table of 1.5 million
-- [refix-busy-server-taken-for-another](bugs/refix-busy-server-taken-for-another.md): A server that is full of short sessions is taken for another
-- [refix-bytes-count-twice](bugs/refix-bytes-count-twice.md): A result of 16 MB of `bytea` was refused
-- [refix-cast-in-join-key-quotes-hidden-row](bugs/refix-cast-in-join-key-quotes-hidden-row.md): A view's cast in a join's key quoted a hidden row
-- [refix-closed-streams-hold-quota](bugs/refix-closed-streams-hold-quota.md): Closed streams went on counting as connections
-- [refix-closing-tab-restores-revoked-row](bugs/refix-closing-tab-restores-revoked-row.md): A disconnected tab's last save brought a revoked row back
-- [refix-concurrent-index-starves-copy](bugs/refix-concurrent-index-starves-copy.md): Concurrent index builds keep a table from being copied
-- [refix-definer-loop-keeps-masked-rows](bugs/refix-definer-loop-keeps-masked-rows.md): A definer's loop kept a masked value on show
-- [refix-deleted-conf-file-goes-unseen](bugs/refix-deleted-conf-file-goes-unseen.md): A setting in a file that was deleted again went unseen
-- [refix-dropped-call-computes-unread-argument](bugs/refix-dropped-call-computes-unread-argument.md): A call that is folded away made an unread argument fail
-- [refix-dropped-name-leaves-out-others](bugs/refix-dropped-name-leaves-out-others.md): A drop under a pattern leaves the next unrelated table out
-- [refix-event-trigger-fails-setup](bugs/refix-event-trigger-fails-setup.md): An owner's setup fails beside an ordinary event trigger
-- [refix-failing-store-ends-process](bugs/refix-failing-store-ends-process.md): A store that threw at once ended a Node.js process
-- [refix-fallible-where-quotes-hidden-row](bugs/refix-fallible-where-quotes-hidden-row.md): A join's key quoted a hidden row if the hiding `WHERE` could fail too
-- [refix-guess-crosses-tenants](bugs/refix-guess-crosses-tenants.md): A guess passed to the next tenant after an outage
-- [refix-index-budget-refuses-join](bugs/refix-index-budget-refuses-join.md): A narrow table's fifth automatic index was refused
-- [refix-interrupted-restore-fails-setup](bugs/refix-interrupted-restore-fails-setup.md): After an interrupted restore, the setup fails with 42P10
-- [refix-large-result-erases-offline-screens](bugs/refix-large-result-erases-offline-screens.md): One large result erased all closed queries
-- [refix-list-comments](bugs/refix-list-comments.md): Prose passed for a query that was commented out
-- [refix-long-migration-ends-subscriptions](bugs/refix-long-migration-ends-subscriptions.md): One long migration ends all subscriptions of its table
-- [refix-lookup-order-ranks-hidden-column](bugs/refix-lookup-order-ranks-hidden-column.md): Anonymous reviews come in their authors' order
-- [refix-new-key-refused-for-good](bugs/refix-new-key-refused-for-good.md): A backdated token of a new key was refused for good
-- [refix-new-tables-taken-for-left-out](bugs/refix-new-tables-taken-for-left-out.md): Everyday new tables are taken for left-out ones
-- [refix-offline-tenant-switch-shows-nothing](bugs/refix-offline-tenant-switch-shows-nothing.md): Offline, another token showed none of its saved rows
-- [refix-old-preload-hides-converted-rows](bugs/refix-old-preload-hides-converted-rows.md): An old preload hid later rows that a hook had converted
-- [refix-open-migration-resets-everyone](bugs/refix-open-migration-resets-everyone.md): An open migration reset everyone
-- [refix-page-of-view-over-private-table](bugs/refix-page-of-view-over-private-table.md): A page of a view that joins an ungranted table reads the whole join
-- [refix-pages-and-views-refused](bugs/refix-pages-and-views-refused.md): The fixes for ties and hidden rows refused some queries
-- [refix-partitions-times-list-kill-node](bugs/refix-partitions-times-list-kill-node.md): A list of keys over many partitions ended the node
-- [refix-preload-goes-back-on-lagging-node](bugs/refix-preload-goes-back-on-lagging-node.md): A page went from preloaded rows back to older live ones
-- [refix-psql-taken-for-restore](bugs/refix-psql-taken-for-restore.md): An ordinary psql statement is taken for a restore, and nothing is published meanwhile
-- [refix-refresh-hides-guess](bugs/refix-refresh-hides-guess.md): A write just after a refresh showed no patch
-- [refix-refresh-turns-keep-previous-off](bugs/refix-refresh-turns-keep-previous-off.md): A refresh with another claim turned `keepPrevious` off
-- [refix-regclass-as-text-fails](bugs/refix-regclass-as-text-fails.md): `regclass::text` compared by the oid on the stand-in
-- [refix-remounted-hook-loses-guess](bugs/refix-remounted-hook-loses-guess.md): A hook that mounted during a write lacked its patch
-- [refix-rewrites-multiply-disk](bugs/refix-rewrites-multiply-disk.md): Each rewrite left a copy of its table on the disk
-- [refix-safe-write-reported-lost](bugs/refix-safe-write-reported-lost.md): A wait failed for a write that the new primary had
-- [refix-saved-rows-blank-preloaded-page](bugs/refix-saved-rows-blank-preloaded-page.md): One hook's saved rows sent a preload's other hooks to `loading`
-- [refix-settled-swap-repeats-row](bugs/refix-settled-swap-repeats-row.md): A settled patch that sorts repeated a row
-- [refix-setup-fails-running-restore](bugs/refix-setup-fails-running-restore.md): A setup during a restore through psql fails that restore
-- [refix-simultaneous-undo-fails](bugs/refix-simultaneous-undo-fails.md): Two undos at once under one login fail
-- [refix-slow-commit-resets-bystanders](bugs/refix-slow-commit-resets-bystanders.md): A harmless migration with a slow COMMIT reset bystanders
-- [refix-sort-passes-refuse-query](bugs/refix-sort-passes-refuse-query.md): A sort with a long list of keys was refused
-- [refix-stall-gives-up-sound-stream](bugs/refix-stall-gives-up-sound-stream.md): The reader gives up a sound stream while a synchronous standby is down
-- [refix-stall-resets-policies](bugs/refix-stall-resets-policies.md): A synchronous standby that is down resets the readers of tables with row security
-- [refix-standin-locked-join-with-view-refused](bugs/refix-standin-locked-join-with-view-refused.md): A locking join with a view was refused after a wait
-- [refix-stats-function-fails-planner](bugs/refix-stats-function-fails-planner.md): A function of a list over a subquery without `FROM` failed the planner
-- [refix-ties-pass-union-sides](bugs/refix-ties-pass-union-sides.md): Shared ties went ahead of a union's sides
-- [refix-ties-still-wrong](bugs/refix-ties-still-wrong.md): More orders that a hidden key upsets
-- [refix-twin-ranks-hidden-column](bugs/refix-twin-ranks-hidden-column.md): Shared ties ranked a column that one copy shows for one row
-- [refix-upgrade-resets-named-queries](bugs/refix-upgrade-resets-named-queries.md): An upgrade reset the subscribers of named queries
-- [refix-view-pages-refused-again](bugs/refix-view-pages-refused-again.md): Pages of views over tables with policies read the whole join
-- [refix-views-and-definers-lose-probes](bugs/refix-views-and-definers-lose-probes.md): The seals cost everyday queries their probes
-- [refix-watch-holds-standby-shutdown](bugs/refix-watch-holds-standby-shutdown.md): The reader keeps a listed standby from a smart shutdown
-- [refix-window-columns-mix-rows](bugs/refix-window-columns-mix-rows.md): Two readers of a window's columns mixed rows
-- [repair-fails-edit](bugs/repair-fails-edit.md): The repair of a publication fails the operator's next edit of it
-- [report-closed-tab-keeps-revoked-rows](bugs/report-closed-tab-keeps-revoked-rows.md): A revoked row that a closed tab saved stayed on the device
-- [report-dropped-partition-resets-again](bugs/report-dropped-partition-resets-again.md): A dropped partition reset its parent's readers again
-- [report-kept-queries-fail-open-one](bugs/report-kept-queries-fail-open-one.md): Closed queries failed the open one
-- [report-lost-write-stays-on-show](bugs/report-lost-write-stays-on-show.md): A write that a failover lost stayed on show
-- [report-settled-patch-stays](bugs/report-settled-patch-stays.md): A settled patch kept a deleted row on show
-- [screen](bugs/screen.md): Seventeen faults of the demo and the dashboard
-- [seeds-array-cast-fails-setup](bugs/seeds-array-cast-fails-setup.md): An implicit cast from `integer[]` fails the setup
-- [seeds-bad-number-gets-other-code](bugs/seeds-bad-number-gets-other-code.md): A number that is malformed and too large got another SQLSTATE
-- [seeds-condition-passes-guard](bugs/seeds-condition-passes-guard.md): A caller's condition passed a function's guard
-- [seeds-descending-order-reverses-rows](bugs/seeds-descending-order-reverses-rows.md): A descending order reversed a function's rows
-- [seeds-foreach-into-array-variable](bugs/seeds-foreach-into-array-variable.md): FOREACH into an array gave a value
-- [seeds-loop-mixes-its-rounds](bugs/seeds-loop-mixes-its-rounds.md): A loop mixed its rounds
-- [seeds-loop-raises-without-round](bugs/seeds-loop-raises-without-round.md): A loop without rounds raised its body's error
-- [seeds-needless-collation-conflict](bugs/seeds-needless-collation-conflict.md): Some comparisons of citext and of rows gave 42P22
-- [seeds-result-cast-is-not-folded](bugs/seeds-result-cast-is-not-folded.md): A constant that is too long for a function's result gave NULL
-- [seeds-set-function-loses-order](bugs/seeds-set-function-loses-order.md): A set function in a select list lost its order
-- [seeds-set-function-runs-before-join](bugs/seeds-set-function-runs-before-join.md): A view's set function ran before its join
-- [seeds-set-function-runs-before-where](bugs/seeds-set-function-runs-before-where.md): A walk through JSON failed at its first leaf
-- [seeds-stem-keeps-double-letter](bugs/seeds-stem-keeps-double-letter.md): On PostgreSQL 18, a few words got another stem
-- [seeds-unreached-query-shows-secret](bugs/seeds-unreached-query-shows-secret.md): A query behind a false guard ran, and quoted hidden data
-- [seeds-unreached-rows-raise](bugs/seeds-unreached-rows-raise.md): A branch that was not taken raised its error
-- [seeds-varchar-taken-for-text](bugs/seeds-varchar-taken-for-text.md): A varchar under a nondeterministic collation picked overloads as text
-- [seeds-view-for-others-shows-secret](bugs/seeds-view-for-others-shows-secret.md): A view for administrators ran its subquery for anyone
-- [set-aside-tables-hold-up-fetch](bugs/set-aside-tables-hold-up-fetch.md): Tables that were set aside kept a node from a new history
-- [sort-holds-all-rows](bugs/sort-holds-all-rows.md): The first three rows of a large table were refused
-- [stalled-commits-keep-lease](bugs/stalled-commits-keep-lease.md): A reader whose commits do not pass keeps its lease
-- [standin-late-record](bugs/standin-late-record.md): Under REPEATABLE READ, a delete from a table without a key could fail at its commit
-- [suite-add-and-drop-column](bugs/suite-add-and-drop-column.md): A test of migrations raced the reader's look
-- [suite-cold-rows](bugs/suite-cold-rows.md): The long test of cold rows was off, and failed when it was on
-- [suite-dropped-table](bugs/suite-dropped-table.md): A test looked for four digits that can occur by chance
-- [suite-restore-hang](bugs/suite-restore-hang.md): A test of restores hung once
-- [suite-snapshot-race](bugs/suite-snapshot-race.md): The race detector caught connections that part writing to one snapshot
-- [tests-that-fail-now-and-then](bugs/tests-that-fail-now-and-then.md): Tests that failed now and then
-- [two-readers-of-one-socket](bugs/two-readers-of-one-socket.md): A node could crash when its connection for the log failed early
-- [upgrade-on-15-resets](bugs/upgrade-on-15-resets.md): On PostgreSQL 15, a rolling upgrade from 0.2.0 resets a subscriber (open)
-- [watch-gives-up-beside-dead-node](bugs/watch-gives-up-beside-dead-node.md): `watch` gave up on a slow node because another was dead
-- [withheld-log-resets](bugs/withheld-log-resets.md): An open migration resets its dependents if the physical log cannot be read

@@ -1,5 +1,7 @@
 # One table of all of PostgreSQL's catalogs
 
+Topic: Testing and measuring
+
 **Problem.** The fence concluded "unchanged" from five lists that were kept by hand: the probes, the versions, the descriptions, the scope and the doubt. What one of them lacked was a leak, and each round of testing found some.
 
 ## Design

@@ -1,5 +1,7 @@
 # How the audit knows the right answer
 
+Topic: Testing and measuring
+
 ## The problem
 
 The audit must say what a query returns for a user at a past position, for hundreds of thousands of steps, without
@@ -49,3 +51,13 @@ profile showed 2.4 cores busy of 32: each subscription was judged by one gorouti
 over the busiest region. A step and the time until the next are now judged on their own, in parallel. The check one
 commit earlier is skipped where the filter shows more cheaply that nothing it read has changed. The same 200,000 commits
 then took 3.7 s instead of 8.6 s on a busy machine, of which 3.3 s is applying them to the store on one core.
+
+## The cheapest plan
+
+*Written at commit 1015f4a9, which never landed. Its code was brought over later, and is in the tree.*
+
+The executor ran each query's first plan, which for a large tenant may cost a hundred times its best. On four cores, the replay of `issue_board` at `large`
+took 20 s for each 4,096 commits, so over four minutes for a run of 22 s. Now the plans get ever more rows until one ends, and a subscription keeps to that one.
+A whole replay of 39,000 commits then took 34 s. Most of the rest is totals over large tenants, which the executor counts afresh at each step.
+
+A wrong alternative could now agree with itself, as a wrong first plan always could. The primary's own answers still check both.

@@ -1,5 +1,7 @@
 # Choosing and building indexes without statistics
 
+Topic: Tables and windows
+
 ## Problem
 
 A plan asks for ranges and an order, and the store picks the index. Policies add equalities that the application never indexed for, and a node has no `ANALYZE`. A wrong choice reads millions of rows for a top 10. An index that nobody needs costs memory, and about 8 µs for each write that changes its key (half the difference between the two updates in [store-layout.md](store-layout.md)).

@@ -1,5 +1,7 @@
 # The baseline
 
+Topic: Foundations
+
 The first commit that does the whole job is `f097cb1cda3b9647cde31ee07246f8de843fe16e`. Later versions
 are measured against it.
 

@@ -1,5 +1,7 @@
 # Passing commits without reading the catalog
 
+Topic: Following PostgreSQL
+
 ## Problem
 
 At 20,000 tx/s [the fence's ticks](fence-pace.md) took 0.35 to 0.43 core of the primary, where the target is 0.15, and 1.6 ms of a median of 5.4.

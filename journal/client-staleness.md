@@ -1,5 +1,7 @@
 # How a client knows that it is stale
 
+Topic: Clients and sign-in
+
 ## Problem
 
 A result more than 2 s behind must be marked, also when the node is paused or the socket is full, and clocks may disagree. A healthy idle result must never be marked.

@@ -1,5 +1,7 @@
 # The chain, the relay and checkpoints
 
+Topic: The cluster
+
 All figures are from one 32-core machine that was busy with other work (load average 15 to 55), over loopback, with `GOMAXPROCS=4` for each node and a consumer that only records delay. Rows were about 160 bytes.
 
 ## What the hash covers

@@ -1,5 +1,7 @@
 # Who reads the log, and how nodes find each other
 
+Topic: The cluster
+
 All figures are from one 32-core machine that was busy with other work (load average 15 to 55).
 
 ## Problem

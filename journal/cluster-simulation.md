@@ -1,5 +1,7 @@
 # The cluster's simulation
 
+Topic: Testing and measuring
+
 ## Problem
 
 Failover, confirmation and a restored primary go wrong only in rare orders of events, which tests on real processes neither reach nor replay.

@@ -1,5 +1,7 @@
 # Ordering text as the database does
 
+Topic: SQL and plans
+
 Windows compare bytes. So a collation must become a sort key whose byte order is PostgreSQL's order,
 on every node, or the query must be refused.
 

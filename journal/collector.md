@@ -1,5 +1,7 @@
 # The garbage collector sets the p99
 
+Topic: Latency and load
+
 ## The guess
 
 The design warned us to keep pointers out of the store. We guessed that one pointer for each row
@@ -130,3 +132,62 @@ At `peak`, marking took 0.1 to 0.5 s between runs, with the tables alone, and 1 
 
 These virtual machines take about 3 ms for each MB that a process touches for the first time. Touching all memory beforehand did not
 help, as the host takes free pages back. So a node is slower in its first four minutes, until its heap stops growing.
+
+## Keeping it from a large commit
+
+*From commit 1015f4a9, which never landed. None of its code is in the tree.*
+
+**Problem.** At `slice`, a collection that met the 40,000-row update added 210 to 370 core-ms to it, and touching huge pages 75 to 215. The update's own allocations tend to set off both.
+So did `chat`'s one commit for all users.
+
+We first blamed idle mark workers again, since they steal no goroutine and run no timer. One run of `slice` on the stand-in, at 15,000 tx/s on 4 cores, forced a cycle every 2 s in three ways by turns:
+
+| ten cycles each | a cycle lasts, s | that second's p99, ms: median and range |
+|---|---|---|
+| as Go has it | 0.3 to 0.5 | 8; 6 to 23 |
+| a kernel timer has idle workers look for goroutines every 0.1 ms | 0.25 to 0.4 | 10; 7 to 23 |
+| a runtime patched to have no idle workers | 0.5 to 0.8 | 13; 8 to 20 |
+| seconds with no cycle | | 6 |
+
+Neither helps, and assists were about 1 ms a cycle. **By itself, a cycle at `slice` makes hardly a delivery late.** It matters only where no core is spare.
+
+So `collector.Postpone` is called for each part of a large transaction, at its commit, and for any commit that reaches 1,024 users. For the next 300 ms:
+
+- The headroom is a quarter more, if half of it is gone and the heap would stay under three quarters of the memory. A frugal collector stays frugal.
+- Huge pages are touched only if less than a quarter of the reserve is left. That reserve may now reach 384 MiB on a node of 16 GiB, where it was 192.
+
+Afterwards, a tenth of the usual headroom stays free until the next cycle. Otherwise Go might find none left, and have every goroutine that allocates wait for the marking.
+
+At first we forced a cycle there, if one was due. But Go does not say whether it is marking, and `runtime.GC` waits for that cycle and then runs another. At `peak`, 6 of 119 cycles were such repeats,
+on nodes that the first had just made late. Now nothing is forced.
+
+A cycle that has begun still runs, and so does Go's own after two minutes. Unit tests show that the cycle moves. It was not measured by itself. [Together with other changes](other-applications.md#where-they-stand), the slowest
+of 11 updates ended after 114, 101 and 91 ms in three runs, against 482, 197 and 117.
+
+## What is marked now
+
+*From commit 1015f4a9, which never landed. None of its code is in the tree.*
+
+We counted a heap dump of `slice` with `history=3` and TLS, after a minute and amid a bulk update. It had 2.5 million objects and 8.0 million pointers, and marking took about 0.6 CPU-seconds.
+Owners are from sampled allocations.
+
+| | pointers, millions |
+|---|---|
+| cells of windows | 1.4 |
+| the rest of windows, and the engine's users | over 2.9 |
+| bulk updates: in the log, staged and foreseen | 0.8 |
+| connections and TLS | about 0.7 |
+| leaves of indexes, in nodes and free lists; `peak` has over three times the nodes | 0.5 |
+
+**We had expected the log and TLS to lead. It is windows,** and no small change to them would show.
+
+Leaves were the largest part with a local fix. An arena now keeps its chunks alive, and nodes hold addresses that the collector does not follow. A leaf from outside the arena is kept alive by its node.
+`TestNoCollectionFreesALeafOfTheTree` fails without either. For a tree of 1.2 million leaves, a cycle on one core took 64 to 97 ms before and 10 to 21 after, in three alternating runs.
+Inserts into full leaves got about 6% slower, in the splits. Prefetching now keeps its nodes on the stack, since it made a sixth of the single write barriers. We did not measure that by itself.
+
+Tried without gain: huge pages for the runtime's own records, by `MADV_COLLAPSE` amid a run. Marking took 0.25 to 0.51 s with them, and 0.25 to 0.41 in the three cycles before.
+
+Not cut: the garbage, which was 29 MB/s. About two fifths is from the workload's TLS handshakes, inside Go's library, and no function of ours makes over 6%.
+Nor resident memory, which is twice the live heap and a little more. With 3.2 GiB live, 5 GiB would take a cycle more than twice as often.
+
+[Catching up](catching-up.md) has why a cycle made nodes so late.

@@ -1,5 +1,7 @@
 # What a node's CPU goes on
 
+Topic: Latency and load
+
 ## Problem
 
 The target is two thirds of the engine cores that 4179e33 takes at `slice`. **It is missed:** what was kept saves nothing that three alternating runs can show (1.80 to 2.04 cores, against 1.84 to 2.00).

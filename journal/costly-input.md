@@ -1,5 +1,7 @@
 # Bounding what a query costs
 
+Topic: Latency and load
+
 ## Problem
 
 Each function bounded one call, and windows counted rows. We took that to be enough. `TestBadInputDelaysNobodyElse` showed that it was not, on a node with `GOMAXPROCS=2` and a table of 50,000 rows. The machine was busy throughout.

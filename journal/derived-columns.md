@@ -1,5 +1,7 @@
 # Derived columns, and other plans that read too much
 
+Topic: SQL and plans
+
 ## How we knew
 
 The three workloads use few shapes of query, and all were written knowing the planner. So we wrote

@@ -1,5 +1,7 @@
 # Judging the judge
 
+Topic: Testing and measuring
+
 ## Problem
 
 Windows are checked against the plain executor, and both use one planner and one set of functions. A fault in what they share shows in neither check, so PostgreSQL must judge it.

@@ -1,5 +1,7 @@
 # Holding back only what a change of the catalog touches
 
+Topic: Following PostgreSQL
+
 ## Problem
 
 A reader that watches PostgreSQL from outside learns only that the catalog may have changed somewhere in a

@@ -1,5 +1,7 @@
 # Measurements of earlier builds
 
+Topic: Testing and measuring
+
 These are from the commits that they name, none later than b3c56ee2, and were not repeated on 0.3.0. [Performance](../docs/performance.md) has the later figures.
 
 ## One node on the stand-in

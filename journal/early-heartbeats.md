@@ -1,5 +1,7 @@
 # First results without waiting for the next heartbeat
 
+Topic: The cluster
+
 ## Problem
 
 A result may not start in the past (P3), so it waits for a heartbeat that began after its request: [bug-promises-6](bugs/promises-6.md). `waitFor` does too.

@@ -1,5 +1,7 @@
 # Eight more applications
 
+Topic: SQL and plans
+
 ## The problem
 
 The target is that 97% of ordinary applications' queries work, and all their policies. The features so far came from five applications, so those could not measure it.

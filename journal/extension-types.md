@@ -1,5 +1,7 @@
 # Ranges, and the types of extensions
 
+Topic: SQL and plans
+
 ## The problem
 
 Of five applications that were tried, bookings failed on `slot && tstzrange(…)`, a hierarchy on `ltree`, "technicians near this job" on PostGIS and `earthdistance`,

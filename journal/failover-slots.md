@@ -1,5 +1,7 @@
 # A failover that copies nothing
 
+Topic: Following PostgreSQL
+
 **Problem.** A switchover copied every table, though the standby synchronised slots: nodes never marked theirs for failover. With 2.4 million rows, users were
 live after 19 s. A large database would take hours.
 

@@ -1,5 +1,7 @@
 # Checking the promises from outside
 
+Topic: Testing and measuring
+
 ## Problem
 
 The audit answers queries with the nodes' own planner and executor, and follows the log with their

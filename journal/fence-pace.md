@@ -1,5 +1,7 @@
 # Fewer and cheaper ticks
 
+Topic: Following PostgreSQL
+
 ## Problem
 
 Under load the fence ticked back to back. That cost the primary 0.4 to 0.65 core, and each commit waited for the rest of one tick and the whole of the next.

@@ -1,5 +1,7 @@
 # Following PostgreSQL's catalog from outside
 
+Topic: Following PostgreSQL
+
 ## Problem
 
 The logical log has no DDL, grants, roles or settings. The first release put them there with four event

@@ -1,5 +1,7 @@
 # Grouping a large transaction for routing while it is open
 
+Topic: Latency and load
+
 ## Problem
 
 Routing the 40,000-row update took each shard 13 ms, nearly all of it in reading and hashing rows. [Rear lanes](lanes.md) cannot hide that: until a commit is routed,
@@ -53,3 +55,16 @@ The first full run of the suite failed `TestEveryStepOfForeseenCommits`: one of 
   Each client now sends one. The test's bound is unchanged.
 
 The first guess, that routes in rear lanes were not counted, was wrong: all lanes share one index.
+
+## Trying to break it
+
+*From commit 1015f4a9, which never landed. None of its code is in the tree.*
+
+A model that had written neither the forecast nor [drafting ahead](drafting-ahead.md) found no wrong answer in them. The random writer's entries nearly always insert, so the older random tests seldom used a guess. Two new ones do:
+
+- `TestGuessesAmidEvictionsMigrationsAndRestarts` compares each commit with that of a store which never guesses. It fails without the check of the view, of the gaps, of the count, of a claimed slot or of `Prefetch`'s header.
+- `TestInterleavedLargeTransactions` keeps three open on PostgreSQL, amid savepoints, new keys, TOASTed values, odd dates and numbers, migrations, kills and ended senders. It compares every step of 300 users.
+  Seven seeds ran 62 rounds, one of them on version 15 and one with the race detector. In two that were counted, the nodes took 247 tables whole, picked 14, netted 112 and used 64 forecasts.
+  A round takes about 10 s, so it runs only with `-interleaved-rounds`.
+
+Reading found one leak, which has no test. If a dial could not make its timer, it closed the socket that `WrapQuiet` had replaced, and left the new one open.

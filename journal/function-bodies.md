@@ -1,5 +1,7 @@
 # Running function bodies exactly
 
+Topic: SQL and plans
+
 ## The problem
 
 A PL/pgSQL body becomes one expression, in which a variable stands for what was assigned to it. That is what lets a

@@ -1,5 +1,7 @@
 # Handing a stopping node's clients over
 
+Topic: The cluster
+
 **Problem.** A stopping node closed 1,000 connections a second, and each client then picked any node. In a rolling restart of four half-loaded nodes, moved users waited 0.6 to 1.6 s at p99,
 and one node reached 1.8 times its share.
 

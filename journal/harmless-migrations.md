@@ -1,5 +1,7 @@
 # Telling a harmless migration from one that was undone
 
+Topic: Following PostgreSQL
+
 ## Problem
 
 A new column, a grant to another role or a foreign key reset all of a table's readers, and those of every table with its name in any schema. Ten such migrations

@@ -1,5 +1,7 @@
 # A transaction of any size
 
+Topic: Following PostgreSQL
+
 ## Problem
 
 At 4179e33 one insert of 20 million rows, which need 2.7 GiB, took a node to 14 GiB and the cluster over 4 minutes. The whole transaction

@@ -1,5 +1,7 @@
 # The image as the checkpoint
 
+Topic: Tables and windows
+
 This is the first of five steps toward tables that are larger than memory. [The next ones](partial-tables.md) let tables leave memory, and gave peers files.
 
 ## The problem

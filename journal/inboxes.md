@@ -1,5 +1,7 @@
 # Routing fills inboxes, and one pool drains them
 
+Topic: Latency and load
+
 ## Problem
 
 Five kinds of goroutine drove a user: a shard's front lane, its rear lanes, their crews, stragglers and runners. A probe wrote into the user's windows, so it could

@@ -1,5 +1,7 @@
 # Inheritance between a user's windows
 
+Topic: Tables and windows
+
 ## Problem
 
 Narrower queries should take their rows from wider ones, in any order of arrival, although the wider

@@ -1,5 +1,7 @@
 # Rear lanes: a wide commit or a hot row holds up only those whom it reaches
 
+Topic: Latency and load
+
 [Inboxes](inboxes.md) have replaced lanes. The code is at 720cfd48.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Getting a large transaction to every node
 
+Topic: Following PostgreSQL
+
 ## Problem
 
 Every 20 s Tallyhouse commits an update of 40,000 rows, and all later commits wait behind it. The p99 holds only if that stall is under about 115 ms. On separate machines, with links of 150 to 260 MB/s, the reader's own tables had the commit after 180 to 250 ms. On loopback they had it after about 50. So the stall was mostly bytes on links, and each stage waited for the whole of the one before.

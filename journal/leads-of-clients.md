@@ -1,5 +1,7 @@
 # The testers' leads on the clients
 
+Topic: Testing and measuring
+
 These were read, and not run. None needed a change.
 
 - **A worker that gets `53000` starts afresh.** A full node refuses a resume with the whole connection, so the cursor stays and goes to another node. Only a query that outgrows its room while it runs is ended, and its next item says `reset`.

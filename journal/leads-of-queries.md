@@ -1,5 +1,7 @@
 # The testers' leads on queries and values
 
+Topic: Testing and measuring
+
 | lead | outcome |
 |---|---|
 | A climb with no counter goes on past its goal. | Shown. On a chain of 10,100 parents whose first is shared, `WHERE can(id)` gives `54000`. That is the documented limit on recursion, and no wrong row. Stopping at the goal would keep the walk from being turned around, and so cost policies their probes. |

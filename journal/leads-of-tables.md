@@ -1,5 +1,7 @@
 # Leads on the tables, the engine and the cluster
 
+Topic: Testing and measuring
+
 A model read these against the code.
 
 | Lead | Outcome |

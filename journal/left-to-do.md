@@ -1,6 +1,8 @@
 # What is left to do on correctness
 
-[The README](../README.md#known-issues) lists the open bugs. This has the rest.
+Topic: Testing and measuring
+
+[Known issues](../docs/known-issues.md) lists the open bugs. This has the rest.
 
 ## Not built
 

@@ -1,5 +1,7 @@
 # The load generator
 
+Topic: Testing and measuring
+
 ## The problem
 
 The load must hold 20,000 to 50,000 tx/s and tens of thousands of clients without being what is measured.

@@ -1,5 +1,7 @@
 # Results go stale if new connections fail while open ones work
 
+Topic: Testing and measuring
+
 A tester left this as a lead: after about 9 s of it, results were marked stale, though the stream and the heartbeats went on.
 
 It is meant, and was kept. The reader logs in every 2 s, and ends its stream once its address has led to no primary for 6 s. A firewall that drops new connections looks exactly like

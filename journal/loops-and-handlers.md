@@ -1,5 +1,7 @@
 # PL/pgSQL's loops and EXCEPTION blocks
 
+Topic: SQL and plans
+
 ## The problem
 
 A body becomes [one expression](function-bodies.md), so that its subqueries can supply a scan's keys. Loops and handlers have no place in a `CASE`. An interpreter would

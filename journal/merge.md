@@ -1,5 +1,7 @@
 # Every commit as a step, or merged steps
 
+Topic: Clients and sign-in
+
 ## Problem
 
 The contract makes each commit its own step, and lets a connection ask for `merge`. We wanted to know what that default

@@ -1,5 +1,7 @@
 # A tenth of a node's CPU was Go's monitor thread
 
+Topic: Latency and load
+
 ## How we knew
 
 At `slice` with TLS, a node's process used 60.5 CPU-seconds in 30 s, and Go's profile added up to 51.9.

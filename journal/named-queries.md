@@ -1,5 +1,7 @@
 # Named queries, roles and types
 
+Topic: Clients and sign-in
+
 In an adopter's trial the allow-list refused Drizzle's `inArray` with three ids after passing it with two, served all roles alike, and
 logged no refusal. A query with a wrong row type compiled.
 

@@ -1,5 +1,7 @@
 # Opening offline, and catching up cheaply
 
+Topic: Clients and sign-in
+
 ## The problem
 
 An application that was reopened with no signal was empty. Past the history, one changed row of 4,400 cost 214 kB, as

@@ -1,5 +1,7 @@
 # One connection must not stall a node
 
+Topic: Latency and load
+
 Two inputs within every documented limit did. Both came from a review that loaded a node from outside.
 
 ## A step far larger than its results

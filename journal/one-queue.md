@@ -1,5 +1,7 @@
 # One queue for all tests
 
+Topic: Testing and measuring
+
 **The problem.** `.ci/run` took 34 minutes on 32 cores. It had ten phases in a row, most of which kept a third of the
 cores busy, and nobody knew what any test cost. The README's command took hours on 2 cores, and counted cores with
 `getconf`, which ignores `taskset`.

@@ -1,5 +1,7 @@
 # Seeing a cluster, and changing it while it runs
 
+Topic: The cluster
+
 ## One node describes all
 
 | Option | Why not |

@@ -1,5 +1,7 @@
 # Tables larger than memory
 
+Topic: Tables and windows
+
 ## The problem
 
 Every node held all tables in memory, at 4 GiB for 10 million rows, and real databases are mostly cold. [The image](image-as-checkpoint.md) had put the rows in Pebble, but nothing read them by key.

@@ -1,5 +1,7 @@
 # Reading a partitioned table as one
 
+Topic: Following PostgreSQL
+
 ## Problem
 
 A partitioned table was planned as a union, with a scan and a policy for each partition. One subscriber of one day held 412 KiB at 365 partitions, and past about

@@ -1,5 +1,7 @@
 # From a commit to the engine
 
+Topic: Following PostgreSQL
+
 ## Problem
 
 At `slice` the p99 was 50 ms on PostgreSQL and 20 on the stand-in. Nothing showed where the rest arose, so nodes now time each stage, and `bench` reports that.

@@ -1,5 +1,7 @@
 # Comparing with Zero and with polling
 
+Topic: Testing and measuring
+
 The figures are in [the docs](../docs/internals/peers.md). This is how the method came about.
 
 ## Timing a system that names no commits
@@ -42,3 +44,27 @@ That load favours Fanlight over polling, whose cost hardly depends on the writes
 While PostgreSQL sent a large transaction only at its commit, Fanlight held nothing at 100 ms at the peak: 4,800 subscriptions
 had a p99 of 538 ms. Producing 40,000 rows' messages took PostgreSQL 65 ms, but receiving 48,000 took 180 to 270. I suspected the
 pacing of BBR, and Reno was no better. [Streaming and letting the messages pile up](reading-the-log.md) brought it to about 100 ms.
+
+## The runs for 0.3.0
+
+*These runs were of commit 1015f4a9, which never landed.*
+
+The method is as above. Fanlight is e2affe79, and alternated with the peers. Its first two rows are of 5be71398, on a quieter host that withheld at most 1 CPU-second a run.
+No watched client ended with a wrong result.
+
+| load | system | subscriptions | p99 of each run, ms | cores |
+|---|---|---|---|---|
+| peak | Fanlight | 14,400 | 74, 37, 14 | 1.8 to 2.3 |
+| | | 24,000 | 52, 34, 47 | 2.3 to 2.5 |
+| | | 33,600 | 781¹, 102, 138 | 3.2 to 3.4 |
+| | | 45,600 | 198¹, 152, 236 | 3.3 to 3.4 |
+| | | 72,000 | 22,455¹, 542, 1,150 | 3.8 to 3.9 |
+| | polling | 2,400 | 293, 77, 59 | 3.2 to 3.8 |
+| | | 3,120 | 124, 90, 78 | 3.6 to 3.7 |
+| light | Fanlight | 240,000 | 214¹, 50, 43 | 3.7 to 3.8 |
+| | polling | 6,240 | 109, 77, 89 | 3.5 to 3.7 |
+| | Zero | 115 | 874, 790, 150 | 3.4 to 3.5 |
+
+¹ The host withheld 220 CPU-seconds in this series of four minutes. Its two largest runs had 13 and 144 troubles, which began with lost connections.
+
+At 33,600 this is worse than 4179e33, which had 85 to 100 ms on 2.7 cores. The two were not run side by side, so we do not know how much of that is the host.

@@ -1,5 +1,7 @@
 # A check of each finished plan
 
+Topic: Testing and measuring
+
 Everyone who looked at views and definers' functions found another rewrite that moved a cast ahead of what hides its row. So the planner now checks its own result.
 
 ## How

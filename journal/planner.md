@@ -1,5 +1,7 @@
 # The planner: one pass down, with no projections and no statistics
 
+Topic: SQL and plans
+
 ## The problem
 
 Windows run only correlated plans: a join's right side or a subquery is a closed subplan, cached by

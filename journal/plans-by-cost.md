@@ -1,5 +1,7 @@
 # Plans by cost: measure them instead of estimating
 
+Topic: SQL and plans
+
 ## The problem
 
 The [first planner](planner.md) rated probes from the schema, so that every node made the same plan. On an issue

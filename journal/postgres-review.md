@@ -1,5 +1,7 @@
 # A review against PostgreSQL
 
+Topic: Foundations
+
 This is a model's review, by a model that had written none of the code. Each suspicion became a test
 against real PostgreSQL 18 before anything was changed, unless its row says otherwise. The tests were kept.
 

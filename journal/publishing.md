@@ -1,5 +1,7 @@
 # What gets published, and how tables are copied
 
+Topic: Following PostgreSQL
+
 Figures are from PostgreSQL 18 over loopback, on a 32-core virtual machine with a load of 20 to 100.
 
 ## Problem

@@ -1,5 +1,7 @@
 # What each query costs
 
+Topic: Latency and load
+
 ## The problem
 
 An operator whose node is busy needs to know which query to fix. A profile names Go functions, and all queries

@@ -1,5 +1,7 @@
 # Reading PostgreSQL's log quickly
 
+Topic: Following PostgreSQL
+
 All figures are from PostgreSQL 18 over loopback, on a 32-core virtual machine that was busy with
 other work. They vary by a factor of two between runs, so ranges are given.
 

@@ -1,5 +1,7 @@
 # Keeping WITH RECURSIVE live
 
+Topic: SQL and plans
+
 ## The problem
 
 Folders, teams and threads are trees, and their policies walk them. One refused policy made its table useless. A revoked share deep

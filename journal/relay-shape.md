@@ -1,5 +1,7 @@
 # The shape of the relay
 
+Topic: The cluster
+
 ## Problem
 
 Every node needs the whole log, about 2.8 MB a second in 1,000 batches at Tallyhouse's peak. If the reader feeds all of them, it

@@ -1,5 +1,7 @@
 # A reload that resets only those whom a setting could concern
 
+Topic: Following PostgreSQL
+
 **Problem.** A reload, a restart or a promotion amid writes reset everyone: the promise check counted about 1,400 such resets in a run. A reload also held every commit for over 2 s,
 for a survey of the time zones. Nothing counts reloads, so one that changed nothing looks like the second of two, between which any setting may have had any value.
 

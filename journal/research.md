@@ -1,5 +1,7 @@
 # Research: what we took and what we left
 
+Topic: Foundations
+
 The brief asks for research into three fields. This is what we opened, how much of it we could read,
 and what became of it. We drafted the design from the project's background notes and checked it
 against these afterwards. For the papers only abstracts, introductions or patent claims were

@@ -1,5 +1,7 @@
 # What a name resolves to
 
+Topic: SQL and plans
+
 ## The problem
 
 The binder looked a call up among the functions that Fanlight implements, and took the application's only if that failed

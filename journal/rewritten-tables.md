@@ -1,5 +1,7 @@
 # Rows that change without being logged
 
+Topic: Following PostgreSQL
+
 All figures are from PostgreSQL 18 over loopback, on a 32-core virtual machine that was busy with
 other work. The table has a million rows of six columns.
 

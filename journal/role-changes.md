@@ -1,5 +1,7 @@
 # Changes to roles on PostgreSQL
 
+Topic: Following PostgreSQL
+
 This design was replaced: see [following-from-outside.md](following-from-outside.md).
 
 ## Problem

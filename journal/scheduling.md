@@ -1,5 +1,7 @@
 # Shards, runners and crews
 
+Topic: Latency and load
+
 ## Problem
 
 Ordinary commits must be cheap, so a shard applies them to thousands of users on one goroutine. But

@@ -1,5 +1,7 @@
 # Text search and JSON paths
 
+Topic: SQL and plans
+
 ## The problem
 
 Policies and screens of real applications use `tsvector`, `jsonpath`, `unaccent` and `pg_trgm`. All were opaque or

@@ -1,5 +1,7 @@
 # An index for searches that has one entry for a row
 
+Topic: SQL and plans
+
 ## The problem
 
 A trial of 0.2.0 took 0.5 to 1.0 s for a rare term in `ILIKE '%…%'` over 200,000 rows. The target is 20 ms, for words and trigrams too.

@@ -1,5 +1,7 @@
 # Giving PostgreSQL's sender room
 
+Topic: Following PostgreSQL
+
 ## Problem
 
 On an EPYC of family 25, Tallyhouse's `slice` had a p99 of 124 to 314 ms on PostgreSQL, and 9 to 14 on the stand-in. The WAL sender

@@ -1,5 +1,7 @@
 # Settings
 
+Topic: SQL and plans
+
 ## The problem
 
 Answers were computed in UTC and with PostgreSQL's defaults, whatever the database said, and only `ALTER DATABASE` was

@@ -1,5 +1,7 @@
 # Work that is done once for a node
 
+Topic: Tables and windows
+
 ## Problem
 
 When 18,000 users each watched `sum(x)` over the same 40,000 rows and one commit changed them all, 4179e33 made

@@ -1,5 +1,7 @@
 # The main job after lanes, early heartbeats and the image
 
+Topic: Latency and load
+
 **Question.** Lanes, the forecast, the fence's pace, huge pages and the image were each measured apart, mostly on the stand-in. What do they give together on PostgreSQL,
 and what did the fixes of wrong answers before them cost?
 

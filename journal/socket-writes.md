@@ -1,5 +1,7 @@
 # Who writes to a client's socket
 
+Topic: Latency and load
+
 ## Problem
 
 At `slice` a node makes about 30,000 small writes a second to 12,500 sockets. The target is at most twice the CPU of writing ready-made frames, and one slow client must never hold up a shard.

@@ -1,5 +1,7 @@
 # Taking the connections out of `source`
 
+Topic: Following PostgreSQL
+
 **Problem.** `Source` had about 30 fields, and its `Open` wove all the login hooks together. Whoever changed copying or streaming had the limit on connections, the passwords and the pin in the same type.
 
 **Now.** Three packages lie under it, and none of them knows of slots or copies:

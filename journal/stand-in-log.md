@@ -1,5 +1,7 @@
 # The stand-in's log and its stream
 
+Topic: The stand-in
+
 ## Problem
 
 The delay that counts starts at the commit's timestamp. Between it and a node lie the sync, and the

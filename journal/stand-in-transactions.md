@@ -1,5 +1,7 @@
 # Transactions on the stand-in
 
+Topic: The stand-in
+
 ## Problem
 
 The store has one writer and holds only committed rows. The stand-in needs many open transactions,

@@ -1,5 +1,7 @@
 # How the store holds versions
 
+Topic: Tables and windows
+
 ## Problem
 
 Every node applies every write, and must read at any commit of the last 60 seconds. At Tallyhouse's peak that is 10 million rows, about 30,000 row changes a second, and 1.2 million readable positions. Shards read while the writer works, and a 40,000-row commit must not stop them.

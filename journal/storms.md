@@ -1,5 +1,7 @@
 # Storms, and sending load where there is room
 
+Topic: The cluster
+
 ## Problem
 
 At the peak, the users of a killed node waited 35 s, and 840,000 users who signed in at once collapsed 50 nodes for good.

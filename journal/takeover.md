@@ -1,5 +1,7 @@
 # Shortening a takeover
 
+Topic: The cluster
+
 ## Problem
 
 At the peak, everyone's updates paused for 1.5 s when the reader was killed, and for 2.8 s when it was paused.

@@ -1,5 +1,7 @@
 # Three interfaces: reading tables, a job, and rebuilding a subscription
 
+Topic: Foundations
+
 ## Problem
 
 Three pieces of work rebuild the same code at once: tables on disk, a lower p99, and migrations that reset nobody. They meet where

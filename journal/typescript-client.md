@@ -1,5 +1,7 @@
 # The TypeScript client
 
+Topic: Clients and sign-in
+
 All times are from `go test ./clients -run Timing` in Chromium, on a busy 32-core machine: a result of
 10,000 rows, and 1,000 commits a second.
 

@@ -1,5 +1,7 @@
 # Columns that a query does not read
 
+Topic: Tables and windows
+
 ## Problem
 
 `SELECT id, n` over 20 rows with 100 KB of JSON each was charged 2,090 KiB a subscriber, against 2 KiB without the column. A node stopped

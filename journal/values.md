@@ -1,5 +1,7 @@
 # How values are held
 
+Topic: SQL and plans
+
 Every row change decodes, compares and prints values, so those paths must not allocate. Timings are
 from `BenchmarkHotPaths` and `BenchmarkAccumulators`, on a busy 32-core machine.
 

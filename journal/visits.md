@@ -1,5 +1,7 @@
 # What a visit costs
 
+Topic: Latency and load
+
 **Problem.** At `slice`, the 40,000-row update is 98% of the tail, and it is [bound by CPU](inboxes.md#the-targets-for-the-40000-row-update-are-missed).
 We expected a few large costs in windows, letters and routes. **The profile is flat but for the socket write, and no gain in the p99 is shown.**
 

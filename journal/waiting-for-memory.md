@@ -1,5 +1,7 @@
 # Waiting for memory
 
+Topic: Latency and load
+
 ## Problem
 
 No function stands out in [a node's profile](cost-of-following.md): the top entries are single loads. On a virtual machine, a cache miss

@@ -1,5 +1,7 @@
 # Tables that wait to be published
 
+Topic: Following PostgreSQL
+
 **Problem.** Publishing a table takes its `SHARE UPDATE EXCLUSIVE` lock, which autovacuum holds while it works. The reader queued for 20 ms at most, and
 PostgreSQL cancels an autovacuum only for a waiter that reaches `deadlock_timeout`. So a table of 3 million rows under a slowed autovacuum had no result
 in 60 s, and `status` said "All is well". It said the same of a new partition without a key that overlapping queries kept busy.

@@ -1,5 +1,7 @@
 # Keeping only what a result needs
 
+Topic: Tables and windows
+
 ## Problem
 
 An issue tracker with a million rows, and an organisation of 1,000 people and 50,000 issues, showed three faults of the

@@ -1,5 +1,7 @@
 # Where the heap is, and what a collection costs
 
+Topic: Latency and load
+
 **Question.** Which objects make marking slow, and how late does it make users? This is a survey of 720cfd48, before
 [inboxes](inboxes.md). **Nothing was changed for it, so the collector is still in the tail.**
 

@@ -1,5 +1,7 @@
 # How windows are kept current
 
+Topic: Tables and windows
+
 ## Problem
 
 A node holds 30,000 windows for 12,500 users, and no state may be shared between users. The SQL is

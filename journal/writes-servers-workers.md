@@ -1,5 +1,7 @@
 # Optimistic writes, server rendering and workers
 
+Topic: Clients and sign-in
+
 An adopter's trial needed glue for each. `useOptimistic` patched one component. Server rendering opened a WebSocket for each
 request and serialised values by hand. A restarted worker missed a job that had closed and reopened.
 

@@ -1,3 +1,5 @@
+# Updates fail just after a table loses its key
+
 **Open.** Updates fail between the `DROP` and the reader's next pass (`TestAnUpdateRightAfterItsKeyIsDropped`). PostgreSQL refuses an update if a publication sends the table's
 updates and the table has no replica identity. So one of those must never hold, and each way to see to that is worse than the bug. Figures are from version 18, with
 `full_page_writes` off and an integer updated in 2,000 rows.

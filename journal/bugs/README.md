@@ -1,0 +1,686 @@
+# The journal's bugs
+
+Each entry has one bug's cause, and what was tried. [Known issues](../../docs/known-issues.md) lists those that are open.
+`go run ./internal/lab/journalindex` writes this page.
+
+- [activity](activity.md): A hook in an `Activity` that was shown again had old rows as `live`
+- [address-moves-between-full-servers](address-moves-between-full-servers.md): An address that moves from a nearly full server to a full one goes unseen
+- [all-fetch](all-fetch.md): One lost disk starts a new history, just after the other nodes have fetched (open)
+- [app-database-vacuum-full-resets](app-database-vacuum-full-resets.md): VACUUM FULL of the database reset readers
+- [app-owner-search-path-refuses-all](app-owner-search-path-refuses-all.md): `setup` and `check` pass, and nodes refuse every query
+- [app-standin-custom-settings](app-standin-custom-settings.md): The stand-in dropped SET FROM CURRENT, and forgot custom settings
+- [app-standin-pgbench-init](app-standin-pgbench-init.md): PostgreSQL 18's `pgbench -i` failed on the stand-in
+- [app-standin-second-grant-inherits](app-standin-second-grant-inherits.md): On the stand-in, a second GRANT undid INHERIT FALSE
+- [background-tab](background-tab.md): A background tab showed rows a minute old as live
+- [backlog-silence](backlog-silence.md): Nodes fell silent as a backlog ended
+- [balancer-chooses-paused-node](balancer-chooses-paused-node.md): With no node ready, HAProxy's example chose a paused one
+- [behind-node-keeps-lease](behind-node-keeps-lease.md): A node that was far behind kept the lease
+- [browser-attempts](browser-attempts.md): A browser stayed stale for 48 s behind a balancer
+- [bulk-updates-pass-memory](bulk-updates-pass-memory.md): A run of bulk updates took a small node past its memory
+- [cached-token](cached-token.md): A client gave up when its application's cache outlived a token
+- [carried-order](carried-order.md): A subquery's order was lost in window functions and in UNION ALL
+- [catalog-drop-then-add-copies](catalog-drop-then-add-copies.md): Dropping a column and then adding another had the table copied
+- [catalog-dropped-tenant-resets-others](catalog-dropped-tenant-resets-others.md): A dropped table reset the readers of its namesakes
+- [catalog-extension-view-late-reset](catalog-extension-view-late-reset.md): A view that joined an extension was reset later
+- [catalog-extension-view-uncovers-table](catalog-extension-view-uncovers-table.md): A view that joined an extension uncovered a table
+- [catalog-handler-misses-passing-grant](catalog-handler-misses-passing-grant.md): A handler missed a brief grant
+- [catalog-heir-leaves-unseen](catalog-heir-leaves-unseen.md): An heir left unnoticed
+- [catalog-other-roles-grants-reset](catalog-other-roles-grants-reset.md): A grant to another role reset subscribers
+- [catalog-partition-not-null-ahead](catalog-partition-not-null-ahead.md): A partition's NOT NULL was trusted too early
+- [catalog-passing-database-owner](catalog-passing-database-owner.md): A brief owner of the database went unnoticed
+- [catalog-renamed-schema-hides-unseen](catalog-renamed-schema-hides-unseen.md): A schema that was briefly on the path went unnoticed
+- [catalog-replaced-extension-function](catalog-replaced-extension-function.md): A replaced function of an extension was answered as shipped
+- [catalog-result-type-swapped-back](catalog-result-type-swapped-back.md): Fields of a result swapped names and back
+- [catalog-second-namesake-unseen](catalog-second-namesake-unseen.md): A second sequence of one name went unnoticed
+- [catalog-two-settings-cancel-out](catalog-two-settings-cancel-out.md): Two first settings cancelled out
+- [catalog-virtual-column-copies](catalog-virtual-column-copies.md): A new virtual column had its table copied
+- [checks-without-text](checks-without-text.md): A migration killed nodes that served a query with a computed parameter
+- [chore-before-fence](chore-before-fence.md): A node crashed as it opened a stream of whole commits
+- [claim-not-jsonb](claim-not-jsonb.md): One claim that jsonb cannot hold hid all the others
+- [client-giving-up-leaves-rows](client-giving-up-leaves-rows.md): Giving up left the rows of earlier claims
+- [client-idle-tab-saves-after-sign-out](client-idle-tab-saves-after-sign-out.md): An idle tab saved rows after a sign-out
+- [client-late-marks](client-late-marks.md): The TypeScript client told of stale results late
+- [client-patch-outlives-claims](client-patch-outlives-claims.md): One tenant's guessed row showed in another's result
+- [client-preload-in-another-zone](client-preload-in-another-zone.md): A preload with a Date was not found in another zone
+- [client-preload-shown-to-next-user](client-preload-shown-to-next-user.md): One user's preload showed to the next
+- [client-quick-worker-never-catches-up](client-quick-worker-never-catches-up.md): A quick worker never caught up
+- [client-reload-loses-last-save](client-reload-loses-last-save.md): The last save before a reload was never written
+- [client-saved-rows-replace-preload](client-saved-rows-replace-preload.md): Older saved rows replaced preloaded ones
+- [client-tenant-switch-in-outage](client-tenant-switch-in-outage.md): One tenant's rows stayed under another's token
+- [client-unchanged-row-is-new-object](client-unchanged-row-is-new-object.md): Unchanged rows became new objects
+- [clients-after-of-lost-write-never-loads](clients-after-of-lost-write-never-loads.md): A query with a lost write's position never loaded
+- [clients-closed-query-holds-up-writes](clients-closed-query-holds-up-writes.md): A closed query held up every write
+- [clients-closing-tabs-lose-saved-rows](clients-closing-tabs-lose-saved-rows.md): Tabs that closed together could leave no saved rows
+- [clients-copy-keeps-guess-on-show](clients-copy-keeps-guess-on-show.md): A guess stayed while a migration held up another result
+- [clients-failed-write-stays-on-show](clients-failed-write-stays-on-show.md): `keepPrevious` kept a failed write's guess
+- [clients-go-hung-token-blocks-set-token](clients-go-hung-token-blocks-set-token.md): A hung `RefreshToken` kept the Go client offline
+- [clients-go-worker-drowns-in-empty-items](clients-go-worker-drowns-in-empty-items.md): A slow worker fell ever further behind a quiet query
+- [clients-keep-previous-crosses-tenants](clients-keep-previous-crosses-tenants.md): `keepPrevious` kept one tenant's rows under another's token
+- [clients-kysely-hook-shows-half-transaction](clients-kysely-hook-shows-half-transaction.md): A hook of Kysely showed half a transaction
+- [clients-kysely-pages-repeat-rows](clients-kysely-pages-repeat-rows.md): An endless list of Kysely repeated a row
+- [clients-kysely-schema-cannot-resume](clients-kysely-schema-cannot-resume.md): A query with `withSchema` could not use rows at hand
+- [clients-late-token-resets-worker](clients-late-token-resets-worker.md): A late token made a worker miss transactions
+- [clients-lost-write-reported-as-done](clients-lost-write-reported-as-done.md): A wait resolves for a write that a failover lost (open)
+- [clients-lost-write-same-history](clients-lost-write-same-history.md): A write that a failover lost stayed on show if the history went on
+- [clients-mapwith-keeps-old-values](clients-mapwith-keeps-old-values.md): An inline `mapWith` that read a store kept its old values
+- [clients-migration-forgets-closed-queries](clients-migration-forgets-closed-queries.md): A migration took closed queries out of the store for good
+- [clients-mounting-after-refresh-drops-patch](clients-mounting-after-refresh-drops-patch.md): A new query dropped the patches after a harmless refresh
+- [clients-new-loop-ignores-set-token](clients-new-loop-ignores-set-token.md): A worker's new loop ignored the token that was set
+- [clients-old-preload-hides-later-rows](clients-old-preload-hides-later-rows.md): A hook without an answer kept an old preload on show for the others
+- [clients-old-tab-restores-revoked-row](clients-old-tab-restores-revoked-row.md): A disconnected tab that closed a query brought a revoked row back
+- [clients-orm-parameter-differs-from-pg](clients-orm-parameter-differs-from-pg.md): Some parameters found other rows than under `pg`
+- [clients-own-limit-erases-offline-screens](clients-own-limit-erases-offline-screens.md): A recursion that went too deep erased all closed queries
+- [clients-pages-keep-cuts-of-old-order](clients-pages-keep-cuts-of-old-order.md): An endless list repeated rows after a change of collation
+- [clients-pages-stay-failed-after-migration](clients-pages-stay-failed-after-migration.md): An endless list stayed failed after a label was renamed
+- [clients-patch-hits-other-query](clients-patch-hits-other-query.md): A patch reached a select that it did not name
+- [clients-plain-refresh-drops-patches](clients-plain-refresh-drops-patches.md): A plain refresh dropped all patches
+- [clients-prefetched-preload-undoes-write](clients-prefetched-preload-undoes-write.md): A prefetched preload showed rows from before an awaited write
+- [clients-quick-failover-keeps-guess](clients-quick-failover-keeps-guess.md): After a quick failover, a lost write stayed on show
+- [clients-released-clients-rows-outlast-giving-up](clients-released-clients-rows-outlast-giving-up.md): An earlier client's rows outlasted a refused token
+- [clients-reload-loses-large-save](clients-reload-loses-large-save.md): A large last save before a reload was lost
+- [clients-respaced-named-query-resets](clients-respaced-named-query-resets.md): A new line break in a named query made a worker miss transactions
+- [clients-scrolled-list-does-not-open-offline](clients-scrolled-list-does-not-open-offline.md): A list that was scrolled far did not open offline
+- [clients-settled-add-returns](clients-settled-add-returns.md): A patch went on after its `mutate` had resolved
+- [clients-tenant-round-trip-erases-screens](clients-tenant-round-trip-erases-screens.md): A visit to another tenant erased the first one's closed queries
+- [clients-typed-json-parameter-finds-other-rows](clients-typed-json-parameter-finds-other-rows.md): A generated function took an array for JSON, and found other rows
+- [clients-withdrawn-key-locks-clients-out](clients-withdrawn-key-locks-clients-out.md): After a key was withdrawn, its users never asked for new tokens
+- [clients-write-reported-lost-too-soon](clients-write-reported-lost-too-soon.md): A write to a new primary could be reported as lost
+- [cluster-1](cluster-1.md): A row of over 8 MiB made the stand-in's log unreadable
+- [cluster-10](cluster-10.md): The file of a huge transaction stayed open
+- [cluster-11](cluster-11.md): A new node that was first up threw the history away
+- [cluster-12](cluster-12.md): The simulation failed about one seed in 200
+- [cluster-13](cluster-13.md): A takeover made every other node erase its tables
+- [cluster-2](cluster-2.md): One row that PostgreSQL cannot print failed the first copy of all tables
+- [cluster-3](cluster-3.md): `now()` stayed in the future after the database's clock was set back
+- [cluster-4](cluster-4.md): A counter beside a large value filled memory
+- [cluster-5](cluster-5.md): A reader whose disk stalled kept the lease
+- [cluster-6](cluster-6.md): A node outran its own history, and reset clients that never left
+- [cluster-7](cluster-7.md): A reader that got no log kept the lease
+- [cluster-8](cluster-8.md): Idle connections stopped a node
+- [cluster-9](cluster-9.md): One large value took ten times its size
+- [column-conversions](column-conversions.md): Hooks got the values of another Drizzle schema
+- [copies-share-role](copies-share-role.md): Two restored copies got the same engine role
+- [copy-restarts](copy-restarts.md): A table's copy never ended while a job refilled another
+- [core-distant-readers-pass-lease-round](core-distant-readers-pass-lease-round.md): Healthy readers handed over when the database was far away
+- [core-heir-by-two-paths-doubles-rows](core-heir-by-two-paths-doubles-rows.md): A table that inherits by two paths gave each row twice
+- [core-history-cut-at-small-load](core-history-cut-at-small-load.md): A few large transactions cut the history of a node with memory to spare
+- [core-keyless-aggregates-pair-wrong-rows](core-keyless-aggregates-pair-wrong-rows.md): Lists over a table without a key did not pair up
+- [core-left-joined-loop-panics](core-left-joined-loop-panics.md): A looping set function under `LEFT JOIN LATERAL` gave `XX000`
+- [core-locked-empty-partition-resets](core-locked-empty-partition-resets.md): A new empty partition resets its parent's readers if it is locked (open)
+- [core-long-name-in-function-refused](core-long-name-in-function-refused.md): A table that a function names with over 63 bytes is not published
+- [core-lookup-by-id-quotes-hidden-row](core-lookup-by-id-quotes-hidden-row.md): A function of one row in a view's `FROM` ran before its `WHERE`
+- [core-ntile-after-null](core-ntile-after-null.md): `ntile` was NULL for a partition whose first argument was
+- [core-total-counts-other-rows](core-total-counts-other-rows.md): A subquery that a plan computes twice chose other rows each time
+- [core-union-all-fallback-wins](core-union-all-fallback-wins.md): A default beat an override in `UNION ALL … LIMIT 1`
+- [core-unnest-after-view-loses-order](core-unnest-after-view-loses-order.md): Beside a hidden key, `unnest` gave its elements sorted
+- [core-with-read-twice-mixes-rows](core-with-read-twice-mixes-rows.md): Two readers of one `WITH` query saw different rows
+- [crash-after-new-column-copies](crash-after-new-column-copies.md): A crash just after a new column had its table copied
+- [decoded-twice](decoded-twice.md): A takeover decoded a huge transaction twice
+- [default-tenant](default-tenant.md): A setting's default became every subscriber's tenant
+- [deferred-after-reset](deferred-after-reset.md): A subscription ignored every migration after a resume that was reset
+- [definer-size](definer-size.md): A huge stored text could tell of a definer's withheld rows
+- [design-1](design-1.md): Plans relied on a unique index at commits before it was made
+- [design-2](design-2.md): A refresh was judged by a plan that a migration had replaced
+- [design-3](design-3.md): One user's catch-up built a gigabyte of indexes over the log
+- [design-4](design-4.md): One user's refreshes kept every newcomer waiting
+- [design-5](design-5.md): Any request from a user with many routes stopped the shard
+- [design-6](design-6.md): A child's row was taken for the padding of an outer join
+- [design-function-column-shows-in-error](design-function-column-shows-in-error.md): An error revealed what a definer's result masks
+- [design-generated-column-shows-in-error](design-generated-column-shows-in-error.md): An error revealed the column behind a generated one
+- [dev-start-cut](dev-start-cut.md): `dev --dir` never started again after its first start was cut short
+- [dev-urls](dev-urls.md): dev refused URLs that setup takes
+- [disk-batched-load-passes-memory](disk-batched-load-passes-memory.md): A load in small transactions ended the node
+- [disk-bulk-updates-copy-large-values](disk-bulk-updates-copy-large-values.md): Thirty updates of 40 MiB took 800
+- [disk-cold-reads-never-freed](disk-cold-reads-never-freed.md): Rows that were read from the disk stayed in memory
+- [disk-default-column-stops-restart](disk-default-column-stops-restart.md): After a new column with a default, no node could start
+- [disk-drop-then-large-load-ends-nodes](disk-drop-then-large-load-ends-nodes.md): A dropped table and then a large transaction ended all nodes
+- [disk-keyless-new-column-resets](disk-keyless-new-column-resets.md): A new column of a table without a key had it copied
+- [disk-many-cores-pass-limit](disk-many-cores-pass-limit.md): On many busy cores, a node died under `ulimit -d`
+- [disk-many-partitions-stay-in-memory](disk-many-partitions-stay-in-memory.md): Many small partitions never went to disk
+- [disk-ordered-partitions-load-whole-table](disk-ordered-partitions-load-whole-table.md): An ordered search of partitions ended the node
+- [disk-queries-multiply-disk](disk-queries-multiply-disk.md): A visitor's queries multiplied the directory
+- [disk-search-loads-whole-table](disk-search-loads-whole-table.md): One search of a large table ended the node
+- [disk-sort-loads-whole-table](disk-sort-loads-whole-table.md): A sort without an index ended the node
+- [disk-truncate-during-index-hangs-user](disk-truncate-during-index-hangs-user.md): A TRUNCATE during an index's build hung a user's queries
+- [disk-truncated-rows-stay-on-disk](disk-truncated-rows-stay-on-disk.md): An emptied table's rows stayed on the disk
+- [disk-visitor-waits-for-index](disk-visitor-waits-for-index.md): One visitor's wait for an index held up others
+- [disk-wide-commits-copy-large-values](disk-wide-commits-copy-large-values.md): Updates of a small table with a few large values ended the node
+- [disk-wide-keys-pass-budget](disk-wide-keys-pass-budget.md): With a long key, indexes took three times the budget
+- [drizzle](drizzle.md): Under Drizzle, a Date selected the wrong day, and a subquery as a field threw
+- [dropped-login-settings](dropped-login-settings.md): A proxy dropped the login's settings
+- [dump-by-other-role](dump-by-other-role.md): A backup role's dump fails on Fanlight's schema
+- [earlier-1](earlier-1.md): Revoking a built-in function from PUBLIC stopped every table
+- [earlier-2](earlier-2.md): Without a superuser, or beside another slot, nothing capped the slot
+- [earlier-3](earlier-3.md): A hidden row that a node cannot handle failed other users' queries
+- [earlier-4-casts-from-text](earlier-4-casts-from-text.md): An application's cast from text ran inside the description
+- [earlier-4-first-temporary-table](earlier-4-first-temporary-table.md): A session's first temporary table reset readers of its namesake
+- [earlier-4-grant-meets-identity](earlier-4-grant-meets-identity.md): A GRANT failed when it met the reader's ALTER TABLE
+- [earlier-4-reset-inside-doubt](earlier-4-reset-inside-doubt.md): A resume that was due a reset lost its subscriptions inside a doubt
+- [earlier-4-restart-after-kill](earlier-4-restart-after-kill.md): A node that was started at once after a kill exited
+- [earlier-4-slow-first-contact](earlier-4-slow-first-contact.md): A new node stopped if the database was slow
+- [earlier-4-source-casts](earlier-4-source-casts.md): The application's casts from text ran in the source's SQL
+- [earlier-4-spared-row](earlier-4-spared-row.md): A probe spared a row on which a helper fails
+- [earlier-4-strict-null](earlier-4-strict-null.md): NULL met a domain, a collation or a later cast in another way than in PostgreSQL
+- [earlier-4](earlier-4.md): earlier-4: faults that were found in work that was never released
+- [edge-1](edge-1.md): A refresh kept an expired token's rows coming
+- [edge-10](edge-10.md): edge-10: both clients gave up while they held a good token
+- [edge-11](edge-11.md): edge-11: an old first result was called live in TypeScript
+- [edge-12](edge-12.md): edge-12: a withdrawn key went on working, and a published one was refused for good
+- [edge-13](edge-13.md): A stale mark earned a whole result from before a revocation
+- [edge-14](edge-14.md): edge-14: the Go client went back to the former user
+- [edge-15](edge-15.md): edge-15: `waitFor` resolved while a result lacked the write
+- [edge-16](edge-16.md): edge-16: some tokens that must be refused were accepted, and a failed start printed passwords
+- [edge-2](edge-2.md): Streams at `/live` took all of a node's files
+- [edge-3](edge-3.md): Parameters filled a node's memory
+- [edge-4](edge-4.md): Output filled a node's memory
+- [edge-5](edge-5.md): On a slow link a large result never arrived
+- [edge-6](edge-6.md): Merged steps and resumes of one user stalled the others
+- [edge-7](edge-7.md): A client never resumed over a slow uplink
+- [edge-8](edge-8.md): edge-8: Kysely's dates selected the wrong day, and `bytea` was no Buffer
+- [edge-9](edge-9.md): edge-9: `keepPrevious` showed the former user's rows
+- [extension-off-path](extension-off-path.md): `citext` compared by case on Supabase
+- [extras-key](extras-key.md): Two hooks got the keys of one `findMany`
+- [failed-sync](failed-sync.md): After a failed sync, the stand-in confirmed commits that a power cut lost
+- [fence-first-copy-stale-function](fence-first-copy-stale-function.md): A function that was replaced during the first copy kept its old body
+- [fence-stale-function-body](fence-stale-function-body.md): A replaced function kept its old body
+- [fence-write-passes-ending-policy](fence-write-passes-ending-policy.md): A write passed a migration that was logged and had not ended
+- [final-sigma](final-sigma.md): A sigma was taken for final where PostgreSQL does not
+- [flaky-1](flaky-1.md): flaky-1: an old first result was handed over as live
+- [flaky-10](flaky-10.md): flaky-10: smaller faults of the suite
+- [flaky-2](flaky-2.md): flaky-2: the clients handed over late steps with no mark
+- [flaky-3](flaky-3.md): flaky-3: `TestTheDashboardInABrowser` failed one run in three
+- [flaky-4](flaky-4.md): flaky-4: a test of refreshes raced the refresh
+- [flaky-5](flaky-5.md): flaky-5: a test of shared steps had to move 40 MiB in 10 s
+- [flaky-6](flaky-6.md): A test raced the end of a table's read
+- [flaky-7](flaky-7.md): Two tests of the source raced the product
+- [flaky-8](flaky-8.md): flaky-8: the checker's rule for stale marks depended on the scheduler
+- [flaky-9](flaky-9.md): flaky-9: CI starved its own tests
+- [flaky-early-eviction](flaky-early-eviction.md): A test's first node evicted one that was still being set up
+- [flaky-fast-machine](flaky-fast-machine.md): A fast machine finished a query that a test took for too costly
+- [flaky-long-read](flaky-long-read.md): A test's read outlasted the server's patience
+- [flaky-pebble-heap](flaky-pebble-heap.md): A test of memory failed in half of all runs
+- [flaky-running-sender](flaky-running-sender.md): A test could not read the state of a running sender
+- [flaky-socket-dir](flaky-socket-dir.md): A test needed a temporary directory that every account may write in
+- [flaky-timed-totals](flaky-timed-totals.md): The test of cost failed on a starved machine
+- [gate-check-ignores-annotations](gate-check-ignores-annotations.md): `check` ignored roles and names
+- [gate-column-names-fill-memory](gate-column-names-fill-memory.md): Headings of empty results filled a node
+- [gate-comment-inside-keywords](gate-comment-inside-keywords.md): A comment inside `NOT IN` was a syntax error
+- [gate-commented-query-lends-roles](gate-commented-query-lends-roles.md): A query that was commented out lent its roles to the next
+- [gate-compressed-requests-stall-node](gate-compressed-requests-stall-node.md): One user's compressed requests made others late
+- [gate-explain-named-query](gate-explain-named-query.md): `explain` gave a syntax error for a query's name
+- [gate-half-closed-request](gate-half-closed-request.md): A caller that closed its half got XX000
+- [gate-nested-rows-kill-node](gate-nested-rows-kill-node.md): A query of 156 bytes printed as 6 GB
+- [gate-padded-requests-end-streams](gate-padded-requests-end-streams.md): A visitor's padded requests ended another's stream
+- [gate-printing-stalls-node](gate-printing-stalls-node.md): Printing one user's results made others late
+- [gate-query-replaces-bad-bytes](gate-query-replaces-bad-bytes.md): POST /query answered for other text than was sent
+- [gate-raised-sql-limit](gate-raised-sql-limit.md): `--max-sql-bytes` could not raise the limit
+- [gate-refused-queries-stall-node](gate-refused-queries-stall-node.md): One user's refused queries made others late
+- [gate-short-parameters-kill-node](gate-short-parameters-kill-node.md): Short parameters were parsed to gigabytes
+- [gate-slow-reader-refuses-others](gate-slow-reader-refuses-others.md): One slow reader kept others from their results
+- [gate-stranger-outstays-sign-in](gate-stranger-outstays-sign-in.md): A stranger outstayed the time to sign in
+- [gate-swapped-list-goes-unseen](gate-swapped-list-goes-unseen.md): A list of the same size and time was never loaded
+- [gate-unread-pongs-fill-memory](gate-unread-pongs-fill-memory.md): Unread pongs took memory without bound
+- [generated-drift](generated-drift.md): A generated column had other values than those stored
+- [generated-refused](generated-refused.md): An ordinary generated column was refused
+- [generated-scan](generated-scan.md): A stalled node's comparison held up a migration
+- [go-late-marks](go-late-marks.md): The Go client announced stale marks late
+- [go-lost-position](go-lost-position.md): The Go client waited for a position that a failover had lost
+- [group-keys](group-keys.md): A key of GROUP BY matches other expressions than in PostgreSQL
+- [grown-query](grown-query.md): A query that had outgrown the limits on a start cost its connection steps
+- [half-lost](half-lost.md): The slot stands still when half of the nodes are lost
+- [haproxy-refuses-when-all-are-late](haproxy-refuses-when-all-are-late.md): HAProxy's example refused everyone when all nodes were late
+- [hidden-stale](hidden-stale.md): A hidden page's listeners hear of a stale mark late
+- [index-waits-for-copy](index-waits-for-copy.md): An index that is built concurrently waits for a copy
+- [initcap-words](initcap-words.md): `initcap` found other words than PostgreSQL
+- [insert-during-copy-kills-node](insert-during-copy-kills-node.md): Wide rows that were inserted during a copy killed a node
+- [join-alias-row](join-alias-row.md): The whole row of a join's alias
+- [jwks-start](jwks-start.md): A node could not restart while its key server was down
+- [key-rotation](key-rotation.md): A new key's tokens were turned away while it was being fetched
+- [known-1](known-1.md): Updates fail after a key is dropped, and an index build then costs a copy of all tables
+- [known-10](known-10.md): A dump from under an earlier release does not restore with `--clean`
+- [known-15](known-15.md): An index resets a table's readers if another table is locked
+- [known-16](known-16.md): REINDEX CONCURRENTLY copied a table again if its identity was a plain index
+- [known-20](known-20.md): After a long scroll, the visible rows stayed loading
+- [known-22](known-22.md): A former primary stays live for 11 s after a listed standby is promoted
+- [known-23](known-23.md): A former primary stays live while its successor refuses the login
+- [known-24](known-24.md): A reload that is undone can have failed a query unseen
+- [known-25](known-25.md): Another role's trigger runs as the superuser who reruns the setup
+- [known-26](known-26.md): Withdrawn keys were trusted for as long as the key server failed
+- [known-27](known-27.md): A denied body gave no error where nothing needs its value
+- [known-28](known-28.md): Fresh seeds of the differential tests still gave differences
+- [known-29](known-29.md): Hidden rows decide some verdicts on limits
+- [known-30](known-30.md): An error quoted a view's constant
+- [known-31](known-31.md): One tenant's preload showed under another's token
+- [known-32](known-32.md): A restore publishes tables that were left out
+- [known-33](known-33.md): The sizes of compressed packets told of a result's text
+- [known-34](known-34.md): An insert of a cold row's key went unnoticed
+- [known-35](known-35.md): The stand-in took damage to its last commit for a torn write
+- [known-36](known-36.md): Edits to the server's word lists went unseen
+- [known-37](known-37.md): Vector distances had the digits of one build of pgvector
+- [known-38](known-38.md): A library that tells no release, or a later one, was taken on trust
+- [known-39](known-39.md): A query that loaded during a write counted it twice
+- [known-41](known-41.md): After a wait, the stand-in stored another value or found another partner
+- [known-42](known-42.md): Deleted rows stayed on the nodes' disks with no bound
+- [known-43](known-43.md): One large transaction, or a first grant, ended every node
+- [known-44](known-44.md): Nothing bounded the sum of a node's memory
+- [known-45](known-45.md): Over cold rows, no run at 20,000 commits a second had caught up
+- [known-46](known-46.md): A row of many MiB took many times that in a save or a merge
+- [known-47](known-47.md): A long transfer of a checkpoint started again without end
+- [known-48](known-48.md): A busy new table without a key leaves its readers stale
+- [known-49](known-49.md): A table that keeps being rewritten or locked is never copied
+- [known-5](known-5.md): `CREATE INDEX CONCURRENTLY` waits for a copy
+- [known-50](known-50.md): Two nodes that are paused amid their logins keep everyone from reading
+- [known-51](known-51.md): A node could not start after a merge had filled its disk
+- [known-52](known-52.md): A damaged image counted as a copy until it was read
+- [known-53](known-53.md): An edited built-in stops the reader, and `status` does not say why
+- [known-54](known-54.md): Late nodes passed `/readyz` after a migration
+- [known-55](known-55.md): A hot row, or a new tenant, holds up others
+- [known-56](known-56.md): One visitor held up 63 others
+- [known-57](known-57.md): Under load, a failover takes longer than the manual said
+- [known-58](known-58.md): A parallel dump under another name can fail behind the reader
+- [known-59](known-59.md): A new history starts although no disk was lost (open)
+- [known-6](known-6.md): A former primary that nodes have no address for keeps the slot
+- [known-60](known-60.md): A failover just after the primary's restart copies all tables
+- [known-61](known-61.md): A slow shutdown needs `fanlight follow`
+- [known-62](known-62.md): A harmless change just before a restart or a failover reset its table's readers
+- [known-63](known-63.md): Empty partitions that are made in quick succession reset their parent's readers (open)
+- [known-64](known-64.md): Another schema's function or type resets the users of its name (open)
+- [known-65](known-65.md): A slow key server delayed a new key by a failed fetch
+- [known-66](known-66.md): An effect could loop on an inline `mapWith`
+- [known-7](known-7.md): A table that had a left-out name between two looks is published
+- [known-8](known-8.md): A dump with grants fails on a server without the nodes' role
+- [known-9](known-9.md): A part of a dump takes one more option where Fanlight is not
+- [kysely-plugins](kysely-plugins.md): Keys inside JSON missed Kysely's CamelCasePlugin
+- [late-marks](late-marks.md): Go clients marked results stale late on a starved machine
+- [late-move](late-move.md): A client that was a minute late moved to another node, and was reset
+- [late-origin](late-origin.md): An origin's commit time was taken for the database's
+- [leave-out-after-upgrade](leave-out-after-upgrade.md): An upgrade kept publishing tables that `--leave-out` had missed
+- [leave-out-on-stand-in](leave-out-on-stand-in.md): The stand-in ignored `--leave-out`
+- [libpq-options](libpq-options.md): URLs that psql takes were refused
+- [lingering-limit](lingering-limit.md): Unmounted hooks took the subscriptions of those on show
+- [listed-name-moves](listed-name-moves.md): A listed standby's name moves to a promoted server
+- [live-refused](live-refused.md): `/live` never answered a query that its node refused
+- [load-cascade-misses-migration](load-cascade-misses-migration.md): On the stand-in, a cascade that waited for a migration went by the old keys
+- [load-create-table-as-takes-no-snapshot](load-create-table-as-takes-no-snapshot.md): On the stand-in, copying and then emptying a table lost a row
+- [load-silent-connection-stalls-cluster](load-silent-connection-stalls-cluster.md): One silent connection stops all results
+- [load-silent-connection-stalls-first-copy](load-silent-connection-stalls-first-copy.md): One silent connection stops the first copy
+- [load-silent-connection-stops-slot](load-silent-connection-stops-slot.md): One silent connection stops the slot
+- [load-slow-peer-holds-new-node](load-slow-peer-holds-new-node.md): A new node stays with a slow peer
+- [load-stand-in-fails-where-postgres-waits](load-stand-in-fails-where-postgres-waits.md): The stand-in failed statements that PostgreSQL lets wait
+- [lost-column-default](lost-column-default.md): Old rows could keep a default that the database had lost
+- [map-with](map-with.md): Hooks got wrong values from Drizzle's `mapWith`
+- [marked-pem](marked-pem.md): A byte order mark spoilt certificates, keys and key sets
+- [merge-migration-panic](merge-migration-panic.md): A merging connection crashed its node at a migration
+- [merge-span-skips-undone](merge-span-skips-undone.md): A merged span started after changes that no position had covered
+- [merged-reset-names-no-span](merged-reset-names-no-span.md): A merged step with only a first result named no span
+- [mixed-doubts](mixed-doubts.md): A node of an earlier commit misread a newer reader's doubts
+- [negated-class](negated-class.md): `[\W_]` and `[\s\S]` were refused
+- [node-log-damage](node-log-damage.md): Damage to a node's log before its checkpoint discarded a usable copy
+- [null-elements](null-elements.md): A NULL in an array of Drizzle's read as 0, or ended the subscription
+- [old-error](old-error.md): A hook that mounted got an error that no longer held
+- [old-pages](old-pages.md): useLivePages rendered old rows as live
+- [opaque-modifiers](opaque-modifiers.md): The modifier of a type that nodes only hold was ignored
+- [operator-check-passes-failing-constant](operator-check-passes-failing-constant.md): `check` passed a query that fails for everyone
+- [operator-editor-files-fail-check](operator-editor-files-fail-check.md): An editor's lock file failed the list of queries
+- [operator-foreign-timeline-never-ready](operator-foreign-timeline-never-ready.md): A node with another cluster's directory ignores its peers' word on the primary
+- [operator-moved-address-refuses-login](operator-moved-address-refuses-login.md): The address moves to a server that refuses the login, and the old one stays live
+- [operator-nodes-trigger-fails-restore](operator-nodes-trigger-fails-restore.md): Nodes make their trigger during a restore, which then fails
+- [operator-old-dump-voids-left-out](operator-old-dump-voids-left-out.md): A dump from under 4179e33, restored with `--create`, voids the options
+- [operator-old-node-loses-its-directory](operator-old-node-loses-its-directory.md): An upgraded peer's checkpoint destroyed an old node's own
+- [operator-other-publication-hides-partition](operator-other-publication-hides-partition.md): An edit of the other publication loses a partition's writes
+- [operator-primary-full-disk-starts-history](operator-primary-full-disk-starts-history.md): A primary that is short of disk for seconds starts a new history
+- [operator-restore-leaves-out-others](operator-restore-leaves-out-others.md): A restore leaves out tables that no pattern matched
+- [operator-restore-options](operator-restore-options.md): The wrong options hold after a restore that makes the database anew
+- [operator-schema-restore-meets-reader](operator-schema-restore-meets-reader.md): The reader fails a restore of one schema through psql
+- [operator-setup-goes-to-former-primary](operator-setup-goes-to-former-primary.md): With several hosts, the setup changes a former primary and reports success
+- [operator-slow-standby-promoted-unseen](operator-slow-standby-promoted-unseen.md): A listed standby behind a slow link is promoted unseen
+- [operator-smart-shutdown-never-ends](operator-smart-shutdown-never-ends.md): Nodes keep the primary from a smart shutdown
+- [operator-undo-drops-foreign-slot](operator-undo-drops-foreign-slot.md): Nodes and `setup --undo` drop the application's slots
+- [operator-update-during-copy-kills-node](operator-update-during-copy-kills-node.md): An update during a table's copy killed a node
+- [operator-upgrade-ends-subscriptions](operator-upgrade-ends-subscriptions.md): Amid a rolling upgrade, upgraded nodes end subscriptions with `0A000`
+- [operator-upgrade-fails-a-dump](operator-upgrade-fails-a-dump.md): The upgrade's setup spoils a dump that is under way
+- [operator-upgrade-resets-for-roles](operator-upgrade-resets-for-roles.md): An upgrade resets each role that has a membership or a setting
+- [operator-vacuum-full-copies-table](operator-vacuum-full-copies-table.md): VACUUM FULL of the database copies tables that once got a default
+- [operator-whole-restore-not-announced](operator-whole-restore-not-announced.md): A late client was not told of a restore of every disk
+- [operator-wide-cold-rows-kill-node](operator-wide-cold-rows-kill-node.md): An update of wide rows among narrow ones killed a node
+- [ops-going-back-publishes-left-out](ops-going-back-publishes-left-out.md): The setup of 0.2.0 publishes what a later one left out
+- [ops-listed-former-primary-keeps-slot](ops-listed-former-primary-keeps-slot.md): A listed former primary keeps its slot
+- [ops-moved-address-goes-unnoticed](ops-moved-address-goes-unnoticed.md): The database's address moves, and the old server stays live
+- [ops-restore-meets-publication](ops-restore-meets-publication.md): The reader fails a restore through psql
+- [ops-setup-fails-a-dump](ops-setup-fails-a-dump.md): Running the setup again fails a dump
+- [ops-upgrade-before-setup](ops-upgrade-before-setup.md): Nodes that are upgraded before the setup look well until none can read
+- [ops-upgrade-keeps-old-description](ops-upgrade-keeps-old-description.md): An upgrade kept the old release's description
+- [ops-upgrade-resets-everyone](ops-upgrade-resets-everyone.md): A rolling upgrade from 0.2.0 reset everyone
+- [origin-port](origin-port.md): An allowed origin with its default port matched no page
+- [other-issuer](other-issuer.md): A key set accepted another issuer's tokens
+- [outside-cleared-storage-undoes-sign-out](outside-cleared-storage-undoes-sign-out.md): Clearing the site's storage undid a sign-out
+- [outside-huge-pages-use-up-address-limit](outside-huge-pages-use-up-address-limit.md): A small node died under a large `ulimit -v`
+- [outside-lost-column-starts-history](outside-lost-column-starts-history.md): A failover that loses an `ADD COLUMN` starts a new history
+- [outside-lost-write-keeps-old-label](outside-lost-write-keeps-old-label.md): A row kept its old label after a failover
+- [outside-reused-transaction-id-hides-migration](outside-reused-transaction-id-hides-migration.md): A transaction ID that was used again hid a migration
+- [outside-sending-checkpoint-takes-all-files](outside-sending-checkpoint-takes-all-files.md): Sending a checkpoint took all open files
+- [outside-stalled-key-connection](outside-stalled-key-connection.md): One silent connection kept a withdrawn key trusted
+- [own-date](own-date.md): A Date from an application's own conversion selected other rows
+- [owner-restore-locks-setup](owner-restore-locks-setup.md): After the owner restored a dump, no login could run or undo the setup
+- [pages-1](pages-1.md): pages-1: Assign took another job than the one aimed at
+- [pages-2](pages-2.md): pages-2: Start finished a job
+- [pages-3](pages-3.md): pages-3: a stale page reported a write that did not happen
+- [pages-4](pages-4.md): pages-4: the dashboard showed false figures after all nodes restarted
+- [pages-5](pages-5.md): pages-5: a selected query was lost when its rank changed
+- [pages-bulk](pages-bulk.md): One large commit ended a list of pages
+- [parallel-dump](parallel-dump.md): A parallel dump failed behind the reader
+- [partial-restore](partial-restore.md): A part of a dump does not restore where Fanlight is not
+- [passing-setting](passing-setting.md): A heartbeat inside a setting that came and went had the old answer
+- [plain-view-leak](plain-view-leak.md): An error quoted a row that a plain view hides
+- [pointer-into-array](pointer-into-array.md): A JSON pointer into an array found no claim
+- [pool-merged-step-of-another-position](pool-merged-step-of-another-position.md): A merging client got the step of another position
+- [pool-old-route-meets-new-type](pool-old-route-meets-new-type.md): A change of a column's type ended the node
+- [pool-visitor-with-steady-cost-stalls-strangers](pool-visitor-with-steady-cost-stalls-strangers.md): One visitor's steady cost made others 10 s late
+- [pool-visitors-share-one-memory-limit](pool-visitors-share-one-memory-limit.md): Visitors ended each other's queries
+- [postgres-1](postgres-1.md): Maintenance of the catalogs hung or failed beside a node (postgres-1, 7 and 15)
+- [postgres-10](postgres-10.md): Updates fail just after a table loses its key
+- [postgres-11](postgres-11.md): A plain dump did not restore over the live database
+- [postgres-12](postgres-12.md): A stalled node kept a migration waiting
+- [postgres-13](postgres-13.md): An undone policy on an unlogged partitioned table was missed
+- [postgres-14](postgres-14.md): Two built-in roles were modelled wrongly
+- [postgres-15](postgres-15.md): postgres-15
+- [postgres-16](postgres-16.md): An extension or a range type reset everyone
+- [postgres-17](postgres-17.md): A short new period of a time zone was never learnt
+- [postgres-18](postgres-18.md): A superuser's edits of built-in objects were not followed
+- [postgres-19](postgres-19.md): More than 8 connections under an owner's login
+- [postgres-2](postgres-2.md): A policy over a function's rows kept its old text
+- [postgres-20](postgres-20.md): A table with a generated column was never copied again
+- [postgres-21](postgres-21.md): Three settings stopped the reader
+- [postgres-22](postgres-22.md): Rows were lost while a table was in the schema fanlight
+- [postgres-3](postgres-3.md): A label that was first used and renamed in one span stayed in the rows
+- [postgres-4](postgres-4.md): One row that PostgreSQL cannot print stopped every table
+- [postgres-5](postgres-5.md): An undone setting was missed when an old grave was cleared
+- [postgres-6](postgres-6.md): A restored copy under the database's name was never followed
+- [postgres-7](postgres-7.md): postgres-7
+- [postgres-8](postgres-8.md): REPLICA IDENTITY FULL was left behind, and failed updates for good
+- [postgres-9](postgres-9.md): A replica of FOR ALL TABLES stopped
+- [printed-aliases](printed-aliases.md): A whole row in a view had made-up names
+- [printed-parameters](printed-parameters.md): A function's parameter was taken for a column, or for another parameter
+- [process-crash-keeps-stamp](process-crash-keeps-stamp.md): The crash of one server process could hide a migration
+- [promises-1](promises-1.md): A node that was short of CPU ended a cheap query for good
+- [promises-10](promises-10.md): A cursor was signed for a later token than its rows
+- [promises-11](promises-11.md): promises-11: fault tests and promises were loosened after 4179e33
+- [promises-2](promises-2.md): An old grave reset its subscriptions again (promises-2 and 3)
+- [promises-3](promises-3.md): promises-3
+- [promises-4](promises-4.md): More than 8 connections under an owner's login
+- [promises-5](promises-5.md): promises-5: a client that was held up showed old results before it said `stale`
+- [promises-6](promises-6.md): A new subscription got a row that had been revoked before it was asked for
+- [promises-7](promises-7.md): A refresh of unread claims reset a connection that had resumed with a stale result
+- [promises-8](promises-8.md): Resets where nothing that the query depends on has changed
+- [promises-9](promises-9.md): Lost nodes made the database keep log for 30 s
+- [promoted-mid-query](promoted-mid-query.md): A node panicked in a failover
+- [provider-tokens](provider-tokens.md): Common providers' tokens did not work as issued
+- [purge-starves-fetch](purge-starves-fetch.md): Regular truncations kept a new node from joining
+- [query-aggregates-pair-wrong-rows](query-aggregates-pair-wrong-rows.md): Two aggregates paired wrong rows
+- [query-climb-runs-past-its-end](query-climb-runs-past-its-end.md): A bounded climb failed on a cycle
+- [query-definer-argument-oracle](query-definer-argument-oracle.md): A failing argument told whether a hidden row exists
+- [query-definer-order-ranks-hidden-value](query-definer-order-ranks-hidden-value.md): An order in a definer's function ranked hidden values
+- [query-guarded-statement-runs-first](query-guarded-statement-runs-first.md): A statement behind a definer's guard ran first
+- [query-half-of-definer-confirms-guess](query-half-of-definer-confirms-guess.md): An error told that half of a definer's condition holds
+- [query-handler-misses-error](query-handler-misses-error.md): A handler missed the errors of aggregates and OFFSET
+- [query-handler-misses-raised-class](query-handler-misses-raised-class.md): WHEN OTHERS missed an application's error of class 53
+- [query-loop-order-ranks-hidden-column](query-loop-order-ranks-hidden-column.md): A definer's loop ranked hidden salaries
+- [query-masked-column-shows-in-error](query-masked-column-shows-in-error.md): An error revealed a masked value
+- [query-nested-recursions-stall-planning](query-nested-recursions-stall-planning.md): Nested recursions stalled planning
+- [query-raised-code-taken-for-overload](query-raised-code-taken-for-overload.md): A function's own 53000 left a subscriber without an answer
+- [query-repeated-row-stalls-recursion](query-repeated-row-stalls-recursion.md): A recursion escaped the limit on time
+- [query-set-function-confirms-guess](query-set-function-confirms-guess.md): A set function's error confirmed a guess
+- [query-set-function-order-ranks-hidden-value](query-set-function-order-ranks-hidden-value.md): Orders ranked what a view or a function computes from hidden values
+- [query-unreached-branch-raises](query-unreached-branch-raises.md): A branch that is never reached raised its error
+- [reader-large-migration-resets-policies](reader-large-migration-resets-policies.md): Under an owner's login, one large migration reset readers of tables with row security
+- [reassigned-setup](reassigned-setup.md): After `REASSIGN OWNED`, the setup's errors led nowhere
+- [record-column-after-takeover](record-column-after-takeover.md): A new column reset readers after a dropped one and a takeover
+- [record-column-comes-and-goes](record-column-comes-and-goes.md): A column that came and went had its table copied
+- [record-distant-switchover](record-distant-switchover.md): A clean switchover is missed at a round trip of 80 ms
+- [record-dropped-namesake](record-dropped-namesake.md): Dropping another schema's table reset this one's readers
+- [record-open-grant-resets](record-open-grant-resets.md): An open GRANT reset its role at other roles' changes
+- [record-reset-reaches-back](record-reset-reaches-back.md): After a takeover, a reset covers steps from long before its migration (open)
+- [record-revoked-role-resets-again](record-revoked-role-resets-again.md): A revoked membership reset its role again
+- [record-switchover-after-migration](record-switchover-after-migration.md): A clean switchover is missed while the stream is being opened
+- [record-takeover-after-large-commit](record-takeover-after-large-commit.md): A takeover after a large transaction takes 8 s
+- [record-takeover-after-late-log](record-takeover-after-late-log.md): A takeover after a late log takes 6 s
+- [record-work-mem-in-outage](record-work-mem-in-outage.md): A harmless change during an outage or a takeover reset subscribers
+- [refix-audit-resets-everyone](refix-audit-resets-everyone.md): The periodic comparison reset everyone for a temporary table
+- [refix-backfill-makes-everyone-stale](refix-backfill-makes-everyone-stale.md): A backfill in a migration made everyone stale
+- [refix-bulk-update-rewrites-table](refix-bulk-update-rewrites-table.md): An update of 40,000 rows rewrote a table of 1.5 million
+- [refix-busy-server-taken-for-another](refix-busy-server-taken-for-another.md): A server that is full of short sessions is taken for another
+- [refix-bytes-count-twice](refix-bytes-count-twice.md): A result of 16 MB of `bytea` was refused
+- [refix-cast-in-join-key-quotes-hidden-row](refix-cast-in-join-key-quotes-hidden-row.md): A view's cast in a join's key quoted a hidden row
+- [refix-closed-streams-hold-quota](refix-closed-streams-hold-quota.md): Closed streams went on counting as connections
+- [refix-closing-tab-restores-revoked-row](refix-closing-tab-restores-revoked-row.md): A disconnected tab's last save brought a revoked row back
+- [refix-concurrent-index-starves-copy](refix-concurrent-index-starves-copy.md): Concurrent index builds keep a table from being copied
+- [refix-definer-loop-keeps-masked-rows](refix-definer-loop-keeps-masked-rows.md): A definer's loop kept a masked value on show
+- [refix-deleted-conf-file-goes-unseen](refix-deleted-conf-file-goes-unseen.md): A setting in a file that was deleted again went unseen
+- [refix-dropped-call-computes-unread-argument](refix-dropped-call-computes-unread-argument.md): A call that is folded away made an unread argument fail
+- [refix-dropped-name-leaves-out-others](refix-dropped-name-leaves-out-others.md): A drop under a pattern leaves the next unrelated table out
+- [refix-event-trigger-fails-setup](refix-event-trigger-fails-setup.md): An owner's setup fails beside an ordinary event trigger
+- [refix-failing-store-ends-process](refix-failing-store-ends-process.md): A store that threw at once ended a Node.js process
+- [refix-fallible-where-quotes-hidden-row](refix-fallible-where-quotes-hidden-row.md): A join's key quoted a hidden row if the hiding `WHERE` could fail too
+- [refix-guess-crosses-tenants](refix-guess-crosses-tenants.md): A guess passed to the next tenant after an outage
+- [refix-index-budget-refuses-join](refix-index-budget-refuses-join.md): A narrow table's fifth automatic index was refused
+- [refix-interrupted-restore-fails-setup](refix-interrupted-restore-fails-setup.md): After an interrupted restore, the setup fails with 42P10
+- [refix-large-result-erases-offline-screens](refix-large-result-erases-offline-screens.md): One large result erased all closed queries
+- [refix-list-comments](refix-list-comments.md): Prose passed for a query that was commented out
+- [refix-long-migration-ends-subscriptions](refix-long-migration-ends-subscriptions.md): One long migration ends all subscriptions of its table
+- [refix-lookup-order-ranks-hidden-column](refix-lookup-order-ranks-hidden-column.md): Anonymous reviews come in their authors' order
+- [refix-new-key-refused-for-good](refix-new-key-refused-for-good.md): A backdated token of a new key was refused for good
+- [refix-new-tables-taken-for-left-out](refix-new-tables-taken-for-left-out.md): Everyday new tables are taken for left-out ones
+- [refix-offline-tenant-switch-shows-nothing](refix-offline-tenant-switch-shows-nothing.md): Offline, another token showed none of its saved rows
+- [refix-old-preload-hides-converted-rows](refix-old-preload-hides-converted-rows.md): An old preload hid later rows that a hook had converted
+- [refix-open-migration-resets-everyone](refix-open-migration-resets-everyone.md): An open migration reset everyone
+- [refix-page-of-view-over-private-table](refix-page-of-view-over-private-table.md): A page of a view that joins an ungranted table reads the whole join
+- [refix-pages-and-views-refused](refix-pages-and-views-refused.md): The fixes for ties and hidden rows refused some queries
+- [refix-partitions-times-list-kill-node](refix-partitions-times-list-kill-node.md): A list of keys over many partitions ended the node
+- [refix-preload-goes-back-on-lagging-node](refix-preload-goes-back-on-lagging-node.md): A page went from preloaded rows back to older live ones
+- [refix-psql-taken-for-restore](refix-psql-taken-for-restore.md): An ordinary psql statement is taken for a restore, and nothing is published meanwhile
+- [refix-refresh-hides-guess](refix-refresh-hides-guess.md): A write just after a refresh showed no patch
+- [refix-refresh-turns-keep-previous-off](refix-refresh-turns-keep-previous-off.md): A refresh with another claim turned `keepPrevious` off
+- [refix-regclass-as-text-fails](refix-regclass-as-text-fails.md): `regclass::text` compared by the oid on the stand-in
+- [refix-remounted-hook-loses-guess](refix-remounted-hook-loses-guess.md): A hook that mounted during a write lacked its patch
+- [refix-rewrites-multiply-disk](refix-rewrites-multiply-disk.md): Each rewrite left a copy of its table on the disk
+- [refix-safe-write-reported-lost](refix-safe-write-reported-lost.md): A wait failed for a write that the new primary had
+- [refix-saved-rows-blank-preloaded-page](refix-saved-rows-blank-preloaded-page.md): One hook's saved rows sent a preload's other hooks to `loading`
+- [refix-settled-swap-repeats-row](refix-settled-swap-repeats-row.md): A settled patch that sorts repeated a row
+- [refix-setup-fails-running-restore](refix-setup-fails-running-restore.md): A setup during a restore through psql fails that restore
+- [refix-simultaneous-undo-fails](refix-simultaneous-undo-fails.md): Two undos at once under one login fail
+- [refix-slow-commit-resets-bystanders](refix-slow-commit-resets-bystanders.md): A harmless migration with a slow COMMIT reset bystanders
+- [refix-sort-passes-refuse-query](refix-sort-passes-refuse-query.md): A sort with a long list of keys was refused
+- [refix-stall-gives-up-sound-stream](refix-stall-gives-up-sound-stream.md): The reader gives up a sound stream while a synchronous standby is down
+- [refix-stall-resets-policies](refix-stall-resets-policies.md): A synchronous standby that is down resets the readers of tables with row security
+- [refix-standin-locked-join-with-view-refused](refix-standin-locked-join-with-view-refused.md): A locking join with a view was refused after a wait
+- [refix-stats-function-fails-planner](refix-stats-function-fails-planner.md): A function of a list over a subquery without `FROM` failed the planner
+- [refix-ties-pass-union-sides](refix-ties-pass-union-sides.md): Shared ties went ahead of a union's sides
+- [refix-ties-still-wrong](refix-ties-still-wrong.md): More orders that a hidden key upsets
+- [refix-twin-ranks-hidden-column](refix-twin-ranks-hidden-column.md): Shared ties ranked a column that one copy shows for one row
+- [refix-upgrade-resets-named-queries](refix-upgrade-resets-named-queries.md): An upgrade reset the subscribers of named queries
+- [refix-view-pages-refused-again](refix-view-pages-refused-again.md): Pages of views over tables with policies read the whole join
+- [refix-views-and-definers-lose-probes](refix-views-and-definers-lose-probes.md): The seals cost everyday queries their probes
+- [refix-watch-holds-standby-shutdown](refix-watch-holds-standby-shutdown.md): The reader keeps a listed standby from a smart shutdown
+- [refix-window-columns-mix-rows](refix-window-columns-mix-rows.md): Two readers of a window's columns mixed rows
+- [refresh-after-policy](refresh-after-policy.md): A refresh ended a stale result after a policy that reads no claim
+- [refresh-resets](refresh-resets.md): `auth.jwt() @> '{…}'` made every refresh a reset
+- [refused-at-restore](refused-at-restore.md): A restore during a migration went unannounced, or stranded a subscription
+- [refusing-host](refusing-host.md): A listed host that refuses the login hides the primary after it
+- [regex-classes](regex-classes.md): Everyday text ended live queries with `\s`, `\w` or `\y`
+- [renamed-left-out](renamed-left-out.md): A renamed table that was left out got published
+- [reopen-panic](reopen-panic.md): A node crashed as it went back to its own tables
+- [reopen-passes-lease](reopen-passes-lease.md): A takeover amid a migration with a backfill passed the lease round the cluster
+- [repair-fails-edit](repair-fails-edit.md): The repair of a publication fails the operator's next edit of it
+- [replaced-key](replaced-key.md): A key that was replaced under its `kid` was refused for 5 minutes
+- [report-closed-tab-keeps-revoked-rows](report-closed-tab-keeps-revoked-rows.md): A revoked row that a closed tab saved stayed on the device
+- [report-dropped-partition-resets-again](report-dropped-partition-resets-again.md): A dropped partition reset its parent's readers again
+- [report-kept-queries-fail-open-one](report-kept-queries-fail-open-one.md): Closed queries failed the open one
+- [report-lost-write-stays-on-show](report-lost-write-stays-on-show.md): A write that a failover lost stayed on show
+- [report-settled-patch-stays](report-settled-patch-stays.md): A settled patch kept a deleted row on show
+- [restore-across-releases](restore-across-releases.md): A dump from an earlier release does not restore with `--clean`
+- [restore-data-only](restore-data-only.md): A dump of data alone could not be restored
+- [restore-grant-race](restore-grant-race.md): Nodes made a plain restore fail among its grants
+- [restore-no-acl](restore-no-acl.md): A restore without privileges stopped the cluster
+- [restore-takes-back-options](restore-takes-back-options.md): A restore takes back a newer `--leave-out` or `--setting`
+- [restore-without-engine-role](restore-without-engine-role.md): A dump does not restore on a server that lacks the engine's role
+- [result-after-expiry](result-after-expiry.md): A slow client got a result after its token had expired
+- [retry-in-outage](retry-in-outage.md): One hook's retry took the error from the others in an outage
+- [role-claim](role-claim.md): Policies read no role in a token that names none
+- [same-node-name](same-node-name.md): A node with the reader's name waited without a word
+- [scalar-name](scalar-name.md): A scalar subquery with * had no name
+- [screen](screen.md): Seventeen faults of the demo and the dashboard
+- [seeds-array-cast-fails-setup](seeds-array-cast-fails-setup.md): An implicit cast from `integer[]` fails the setup
+- [seeds-bad-number-gets-other-code](seeds-bad-number-gets-other-code.md): A number that is malformed and too large got another SQLSTATE
+- [seeds-condition-passes-guard](seeds-condition-passes-guard.md): A caller's condition passed a function's guard
+- [seeds-descending-order-reverses-rows](seeds-descending-order-reverses-rows.md): A descending order reversed a function's rows
+- [seeds-foreach-into-array-variable](seeds-foreach-into-array-variable.md): FOREACH into an array gave a value
+- [seeds-loop-mixes-its-rounds](seeds-loop-mixes-its-rounds.md): A loop mixed its rounds
+- [seeds-loop-raises-without-round](seeds-loop-raises-without-round.md): A loop without rounds raised its body's error
+- [seeds-needless-collation-conflict](seeds-needless-collation-conflict.md): Some comparisons of citext and of rows gave 42P22
+- [seeds-result-cast-is-not-folded](seeds-result-cast-is-not-folded.md): A constant that is too long for a function's result gave NULL
+- [seeds-set-function-loses-order](seeds-set-function-loses-order.md): A set function in a select list lost its order
+- [seeds-set-function-runs-before-join](seeds-set-function-runs-before-join.md): A view's set function ran before its join
+- [seeds-set-function-runs-before-where](seeds-set-function-runs-before-where.md): A walk through JSON failed at its first leaf
+- [seeds-stem-keeps-double-letter](seeds-stem-keeps-double-letter.md): On PostgreSQL 18, a few words got another stem
+- [seeds-unreached-query-shows-secret](seeds-unreached-query-shows-secret.md): A query behind a false guard ran, and quoted hidden data
+- [seeds-unreached-rows-raise](seeds-unreached-rows-raise.md): A branch that was not taken raised its error
+- [seeds-varchar-taken-for-text](seeds-varchar-taken-for-text.md): A varchar under a nondeterministic collation picked overloads as text
+- [seeds-view-for-others-shows-secret](seeds-view-for-others-shows-secret.md): A view for administrators ran its subquery for anyone
+- [set-aside-tables-hold-up-fetch](set-aside-tables-hold-up-fetch.md): Tables that were set aside kept a node from a new history
+- [set-function-reads-all](set-function-reads-all.md): Everyday set functions read all their rows, and a guard still depended on the caller
+- [setting-after-schema](setting-after-schema.md): The setup committed the schema before `--setting`
+- [setting-comment](setting-comment.md): Other line ends or a note undid `--setting`
+- [setting-without-comments](setting-without-comments.md): A restore without comments lost `--setting`
+- [silent-first-host](silent-first-host.md): Nodes never followed a promoted standby if the first host died silently
+- [silent-seize](silent-seize.md): Nodes on an earlier release's setup waited in silence
+- [slot-after-takeover](slot-after-takeover.md): The slot stood still for seconds after a takeover
+- [slot-on-former-primary](slot-on-former-primary.md): After a switchover, the old slot kept log and stopped VACUUM
+- [slow-dial](slow-dial.md): Followers kept hanging up on a new reader
+- [slow-reader](slow-reader.md): A reader with a slow link kept the lease
+- [slow-recovery](slow-recovery.md): Clients stayed stale for minutes on saturated cores
+- [sort-holds-all-rows](sort-holds-all-rows.md): The first three rows of a large table were refused
+- [sorted-rows](sorted-rows.md): Sorting a result's rows in place spoilt later results
+- [sql-1](sql-1.md): A deep chain of operators killed the node
+- [sql-10](sql-10.md): A public table gave 42501 for a policy that PostgreSQL drops
+- [sql-11](sql-11.md): `CASE` and other fences did not guard
+- [sql-12](sql-12.md): A policy's error quoted a value
+- [sql-13](sql-13.md): Wrong values in edge cases
+- [sql-14](sql-14.md): Rows came where PostgreSQL fails
+- [sql-2](sql-2.md): The limit on computed values told of hidden rows
+- [sql-3](sql-3.md): A guard in a column that nothing reads was skipped
+- [sql-4](sql-4.md): Errors told of rows behind a barrier view or a definer's function
+- [sql-5](sql-5.md): A row stayed visible for up to a second past its policy's deadline
+- [sql-6-ranges](sql-6-ranges.md): One long key was copied for each of a scan's ranges
+- [sql-6](sql-6.md): A short list of numerics printed as gigabytes
+- [sql-7](sql-7.md): Planning, or one call, ran far past the limit
+- [sql-8](sql-8.md): The order of rows ranked a column that the user may not read
+- [sql-9](sql-9.md): Text was ordered and folded by Fanlight's tables
+- [sql-small-differences](sql-small-differences.md): Small differences from PostgreSQL's SQL
+- [stalled-commits-keep-lease](stalled-commits-keep-lease.md): A reader whose commits do not pass keeps its lease
+- [standby-wants-tls](standby-wants-tls.md): A node stopped if it started during an outage, beside a standby that wants TLS
+- [standin-1](standin-1.md): One statement ended the stand-in for good
+- [standin-10](standin-10.md): One wrong bit erased the commits after it
+- [standin-11](standin-11.md): Gaps in the stand-in's privileges
+- [standin-12](standin-12.md): Statements that differed from PostgreSQL on the stand-in
+- [standin-2](standin-2.md): Stored definitions lost their parentheses
+- [standin-3](standin-3.md): A migration changed what a view or a policy meant
+- [standin-4](standin-4.md): A table's owner read every table of the stand-in
+- [standin-5](standin-5.md): The stand-in lost updates and missed conflicts
+- [standin-6](standin-6.md): Constraints that were declared did not hold
+- [standin-7](standin-7.md): A generated column was not computed on write
+- [standin-8](standin-8.md): A sequence's restart took effect though it was rolled back
+- [standin-9](standin-9.md): A long cascade overflowed the stand-in's stack
+- [standin-advice](standin-advice.md): The stand-in's advice for a damaged log destroyed commits
+- [standin-cascade-conflict](standin-cascade-conflict.md): A cascade under REPEATABLE READ was reported as a violation
+- [standin-constraint-index](standin-constraint-index.md): The stand-in dropped a unique constraint's index
+- [standin-effects](standin-effects.md): On the stand-in, a statement's effects were lost or came in another order
+- [standin-key-share](standin-key-share.md): On the stand-in, FOR KEY SHARE failed after an update that kept the keys
+- [standin-late-record](standin-late-record.md): Under REPEATABLE READ, a delete from a table without a key could fail at its commit
+- [standin-migrations](standin-migrations.md): On the stand-in, a migration skipped a check or lost a column
+- [standin-mutable-index](standin-mutable-index.md): The stand-in took indexes that are not immutable
+- [standin-reruns](standin-reruns.md): On the stand-in, a volatile function missed a commit that its statement waited for
+- [standin-search-path](standin-search-path.md): The stand-in dropped a search path, and emptied another table
+- [standin-shared-locks](standin-shared-locks.md): On the stand-in, SKIP LOCKED left out rows that others only shared
+- [standin-shared-sequence](standin-shared-sequence.md): The stand-in gave a stored sequence value again
+- [standin-small-differences](standin-small-differences.md): Small differences of the stand-in's locks and migrations
+- [standin-unchecked](standin-unchecked.md): The stand-in checked more, or less, than PostgreSQL
+- [standin-upserts](standin-upserts.md): On the stand-in, an upsert lost its row or changed another
+- [standin-volatile](standin-volatile.md): On the stand-in, a volatile function missed its statement's rows
+- [standin-waits](standin-waits.md): On the stand-in, a statement that met another transaction gave a wrong answer
+- [stress-1](stress-1.md): One commit for many users took a node out of memory
+- [stress-10](stress-10.md): Overload that outlasted the history reset clients that never left
+- [stress-11](stress-11.md): Nodes kept dying in a log whose table was gone
+- [stress-2](stress-2.md): A storm of costly queries never ended
+- [stress-3](stress-3.md): One user's `ORDER BY` kept twelve times the table
+- [stress-4](stress-4.md): A bulk update ended live queries on a node that was half full
+- [stress-5](stress-5.md): Each migration kept a copy of the whole catalog
+- [stress-6](stress-6.md): A node was ready while all of its users were a minute late
+- [stress-7](stress-7.md): One anonymous visitor stalled the others
+- [stress-8](stress-8.md): First results passed the node's limit on unsent output
+- [stress-9](stress-9.md): Plans counted towards no limit
+- [suite-add-and-drop-column](suite-add-and-drop-column.md): A test of migrations raced the reader's look
+- [suite-cold-rows](suite-cold-rows.md): The long test of cold rows was off, and failed when it was on
+- [suite-dropped-table](suite-dropped-table.md): A test looked for four digits that can occur by chance
+- [suite-restore-hang](suite-restore-hang.md): A test of restores hung once
+- [suite-snapshot-race](suite-snapshot-race.md): The race detector caught connections that part writing to one snapshot
+- [swap-keeps-copys-role](swap-keeps-copys-role.md): A copy that took over the name kept the copy's role
+- [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md): Tests that failed now and then
+- [tools-on-standby](tools-on-standby.md): The tools stopped at a standby that the URL listed first
+- [totals-by-catalog](totals-by-catalog.md): Resuming users added up a whole table at each catalog
+- [traceless-left-out](traceless-left-out.md): A left-out table that leaves no trace gets published
+- [two-readers-of-one-socket](two-readers-of-one-socket.md): A node could crash when its connection for the log failed early
+- [two-servers](two-servers.md): Nodes mixed up two servers that take writes
+- [type-names](type-names.md): Types that a node holds as text reached clients under internal names
+- [ucs-basic](ucs-basic.md): `ucs_basic` was taken for `"C"`
+- [unanswered-refresh](unanswered-refresh.md): A refresh that was never answered cost a reset
+- [undo-beside-copy](undo-beside-copy.md): The setup could not be undone beside a restored copy
+- [undo-drops-tables](undo-drops-tables.md): Undoing the setup dropped the application's tables
+- [undo-keeps-login](undo-keeps-login.md): After two databases swapped names, undoing the setup left a login
+- [undo-without-schema](undo-without-schema.md): `setup --undo` left the slot or the role once the schema was gone
+- [ungrouped-column](ungrouped-column.md): A column that cannot matter did not have to be grouped
+- [unread-sort-key](unread-sort-key.md): A sort key that nothing reads raised no error
+- [upgrade-old-server](upgrade-old-server.md): Nodes followed the server from before an upgrade
+- [upgrade-on-15-resets](upgrade-on-15-resets.md): On PostgreSQL 15, a rolling upgrade from 0.2.0 resets a subscriber (open)
+- [upstream-1](upstream-1.md): A replication origin switched off the guard against migrations
+- [upstream-10](upstream-10.md): A promoted standby's configuration was never read
+- [upstream-11](upstream-11.md): `after` missed a commit under `synchronous_commit = off`
+- [upstream-12](upstream-12.md): The first copy showed a commit that waited for its standby
+- [upstream-13](upstream-13.md): A renamed database kept its old slot
+- [upstream-14](upstream-14.md): Some inputs were read by the rules of another release
+- [upstream-2](upstream-2.md): Older minor releases of PostgreSQL sent an enum's old label
+- [upstream-3](upstream-3.md): The heartbeat cancelled long queries on a hot standby
+- [upstream-4](upstream-4.md): The first copy never ended on a busy database
+- [upstream-5](upstream-5.md): A login that sets its role could not fail over
+- [upstream-6](upstream-6.md): Under an owner's login, any large migration on the server reset everyone
+- [upstream-7](upstream-7.md): One session's name kept every node from reading
+- [upstream-8](upstream-8.md): A role named fanlight_… lost its memberships
+- [upstream-9](upstream-9.md): A node served another database than its `--db`
+- [user-1](user-1.md): A node on a restored copy joined the original's cluster
+- [user-10](user-10.md): A frozen database still had a reader
+- [user-11](user-11.md): user-11: a key that was mended with `chown` was never read
+- [user-12](user-12.md): The setup printed a URL that nodes could not use
+- [user-13](user-13.md): user-13: an empty variable stood for the working directory
+- [user-2](user-2.md): A node erased the stand-in's database
+- [user-3](user-3.md): Nodes of two releases accepted each other
+- [user-4](user-4.md): --leave-out silently left tables in
+- [user-5](user-5.md): A table that was left out stayed on every disk
+- [user-6](user-6.md): Replacing the database password could stop the whole cluster
+- [user-7](user-7.md): A node with a wrong login was ready
+- [user-8](user-8.md): An upgraded stand-in ignored its functions' domains
+- [user-9](user-9.md): A renamed database kept its old slot
+- [visiting-partition](visiting-partition.md): A partition's visit to another parent was missed
+- [wait-after-failover](wait-after-failover.md): After a failover, `waitFor` ended before the write showed
+- [watch-gives-up-beside-dead-node](watch-gives-up-beside-dead-node.md): `watch` gave up on a slow node because another was dead
+- [whole-claims](whole-claims.md): Computing with the whole claims made each refresh a reset
+- [windows-1](windows-1.md): A function's `SET` clause opened a table to the user's other queries
+- [windows-10](windows-10.md): A unique index that is finer than `=` was taken to mean one row
+- [windows-11](windows-11.md): A comparison with a shifted `now()` failed on a row near either end of time
+- [windows-2](windows-2.md): A helper's guard dropped an error amid a commit, and then missed a revocation
+- [windows-3](windows-3.md): A window kept a plan that relied on a dropped unique index
+- [windows-4](windows-4.md): Ties in a window function followed the plan
+- [windows-5](windows-5.md): Shared totals counted rows twice where the ranges of one probe overlapped
+- [windows-6](windows-6.md): After an error amid a commit, a shared total was never dropped
+- [windows-7](windows-7.md): Shared totals ran a user's expressions on hidden rows
+- [windows-8](windows-8.md): A condition that tells equal keys apart went below a window or a group
+- [windows-9](windows-9.md): `FILTER` did not guard an aggregate's argument
+- [withheld-log-resets](withheld-log-resets.md): An open migration resets its dependents if the physical log cannot be read

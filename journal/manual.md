@@ -1,0 +1,55 @@
+# The manual: rules in the pages, cases in the journal
+
+Topic: Foundations
+
+*From commit 1015f4a9, which never landed. None of its code is in the tree.*
+
+## The problem
+
+At commit a37bd5b3 the pages under `docs/` had 59,500 words, by `wc -w`. Each fix had added its exception where it applied, so the pages were exact, and a rare case weighed as much as the main path.
+The PostgreSQL guide had 6,385 words, of which the way to a live query was about 300.
+
+## The trial
+
+A model that had not seen the code followed the guide from a fresh clone to a live result on PostgreSQL 18, with other ports. It then tried to follow one commit through the code with only the architecture page.
+It did not follow the React guide, which only its test runs.
+
+Every command of the guide worked as written. When the restart after `ALTER SYSTEM` was left out on purpose, the setup's error said what to do. These things were missing:
+
+| What stopped the reader | Fix |
+|---|---|
+| The guide never said where the command `fanlight` comes from, or what `$OWNER_URL` is. | It starts with both. |
+| Step 4 takes the terminal, and step 5 needs a variable that is set only there. | It says to open a second one. |
+| Nothing said what step 4 should print, or that it takes some seconds. | It does. |
+| At the end a replication slot stayed on the server, and unfiltered rows in the clone's `data`. | It says how to clean up. |
+| The architecture page named no function, and no file. Its diagram has a stage `log`, and the code has two logs. The fence, `member` and the engine, which every commit passes, were not on the commit's way. The reader had to list folders and search for callers. | A table follows one `UPDATE` through ten functions. A test checks that the files exist. |
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Shorter sentences | Lost. The pages were already so dense that a newcomer could not read some of them. |
+| Delete the rare cases | Lost. Each is true, and whoever meets one needs its remedy. |
+| An appendix of cases under `docs/` | Lost. It is as long, and each fix would still have to keep it current. |
+| State the rule, and link to the cases in the journal | Chosen. The entry that explains a rule is where its cases make sense. |
+
+The cases were moved word for word, each under a line that names their commit. The price is that they can go out of date, as any entry can.
+A script then listed each old sentence that was in neither place, and each was compared with its replacement. That found about ten facts that the rewrite had dropped, which were put back.
+
+## The result
+
+| Pages | Words before | After |
+|---|--:|--:|
+| The PostgreSQL guide, the cluster and the guarantees, now eleven pages | 13,467 | 7,371 |
+| SQL and limits, now four pages | 6,077 | 3,534 |
+| The TypeScript client | 3,839 | 2,730 |
+| Architecture | 3,189 | 1,698 |
+| All of `docs/` | 59,545 | 42,134 |
+
+The aim of 25,000 words was missed. What is left is mostly for look-up: the protocol, from which a client must be writable, the lists of functions, flags, metrics and the benchmark's fields, the runbook's alerts, and tested samples.
+Cutting those would have met the number and made the manual worse.
+
+## A second cut, for 0.3.0
+
+The pages went from 40,711 words to 35,657, before that release's last features added theirs. Tables that repeated `--help` or `/metrics` went, and so did measured figures outside the performance page.
+The other cuts are in [rare cases](rare-cases.md). The aim is still missed, for the same reason.
