@@ -15,7 +15,7 @@ func TestReadme(t *testing.T) {
 	t.Parallel()
 	readme := doctest.Open(t, "README.md")
 	samples := map[string]string{}
-	for _, words := range []string{"go run", ".ci/test", "go install", "useLiveQuery"} {
+	for _, words := range []string{"go run", ".ci/test", "go install", "CREATE POLICY", "useLiveQuery"} {
 		samples[words] = readme.Take(words)
 	}
 
@@ -41,6 +41,7 @@ func TestReadme(t *testing.T) {
 	t.Run("React", func(t *testing.T) {
 		sh := newShell(t)
 		cluster := startDemo(t, sh)
+		pgtest.Exec(t, cluster.DB, samples["CREATE POLICY"])
 		page := openProgram(t, sh, &cluster, `
 			import { createClient, sql } from "@fanlight/client";
 			import { FanlightProvider, useLiveQuery } from "@fanlight/client/react";
