@@ -58,6 +58,6 @@ The collector is still in the tail: it marked for 0.40 and 0.43 s with 2.4 GB li
 
 ## The holdback's clock offset
 
-`source/holdback.go` estimates the offset between the primary's clock and the node's from each read. A full read's last message has waited behind others, so
+`source/pacing/holdback.go` estimates the offset between the primary's clock and the node's from each read. A full read's last message has waited behind others, so
 a backlog moved the estimate, and later holds were longer by as much. Only reads of under half a window now raise it. In `TestABacklogDoesNotLengthenTheHold`,
 a message that had already waited 20 ms was held for 8 more, and now is not held. Its effect on the p99 was not measured.

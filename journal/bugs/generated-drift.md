@@ -28,7 +28,7 @@ Those missed a change before the first copy, above all to a table's last column.
 | **Refuse all that is not compared, and compare more** | Chosen. |
 
 The wrong guess had been that planning runs an index's functions. It runs only those whose arguments all fold to constants, and inlines bodies in SQL.
-So `source/driftplan.go` reads the stored trees, and lets the comparison go ahead if each such call has an argument that stays a column, and no inlined body
+So `source/drift/driftplan.go` reads the stored trees, and lets the comparison go ahead if each such call has an argument that stays a column, and no inlined body
 reaches another such function or a domain. Only the casts and domains that the expression can reach count. `Suspect` and the signs are gone.
 
 The rest is what else a stored value depends on:

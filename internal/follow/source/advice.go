@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 )
 
 // board has what an operator should know, as sentences with a cause and a remedy. Each topic has one writer.
@@ -62,7 +64,7 @@ func (s *Source) noteOutcome(err error) error {
 	switch before := s.refusal.Load(); {
 	case err == nil && before != nil:
 		s.refusal.Store(nil)
-	case err != nil && (statementFailed(err) || errors.Is(err, ErrUnprepared)):
+	case err != nil && (sqlstate.StatementFailed(err) || errors.Is(err, ErrUnprepared)):
 		now := time.Now()
 		r := &refusal{text: err.Error(), first: now, last: now}
 		if before != nil {

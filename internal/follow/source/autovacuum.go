@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/fanlight/fanlight/internal/follow/source/holders"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
 )
 
@@ -41,22 +42,22 @@ type interrupter struct {
 }
 
 // consider takes the tables that are to be published, those of them that need an exclusive lock first, and their locks.
-func (i *interrupter) consider(ctx context.Context, s *Source, add, identify []uint32, locks []tableLock) {
+func (i *interrupter) consider(ctx context.Context, s *Source, add, identify []uint32, locks []holders.Lock) {
 	if table := i.yielded.Swap(0); i.attempts[table] > 0 {
 		i.attempts[table]--
 	}
 	maps.DeleteFunc(i.attempts, func(table uint32, _ int) bool { return !slices.Contains(add, table) })
-	at := slices.IndexFunc(locks, func(lock tableLock) bool {
-		if !lock.autovacuum || !slices.Contains(add, lock.table) || i.attempts[lock.table] >= maxInterruptions {
+	at := slices.IndexFunc(locks, func(lock holders.Lock) bool {
+		if !lock.Autovacuum || !slices.Contains(add, lock.Table) || i.attempts[lock.Table] >= maxInterruptions {
 			return false
 		}
-		inVain := func(other tableLock) bool { return other.table == lock.table && !other.autovacuum && other.stays() }
-		return !slices.Contains(identify, lock.table) || !slices.ContainsFunc(locks, inVain)
+		inVain := func(other holders.Lock) bool { return other.Table == lock.Table && !other.Autovacuum && other.Stays() }
+		return !slices.Contains(identify, lock.Table) || !slices.ContainsFunc(locks, inVain)
 	})
 	if at < 0 || i.busy.Swap(true) {
 		return
 	}
-	table := locks[at].table
+	table := locks[at].Table
 	if i.attempts == nil {
 		i.attempts = map[uint32]int{}
 	}

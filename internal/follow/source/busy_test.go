@@ -12,7 +12,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/fanlight/fanlight/internal/follow/source/copytext"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -186,9 +188,9 @@ func TestTheServerEndsAReadWhoseNodeHasStalled(t *testing.T) {
 	onLongTables(t, func(t *testing.T, m *mirror, table *catalog.Table, _ int) {
 		conn := must(m.source.pool.Acquire(t.Context()))(t)
 		defer conn.Release()
-		must(conn.Exec(t.Context(), beginAt("")+"; LOCK "+tableName(table)+" IN ACCESS SHARE MODE"))(t)
+		must(conn.Exec(t.Context(), beginAt("")+"; LOCK "+copytext.TableName(table)+" IN ACCESS SHARE MODE"))(t)
 		frontend := conn.Conn().PgConn().Frontend()
-		frontend.SendQuery(&pgproto3.Query{String: copyStatement(table, nil, nil)})
+		frontend.SendQuery(&pgproto3.Query{String: copytext.Statement(table, nil, nil)})
 		check(t, frontend.Flush())
 		m.exec("SET lock_timeout = '30s'; ALTER TABLE long ADD extra int")
 	})
@@ -198,7 +200,7 @@ func TestSlowDecodersDoNotEndARead(t *testing.T) {
 	onLongTables(t, func(t *testing.T, m *mirror, table *catalog.Table, want int) {
 		// The first chunk takes longer than the server lets a session stall.
 		linger, got := sync.OnceFunc(func() { time.Sleep(7 * time.Second) }), 0
-		must(m.source.read(t.Context(), tableRead{table: table, chunking: chunking{stepTextBytes, 1}, take: func(rows []value.Row) {
+		must(m.source.read(t.Context(), tableRead{table: table, Chunking: copytext.Chunking{ChunkBytes: stepTextBytes, Goroutines: 1}, take: func(rows []value.Row) {
 			linger()
 			got += len(rows)
 		}}))(t)
@@ -209,7 +211,7 @@ func TestSlowDecodersDoNotEndARead(t *testing.T) {
 // Busy reports whether the database is there, but has no connection to spare or is starting or stopping.
 func Busy(err error) bool {
 	const tooManyClients, cannotConnectNow = "53300", "57P03"
-	return sqlState(err) == tooManyClients || sqlState(err) == cannotConnectNow
+	return sqlstate.Of(err) == tooManyClients || sqlstate.Of(err) == cannotConnectNow
 }
 
 func TestConcurrentIndexesDoNotKeepATableFromBeingRead(t *testing.T) {
@@ -227,7 +229,7 @@ func TestConcurrentIndexesDoNotKeepATableFromBeingRead(t *testing.T) {
 		}
 	})
 	eventually(t, "a read to end", func() bool {
-		_, err := m.source.read(ctx, tableRead{table: table, chunking: chunking{1, 1}, take: func([]value.Row) { time.Sleep(4 * yieldPoll) }})
+		_, err := m.source.read(ctx, tableRead{table: table, Chunking: copytext.Chunking{ChunkBytes: 1, Goroutines: 1}, take: func([]value.Row) { time.Sleep(4 * yieldPoll) }})
 		return err == nil
 	})
 }

@@ -35,8 +35,8 @@ type flow struct {
 }
 
 func (st *Stream) sampleFlow() flow {
-	at, committedAt := time.Since(st.socket.born), time.Duration(st.committedAt.Load())
-	return flow{at, committedAt, at - committedAt, time.Duration(st.transit.Load()), time.Duration(st.socket.waited.Load()) + st.socket.silence(), st.socket.bytes.Load()}
+	at, committedAt := time.Since(st.socket.Born), time.Duration(st.committedAt.Load())
+	return flow{at, committedAt, at - committedAt, time.Duration(st.transit.Load()), time.Duration(st.socket.Waited.Load()) + st.socket.Silence(), st.socket.Bytes.Load()}
 }
 
 func (st *Stream) watchLink(ctx context.Context) {
@@ -58,7 +58,7 @@ func (st *Stream) watchLink(ctx context.Context) {
 		queued := st.fence != nil || now.transit > leastTransit+queuedAfter
 		worthLeaving := !st.Costly() || crawls(now.bytes-last.bytes, now.at-last.at)
 		st.choked.Store(slipping && starved && queued && worthLeaving &&
-			nearlyAlways(ctx, func() bool { return st.senderWaits(ctx, "WalSenderWriteData") && st.socket.silence() != 0 }))
+			nearlyAlways(ctx, func() bool { return st.senderWaits(ctx, "WalSenderWriteData") && st.socket.Silence() != 0 }))
 		last = now
 	}
 }

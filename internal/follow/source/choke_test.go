@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/follow/source/pacing"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/primary/primarytest"
 	"github.com/fanlight/fanlight/internal/tables/store"
@@ -81,15 +82,15 @@ func TestBusyCoresAreNoSlowLink(t *testing.T) {
 		"one that works a third of each turn": {waits: 50 * time.Millisecond, works: 25 * time.Millisecond},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			stream := &Stream{socket: &pacedConn{born: time.Now()}}
+			stream := &Stream{socket: &pacing.Conn{Born: time.Now()}}
 			go stream.watchLink(t.Context())
 			time.Sleep(time.Millisecond / 2) // No turn then ends at the moment of a probe.
-			choked, age := false, func() int64 { return int64(time.Since(stream.socket.born)) }
+			choked, age := false, func() int64 { return int64(time.Since(stream.socket.Born)) }
 			for age() < int64(10*chokeLag) {
-				stream.socket.waitsSince.Store(age())
+				stream.socket.WaitsSince.Store(age())
 				time.Sleep(c.waits)
-				stream.socket.waitsSince.Store(0)
-				stream.socket.waited.Add(int64(c.waits))
+				stream.socket.WaitsSince.Store(0)
+				stream.socket.Waited.Add(int64(c.waits))
 				stream.committedAt.Store(age() / 2)
 				if stream.transit.Store(1); !c.slowSender {
 					stream.transit.Store(age() / 2)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 )
 
 // confirmGuard keeps a node from standing in for a synchronous standby.
@@ -44,7 +45,7 @@ func (g *confirmGuard) run(ctx context.Context, db querier, confirmed *atomic.Ui
 		}
 		g.asking.Store(true)
 		if err := db.QueryRow(ctx, askStandbys).Scan(&next, &oldest); err != nil {
-			if statementFailed(err) && time.Since(workedAt) >= explainAfter { // Heartbeats report a database that does not answer.
+			if sqlstate.StatementFailed(err) && time.Since(workedAt) >= explainAfter { // Heartbeats report a database that does not answer.
 				problems.post(topic, "The slot stands still and keeps log, since a statement of the reader's fails: "+err.Error())
 			}
 			continue

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/format/entry"
 )
 
@@ -118,12 +119,12 @@ func (s *Source) control(ctx context.Context, sql string, args ...any) (c Contro
 			return query()
 		}
 		err := withRow()
-		switch sqlState(err) {
-		case stateNoPrivilege:
+		switch sqlstate.Of(err) {
+		case sqlstate.NoPrivilege:
 			if err = s.denial.regainAccess(ctx, conn, err); err == nil {
 				err = withRow()
 			}
-		case stateNoSchema, stateNoTable:
+		case sqlstate.NoSchema, sqlstate.NoTable:
 			conn.Close(ctx) // Another role may make the next schema, which only a login checks.
 		}
 		return err

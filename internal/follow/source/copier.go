@@ -16,8 +16,10 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/copytext"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/store"
@@ -154,7 +156,7 @@ func (c *copier) atSnapshot(ctx context.Context, read func(*pgx.Conn) error) err
 }
 
 func (c *copier) copyTable(ctx context.Context, table *catalog.Table) error {
-	read := tableRead{table: table, exported: c.snapshot, beside: c.watchLink, chunking: chunking{copyChunkBytes, runtime.GOMAXPROCS(0)}, take: func(rows []value.Row) {
+	read := tableRead{table: table, exported: c.snapshot, beside: c.watchLink, Chunking: copytext.Chunking{ChunkBytes: copyChunkBytes, Goroutines: runtime.GOMAXPROCS(0)}, take: func(rows []value.Row) {
 		c.loader.Add(table.ID, rows...)
 		size := 0
 		for _, row := range rows {
@@ -164,12 +166,12 @@ func (c *copier) copyTable(ctx context.Context, table *catalog.Table) error {
 		c.bytes.Add(int64(size))
 	}}
 	if c.published == nil { // The stand-in keeps names and rows by position, and has no locks.
-		rows := newDecoding(table, read.chunking, read.take)
-		return rows.finish(c.atSnapshot(ctx, func(conn *pgx.Conn) error {
+		rows := copytext.NewDecoding(table, read.Chunking, read.take)
+		return rows.Finish(c.atSnapshot(ctx, func(conn *pgx.Conn) error {
 			reading, stop := context.WithCancel(ctx)
 			defer stop()
 			go c.watchLink(reading, conn.PgConn())
-			return rows.read(ctx, conn.PgConn(), nil)
+			return rows.Read(ctx, conn.PgConn(), nil)
 		}))
 	}
 	found, err := findings{}, errRaced
@@ -183,9 +185,9 @@ func (c *copier) copyTable(ctx context.Context, table *catalog.Table) error {
 		c.drifted[table.ID] = found.drifted
 		return nil
 	case errors.Is(err, errRaced), err != nil && errors.Is(context.Cause(ctx), errRaced):
-		slog.Info("a table will be copied later", "table", tableName(table), "reason", err)
-	case (statementFailed(err) || errors.Is(err, errCut)) && ctx.Err() == nil:
-		slog.Warn("could not copy a table, and will retry", "table", tableName(table), "error", err)
+		slog.Info("a table will be copied later", "table", copytext.TableName(table), "reason", err)
+	case (sqlstate.StatementFailed(err) || errors.Is(err, errCut)) && ctx.Err() == nil:
+		slog.Warn("could not copy a table, and will retry", "table", copytext.TableName(table), "error", err)
 	default:
 		return err
 	}

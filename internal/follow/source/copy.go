@@ -12,6 +12,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
@@ -71,7 +72,7 @@ func (s *Source) copyAll(ctx context.Context, generation uint64, options store.O
 	}
 	slot, err := create("EXPORT_SNAPSHOT")
 	// A snapshot must list every savepoint and rollback since the oldest open transaction, and has little room.
-	if sqlState(err) == stateTryAgain {
+	if sqlstate.Of(err) == sqlstate.TryAgain {
 		slog.Info("the database is too busy for one snapshot, so each table is copied at its own", "reason", err)
 		slot, err = create("NOEXPORT_SNAPSHOT")
 	}

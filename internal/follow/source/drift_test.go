@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/follow/source/copytext"
+	"github.com/fanlight/fanlight/internal/follow/source/drift"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -20,7 +22,7 @@ func (m *mirror) computing(name, expression string) tableRead {
 	table := must(setup.Describe(m.t.Context(), m.ownerURL))(m.t).TableNamed("public", name)
 	last := table.Columns[len(table.Columns)-1]
 	last.Generated, last.Unsupported = expression, ""
-	return tableRead{table: table, chunking: chunking{stepTextBytes, 1}, take: func([]value.Row) {}}
+	return tableRead{table: table, Chunking: copytext.Chunking{ChunkBytes: stepTextBytes, Goroutines: 1}, take: func([]value.Row) {}}
 }
 
 func TestAStalledComparisonLetsAMigrationPass(t *testing.T) {
@@ -76,7 +78,7 @@ func TestNothingIsAskedAboutColumnsThatTheLogHas(t *testing.T) {
 	t.Parallel()
 	conn := pgtest.Connect(t, pgtest.Start(t).URL())
 	check(t, conn.Close(context.Background()))
-	must(findDrifted(t.Context(), conn, &catalog.Table{Columns: []*catalog.Column{{Name: "logged"}, {Generated: "1", Unsupported: "its type"}}}))(t)
+	must(drift.Find(t.Context(), conn, &catalog.Table{Columns: []*catalog.Column{{Name: "logged"}, {Generated: "1", Unsupported: "its type"}}}))(t)
 }
 
 // The index has nodes compute the columns in any version.

@@ -3,6 +3,7 @@ package source
 import (
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/follow/source/drift"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
@@ -47,7 +48,7 @@ func TestPlanningIsTrustedOnlyWhereItRunsNoUntrustedFunction(t *testing.T) {
 				pgtest.Exec(t, m.ownerURL, "DROP INDEX IF EXISTS x; DROP STATISTICS IF EXISTS x; CREATE "+make)
 				engine := pgtest.Connect(t, m.engineURL)
 				must(engine.Exec(t.Context(), "SET search_path = pg_catalog"))(t)
-				got := must(plansWithoutUntrusted(t.Context(), engine, table))(t)
+				got := must(drift.PlansWithoutUntrusted(t.Context(), engine, table))(t)
 				_, err := engine.Exec(t.Context(), "SELECT FROM public.t")
 				if got != safe || (err == nil) != safe {
 					t.Errorf("with %s, planning counts as safe: %v, and gives %v", make, got, err)

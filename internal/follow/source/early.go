@@ -89,7 +89,7 @@ func (st *Stream) checkArriving(decoder *decode.Decoder) error {
 func (st *Stream) checkClock(c *decode.Commit, at time.Duration) error {
 	switch {
 	case c.Replicated:
-	case st.fence != nil && c.SentFrom != 0 && (at > st.holdback.sentAt || at < time.Duration(st.committedAt.Load())-maxDisorder):
+	case st.fence != nil && c.SentFrom != 0 && (at > st.holdback.SentAt || at < time.Duration(st.committedAt.Load())-maxDisorder):
 		return st.source.turnLate(errors.New("a large transaction's time is not the database's"))
 	default:
 		st.committedAt.Store(int64(at))

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
@@ -45,7 +46,7 @@ func TestARepairFailsNoEditOfAPublication(t *testing.T) {
 	eventually(t, "the repair to be under way", func() bool { return m.ask("SELECT concat(is_called) FROM held") == "t" })
 	edited := m.waitingStatement("ALTER PUBLICATION fanlight SET (publish = 'delete')")
 	m.exec("SELECT nextval('freed')")
-	wantEqual(t, "how the repair ended", sqlState(<-repaired), stateLockTimeout)
+	wantEqual(t, "how the repair ended", sqlstate.Of(<-repaired), sqlstate.LockTimeout)
 	check(t, <-edited)
 
 	check(t, repairLater())

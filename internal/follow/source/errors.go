@@ -4,11 +4,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 )
 
 // Errors that call for something other than trying again.
@@ -26,39 +25,6 @@ var (
 	ErrConflict = errors.New("the control row has changed")
 )
 
-// The SQLSTATEs that the source tells apart.
-const (
-	stateBadLogin           = "28000"
-	stateBadPassword        = "28P01"
-	stateTryAgain           = "40001"
-	stateNoDatabase         = "3D000"
-	stateNoSchema           = "3F000"
-	stateNoPrivilege        = "42501"
-	stateNoColumn           = "42703"
-	stateWrongKind          = "42809"
-	stateNoObject           = "42704"
-	stateNoFunction         = "42883"
-	stateNoTable            = "42P01"
-	stateTooManyConnections = "53300"
-	statePrerequisiteUnmet  = "55000"
-	stateInUse              = "55006"
-	stateLockTimeout        = "55P03"
-	stateCanceled           = "57014"
-)
-
-func sqlState(err error) string {
-	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return refusal.Code
-	}
-	return ""
-}
-
-// statementFailed tells the database's refusal of one statement from the loss of a connection.
-func statementFailed(err error) bool {
-	refusal, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && refusal.SeverityUnlocalized == "ERROR"
-}
-
 // explain says what was being done, and adds the remedy and the sentinel that the error calls for.
 func explain(doing string, err error) error {
 	if err == nil {
@@ -75,13 +41,13 @@ func explain(doing string, err error) error {
 		return fmt.Errorf("%w: %w", ErrUnprepared, err)
 	}
 	// Under sslmode=prefer the driver tries a standby that it has passed over again without TLS, which pg_hba.conf may refuse.
-	if errors.Is(err, dburl.ErrStandby) && sqlState(err) == stateBadLogin {
+	if errors.Is(err, dburl.ErrStandby) && sqlstate.Of(err) == sqlstate.BadLogin {
 		return err
 	}
-	switch sqlState(err) {
-	case stateBadLogin, stateBadPassword, stateNoDatabase:
+	switch sqlstate.Of(err) {
+	case sqlstate.BadLogin, sqlstate.BadPassword, sqlstate.NoDatabase:
 		return fmt.Errorf("%w (check the URL): %w", ErrUnprepared, err)
-	case stateNoSchema, stateNoTable, stateNoFunction, stateNoPrivilege, statePrerequisiteUnmet:
+	case sqlstate.NoSchema, sqlstate.NoTable, sqlstate.NoFunction, sqlstate.NoPrivilege, sqlstate.PrerequisiteUnmet:
 		return fmt.Errorf("%w (run fanlight setup, and use the URL that it prints): %w", ErrUnprepared, err)
 	}
 	return err

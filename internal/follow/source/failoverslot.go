@@ -13,6 +13,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 )
 
 // From version 17, standbys can keep a copy of a slot that is marked for failover, and a stream then goes on from the
@@ -88,7 +89,7 @@ func (s *Source) markForFailover(ctx context.Context, replication *pgconn.PgConn
 		return nil
 	}
 	away, _, err := new(awaitedStandbys).look(ctx, s, slot)
-	if statementFailed(err) {
+	if sqlstate.StatementFailed(err) {
 		slog.Warn("cannot see which standbys are awaited, so a failover would copy all tables", "error", err)
 	} else if err != nil {
 		return err
@@ -96,7 +97,7 @@ func (s *Source) markForFailover(ctx context.Context, replication *pgconn.PgConn
 	marked := err == nil && len(away) == 0 && !s.standbyStalled.Load()
 	returning := false
 	if err == nil && len(away) > 0 && !s.standbyStalled.Load() {
-		if err := s.pool.QueryRow(ctx, askRestarted, slot, away).Scan(&returning); err != nil && !statementFailed(err) {
+		if err := s.pool.QueryRow(ctx, askRestarted, slot, away).Scan(&returning); err != nil && !sqlstate.StatementFailed(err) {
 			return err
 		}
 	}
@@ -104,7 +105,7 @@ func (s *Source) markForFailover(ctx context.Context, replication *pgconn.PgConn
 	s.standbyReturning.Store(returning)
 	s.markedForFailover.Store(marked)
 	err = replication.Exec(ctx, fmt.Sprintf("ALTER_REPLICATION_SLOT %s (FAILOVER %t)", slot, marked)).Close()
-	if statementFailed(err) && sqlState(err) != stateInUse {
+	if sqlstate.StatementFailed(err) && sqlstate.Of(err) != sqlstate.InUse {
 		return nil // The stream tells a slot that is gone or lost. Any other works with the mark that it has.
 	}
 	return err

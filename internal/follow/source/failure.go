@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/source/copytext"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 )
 
 // hopelessAfter is how many streams of whole commits must fail at one place before the log is given up.
@@ -32,13 +34,13 @@ type senderFailures struct {
 func (st *Stream) checkFailure(err error, after lsn.Position) error {
 	s := st.source
 	switch {
-	case sqlState(err) == stateNoObject: // Before version 18, no sender gets past the time without a publication.
+	case sqlstate.Of(err) == sqlstate.NoObject: // Before version 18, no sender gets past the time without a publication.
 		return fmt.Errorf("%w: %w", ErrHistory, err)
-	case !statementFailed(err):
+	case !sqlstate.StatementFailed(err):
 		return err
 	case !s.late.Load():
 		return s.turnLate(err)
-	case passing(err): // The slot's cap bounds the wait for that to end.
+	case sqlstate.Passing(err): // The slot's cap bounds the wait for that to end.
 		return err
 	}
 	s.mu.Lock()
@@ -54,18 +56,18 @@ func (st *Stream) checkFailure(err error, after lsn.Position) error {
 
 // lasting reports whether the database refused a statement for its data, a limit, a right or a damaged file.
 func lasting(err error) bool {
-	return statementFailed(err) && slices.ContainsFunc([]string{"22", "54", "58", "XX", stateNoPrivilege}, func(class string) bool {
-		return strings.HasPrefix(sqlState(err), class)
+	return sqlstate.StatementFailed(err) && slices.ContainsFunc([]string{"22", "54", "58", "XX", sqlstate.NoPrivilege}, func(class string) bool {
+		return strings.HasPrefix(sqlstate.Of(err), class)
 	})
 }
 
 // failureOf gives why a table's queries should wait no longer, if they should not.
 func (r *recopier) failureOf(j *job) (state string, cause error) {
 	if j.refusals >= reportAfter {
-		return sqlState(j.refusal), j.refusal
+		return sqlstate.Of(j.refusal), j.refusal
 	}
 	if count, lost := r.source.setbacks.of(j.table.ID); count >= starvedAfter && lost >= r.source.starvedFor {
-		return stateInUse, fmt.Errorf("its copy has had to start again %d times, and has lost %v of work", count, lost.Round(time.Second))
+		return sqlstate.InUse, fmt.Errorf("its copy has had to start again %d times, and has lost %v of work", count, lost.Round(time.Second))
 	}
 	return "", nil
 }
@@ -79,7 +81,7 @@ func (r *recopier) reportFailures(ctx context.Context) {
 			continue
 		}
 		if _, err := r.fence.Send(ctx, fence.Step{Table: id, Mark: j.table.Copying, Failure: state}); err == nil {
-			slog.Error("queries on a table fail until it can be copied", "table", tableName(j.table), "error", cause)
+			slog.Error("queries on a table fail until it can be copied", "table", copytext.TableName(j.table), "error", cause)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
@@ -37,7 +38,7 @@ func TestAServerThatIsFullOfLoginsOwnsItsRefusal(t *testing.T) {
 	owns := func(server *pgtest.Server) bool {
 		move(p.host(server))
 		_, refusal := list.LogIn(t.Context(), name)
-		wantEqual(t, "the refusal", sqlState(refusal), "53300")
+		wantEqual(t, "the refusal", sqlstate.Of(refusal), "53300")
 		return list.Owns(t.Context(), func(use func(*pgconn.PgConn) error) error { return use(conn.PgConn()) }, "", refusal)
 	}
 	for range places {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/follow/source/hosts"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 )
 
 // Identity names the database that the URL leads to, for as long as its server runs. It is not zero,
@@ -43,7 +44,7 @@ func (s *Source) identifyOn(ctx context.Context, doing string, with func(context
 	if errors.Is(err, hosts.ErrOutdated) {
 		err = with(ctx, identify)
 	}
-	if err != nil && sqlState(err) != stateTooManyConnections {
+	if err != nil && sqlstate.Of(err) != sqlstate.TooManyConnections {
 		s.conns.Hosts.Lost()
 	}
 	return identity, explain(doing, err)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/follow/source/holders"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
@@ -80,12 +81,12 @@ func TestNothingQueuesBehindADump(t *testing.T) {
 			must(leader.Exec(t.Context(), "SELECT FROM pg_extension"))(t)
 			var id uint32
 			check(t, worker.QueryRow(t.Context(), "SELECT $1::text::regclass::oid", name).Scan(&id))
-			wantEqual(t, "the tables that are left alone at the first look", staying(must(new(holders).look(t.Context(), m.source, []uint32{id}))(t)), []uint32{id})
+			wantEqual(t, "the tables that are left alone at the first look", holders.Staying(must(new(holders.Seen).Look(t.Context(), m.source.pool, []uint32{id}))(t)), []uint32{id})
 		}
 		p := &publisher{Source: open(t, Config{URL: m.ownerURL})}
 		must(p.pass(t.Context()))(t)
 		if name == "backup" {
-			time.Sleep(heldFor)
+			time.Sleep(holders.HeldFor)
 		}
 
 		var passes sync.WaitGroup
@@ -122,9 +123,9 @@ func TestAPredicateLockHoldsNoTableBack(t *testing.T) {
 	var table uint32
 	check(t, pgtest.Connect(t, m.ownerURL).QueryRow(t.Context(),
 		"SELECT relation FROM pg_locks WHERE relation = 'fresh'::regclass AND mode = 'SIReadLock'").Scan(&table))
-	var seen holders
+	var seen holders.Seen
 	for range 2 {
-		wantEqual(t, "the tables that are held", len(staying(must(seen.look(t.Context(), m.source, []uint32{table}))(t))), 0)
-		time.Sleep(heldFor)
+		wantEqual(t, "the tables that are held", len(holders.Staying(must(seen.Look(t.Context(), m.source.pool, []uint32{table}))(t))), 0)
+		time.Sleep(holders.HeldFor)
 	}
 }

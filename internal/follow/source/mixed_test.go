@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
@@ -54,7 +55,7 @@ func mix(t *testing.T, random *rand.Rand) {
 				"ALTER TABLE %s ALTER a TYPE int USING a + 1",
 				"ALTER TABLE %s RENAME a TO x; ALTER TABLE %[1]s RENAME b TO a; ALTER TABLE %[1]s RENAME x TO b",
 			}[random.IntN(2)]
-			if _, err := owner.Exec(t.Context(), "SET LOCAL lock_timeout = 50;"+fmt.Sprintf(migration, w.table)); sqlState(err) != stateLockTimeout {
+			if _, err := owner.Exec(t.Context(), "SET LOCAL lock_timeout = 50;"+fmt.Sprintf(migration, w.table)); sqlstate.Of(err) != sqlstate.LockTimeout {
 				check(t, err)
 			}
 		case 3:

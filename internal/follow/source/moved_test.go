@@ -13,6 +13,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/choice"
 	"github.com/fanlight/fanlight/internal/follow/source/connect"
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
@@ -72,7 +73,7 @@ func TestASessionTellsItsOwnServersRefusalFromAnothers(t *testing.T) {
 			if admitted, refusal = list.LogIn(t.Context(), name); refusal == nil {
 				admitted.Close(t.Context())
 			}
-			return sqlState(refusal) != ""
+			return sqlstate.Of(refusal) != ""
 		})
 		return list.Owns(t.Context(), session, "", refusal)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
@@ -31,7 +32,7 @@ func TestAReaderGoesOnAfterItsPasswordIsReplaced(t *testing.T) {
 		m.exec("UPDATE notes SET id = id + 1")
 		m.verify()
 	}
-	if _, err := open(t, Config{URL: m.engineURL}).Control(t.Context()); sqlState(err) != stateBadPassword {
+	if _, err := open(t, Config{URL: m.engineURL}).Control(t.Context()); sqlstate.Of(err) != sqlstate.BadPassword {
 		t.Errorf("a new login gave %v", err)
 	}
 }
@@ -61,7 +62,7 @@ func TestANodeThatWasGivenTheNextPasswordLogsInWithEither(t *testing.T) {
 	must(open(t, config).Visit(t.Context()))(t)
 	must(open(t, config).Control(t.Context()))(t)
 	replace("neither")
-	if _, err := open(t, config).Control(t.Context()); !errors.Is(err, ErrUnprepared) || sqlState(err) != stateBadPassword {
+	if _, err := open(t, config).Control(t.Context()); !errors.Is(err, ErrUnprepared) || sqlstate.Of(err) != sqlstate.BadPassword {
 		t.Errorf("with two wrong passwords, a login gave %v", err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
@@ -86,7 +87,7 @@ func TestANodeCallsNoFunctionThatTookTheNameOfOneOfItsOwn(t *testing.T) {
 		var batch pgx.Batch
 		batch.Queue(call)
 		for _, err := range []error{atLogin, alone, session.SendBatch(t.Context(), &batch).Close()} {
-			wantEqual(t, "the refusal after "+grant, sqlState(err), statePrerequisiteUnmet)
+			wantEqual(t, "the refusal after "+grant, sqlstate.Of(err), sqlstate.PrerequisiteUnmet)
 		}
 		wantEqual(t, "whether the function ran after "+grant, m.ask("SELECT concat(is_called) FROM own.calls"), "f")
 	}

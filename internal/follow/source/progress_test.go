@@ -12,8 +12,10 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/fanlight/fanlight/internal/follow/source/copytext"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
@@ -105,7 +107,7 @@ func TestQueriesFailWhileRewritesKeepATableFromBeingCopied(t *testing.T) {
 		m.exec(rewriteKeyed)
 		m.until(func(e *entry.Entry) bool { return m.table("keyed").Copying != mark && m.bringsRows(e) })
 	}
-	wantEqual(t, "the failure", m.table("keyed").CopyFailure, stateInUse)
+	wantEqual(t, "the failure", m.table("keyed").CopyFailure, sqlstate.InUse)
 	eventually(t, "the cause to be named", func() bool { return strings.Contains(strings.Join(m.source.Waits(), " "), "has to start again") })
 	m.verify()
 	wantEqual(t, "the failure after the copy", m.table("keyed").CopyFailure, "")
@@ -126,7 +128,7 @@ func TestTheTimeBehindALongLockEndsNoQuery(t *testing.T) {
 		wantEqual(t, "the failure after quick statements", failureAfter(starvedAfter, time.Second), "")
 		time.Sleep(2 * starvedFor)
 		wantEqual(t, "the failure after a long lock", failureAfter(3, time.Second), "")
-		wantEqual(t, "the failure after long copies", failureAfter(2, starvedFor/2), stateInUse)
+		wantEqual(t, "the failure after long copies", failureAfter(2, starvedFor/2), sqlstate.InUse)
 	})
 }
 
@@ -166,6 +168,6 @@ func TestAThirdIndexInARowDoesNotWaitForACopy(t *testing.T) {
 		return err
 	})
 	// The read gives way or is cancelled.
-	_, _ = m.source.read(ctx, tableRead{table: table, chunking: chunking{stepTextBytes, 1}, take: func([]value.Row) { _ = build() }})
+	_, _ = m.source.read(ctx, tableRead{table: table, Chunking: copytext.Chunking{ChunkBytes: stepTextBytes, Goroutines: 1}, take: func([]value.Row) { _ = build() }})
 	testkit.KnownBug(t, "known-5", build())
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/holders"
 )
 
 const (
@@ -50,7 +51,7 @@ type publisher struct {
 	// stuck holds the tables that had a chore in the last pass.
 	stuck     []uint32
 	patientAt time.Time
-	holders   holders
+	holders   holders.Seen
 	vacuums   interrupter
 	// closing is set while others have rights on Fanlight's schema, and opened waits for the restore that gave those.
 	closing bool
@@ -161,8 +162,8 @@ func (p *publisher) pass(ctx context.Context) (done bool, err error) {
 	}
 	restoring = restoring || begun
 	p.sawRestore = restoring
-	locks, heldErr := p.holders.look(ctx, p.Source, slices.Concat(rekey, add))
-	held := staying(locks)
+	locks, heldErr := p.holders.Look(ctx, p.pool, slices.Concat(rekey, add))
+	held := holders.Staying(locks)
 	unheld := func(tables []uint32) []uint32 { return without(tables, held) }
 	restored, restoredErr := p.published.beingRestored(ctx, p.pool, add)
 	// What ends the refusal of a table's updates comes first.

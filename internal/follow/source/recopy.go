@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/source/copytext"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -244,7 +245,7 @@ func (j *job) settle(ctx context.Context, err error) {
 	case err == nil, ctx.Err() != nil, errors.Is(err, errRaced), errors.Is(err, fence.ErrSuperseded):
 		longest = 2 * yieldPoll
 	case j.pause == maxRecopyPause:
-		slog.Warn("could not copy a table, and will retry", "table", tableName(j.table), "error", explain("copying", err))
+		slog.Warn("could not copy a table, and will retry", "table", copytext.TableName(j.table), "error", explain("copying", err))
 	default:
 		j.pause = min(4*j.pause, maxRecopyPause)
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/spool"
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/copytext"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
 	"github.com/fanlight/fanlight/internal/format/entry"
@@ -64,7 +65,7 @@ func (r *recopier) readSmall(ctx context.Context, table *catalog.Table) (fence.S
 	var size volume
 	// Compressed values and defaults can make a table far larger than it is on disk.
 	tooLarge := func() bool { return size.bytes > stepBytes }
-	found, err := r.source.read(ctx, tableRead{table: table, maxBytes: smallBytes, chunking: chunking{stepTextBytes, 1}, take: func(rows []value.Row) {
+	found, err := r.source.read(ctx, tableRead{table: table, maxBytes: smallBytes, Chunking: copytext.Chunking{ChunkBytes: stepTextBytes, Goroutines: 1}, take: func(rows []value.Row) {
 		if more := inserts(table.ID, rows); !tooLarge() {
 			ops, size = append(ops, more...), size.with(more...)
 		}
@@ -97,7 +98,7 @@ func (r *recopier) copyLarge(ctx context.Context, table *catalog.Table) (err err
 	both.Go(func() (err error) {
 		// The node is serving, so most of its cores are left alone.
 		decoders := (runtime.GOMAXPROCS(0) + 3) / 4
-		found, err = r.source.read(copying, tableRead{table: table, beside: begins, chunking: chunking{stepTextBytes, decoders}, take: func(rows []value.Row) {
+		found, err = r.source.read(copying, tableRead{table: table, beside: begins, Chunking: copytext.Chunking{ChunkBytes: stepTextBytes, Goroutines: decoders}, take: func(rows []value.Row) {
 			count.Add(int64(len(rows)))
 			for steps := (len(rows) + stepRows - 1) / stepRows; steps > 0; steps-- {
 				run := rows[:len(rows)/steps]
@@ -122,7 +123,7 @@ func (r *recopier) copyLarge(ctx context.Context, table *catalog.Table) (err err
 	if err := r.replay(ctx, table, found); err != nil {
 		return err
 	}
-	slog.Info("copied a table again", "table", tableName(table), "rows", count.Load(), "took", time.Since(started).Round(time.Millisecond))
+	slog.Info("copied a table again", "table", copytext.TableName(table), "rows", count.Load(), "took", time.Since(started).Round(time.Millisecond))
 	return nil
 }
 
@@ -147,7 +148,7 @@ func (r *recopier) sendRows(ctx context.Context, table *catalog.Table, parts *qu
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	slog.Info("copying a table again", "table", tableName(table))
+	slog.Info("copying a table again", "table", copytext.TableName(table))
 	if err := r.step(ctx, table, entry.Op{Kind: entry.Truncate, Table: table.ID}); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
@@ -35,7 +36,7 @@ func (m *mirror) useAllSQL() {
 		m.exec(migration)
 		eventually(t, "a pass that finds nothing to do", func() bool {
 			done, err := p.pass(t.Context())
-			if state := sqlState(err); state == "P0001" || state == "42725" { // Others come of meeting the stream's own publisher.
+			if state := sqlstate.Of(err); state == "P0001" || state == "42725" { // Others come of meeting the stream's own publisher.
 				t.Fatal(err)
 			}
 			return done

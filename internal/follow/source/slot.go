@@ -16,6 +16,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 )
 
 // A connection that was closed or evicted takes a moment to let go of its slot.
@@ -179,7 +180,7 @@ func (s *Source) drop(ctx context.Context, generations []uint64, names []string)
 				return err
 			})
 		})
-		if err != nil && sqlState(err) != stateNoObject {
+		if err != nil && sqlstate.Of(err) != sqlstate.NoObject {
 			return fmt.Errorf("dropping slot %s: %w", name, err)
 		}
 	}
@@ -189,7 +190,7 @@ func (s *Source) drop(ctx context.Context, generations []uint64, names []string)
 // whenReleased repeats a command for a short while if its slot is in use.
 func whenReleased(ctx context.Context, command func() error) error {
 	for deadline := time.Now().Add(releaseWait); ; {
-		if err := command(); sqlState(err) != stateInUse || time.Now().After(deadline) {
+		if err := command(); sqlstate.Of(err) != sqlstate.InUse || time.Now().After(deadline) {
 			return err
 		}
 		if err := wait.Sleep(ctx, releasePoll); err != nil {

@@ -24,6 +24,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/follow/source/pacing"
 	"github.com/fanlight/fanlight/internal/follow/source/silence"
 )
 
@@ -133,7 +134,7 @@ func Open(config Config) (*Source, error) {
 	conns, err := connect.Open(connect.Config{
 		URL: config.URL, AlternatePassword: config.AlternatePassword, ID: id, Node: config.Node, Private: config.Private,
 		Timeline: config.Timeline, Fenced: config.Fenced || config.Private, Registerer: config.Registerer, Lookup: config.lookup,
-		DialReplication: paced(&s.window), BeforeReplication: func(pooled *pgconn.PgConn) { s.window.Store(int64(windowTo(pooled))) },
+		DialReplication: pacing.Dialer(&s.window), BeforeReplication: func(pooled *pgconn.PgConn) { s.window.Store(int64(pacing.WindowTo(pooled))) },
 	})
 	if err != nil {
 		return nil, err

@@ -62,7 +62,7 @@ func (st *Stream) report(ctx context.Context) error {
 		if flushed > uint64(st.start) { // Some releases would move the slot back.
 			messages = appendStatus(messages, flushed, flushed, false)
 		}
-		if _, err := st.conn.Conn.Write(appendStatus(messages, max(st.sent.Load(), flushed), 0, st.socket.silence() > askAfter)); err != nil {
+		if _, err := st.conn.Conn.Write(appendStatus(messages, max(st.sent.Load(), flushed), 0, st.socket.Silence() > askAfter)); err != nil {
 			return err
 		}
 	}
@@ -115,15 +115,15 @@ func (st *Stream) watch(ctx context.Context) error {
 		}
 		askCtx, cancel := context.WithTimeout(ctx, connect.Timeout)
 		slot, err := st.source.Slot(askCtx, st.generation)
-		silent := err == nil && st.socket.silence() > silenceLimit && st.senderWaits(askCtx, "WalSender%")
+		silent := err == nil && st.socket.Silence() > silenceLimit && st.senderWaits(askCtx, "WalSender%")
 		cancel()
 		switch limit := st.source.senderPatience.Stretch(st.source.senderLimit); {
 		case err == nil && !slot.Active:
 			return errAbandoned
-		case st.socket.silence() > limit:
+		case st.socket.Silence() > limit:
 			st.source.senderPatience.Outlast(limit)
 			return errSilent
-		case unanswered && silent && st.socket.silence() > silenceLimit+quietLimit:
+		case unanswered && silent && st.socket.Silence() > silenceLimit+quietLimit:
 			return errSilent
 		}
 		unanswered = silent

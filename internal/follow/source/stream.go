@@ -19,6 +19,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
+	"github.com/fanlight/fanlight/internal/follow/source/pacing"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/follow/stages"
@@ -47,8 +48,8 @@ type Stream struct {
 	generation uint64
 	start      lsn.Position
 	conn       *pgconn.HijackedConn
-	socket     *pacedConn
-	holdback   *holdback
+	socket     *pacing.Conn
+	holdback   *pacing.Holdback
 	entries    *queue.Queue[*entry.Entry]
 	stop       context.CancelCauseFunc
 	running    sync.WaitGroup
@@ -114,9 +115,9 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 		return nil, s.noteOutcome(explain("opening the log", err))
 	}
 	s.conns.Hosts.Saw(server, slot.Head)
-	socket := connect.Socket(conn.Conn).(*pacedConn)
+	socket := connect.Socket(conn.Conn).(*pacing.Conn)
 	st := &Stream{
-		source: s, server: server, generation: generation, start: slot.Confirmed, conn: conn, socket: socket, holdback: socket.holdBack(),
+		source: s, server: server, generation: generation, start: slot.Confirmed, conn: conn, socket: socket, holdback: socket.HoldBack(),
 		entries: queue.New[*entry.Entry](), stop: stop, pinged: make(chan struct{}, 1),
 	}
 	decoder := decode.NewDecoder(head, cat, offer)
@@ -145,7 +146,7 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 		st.awaitShutdown(connected)
 		hangUp()
 	})
-	socket.usedUp.Store(new(st.announce))
+	socket.UsedUp.Store(new(st.announce))
 	st.running.Go(func() {
 		defer conn.Conn.Close() // So the slot is free when Close returns.
 		defer hangUp()
@@ -265,7 +266,7 @@ func (st *Stream) Close() {
 // receive decodes messages until the connection fails. reached starts as the caller's head.
 func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder, reached lsn.Position) error {
 	for bytes := 0; ; {
-		st.holdback.large = bytes > largeBytes && decoder.Amid()
+		st.holdback.Large = bytes > pacing.LargeBytes && decoder.Amid()
 		data, position, err := st.nextData()
 		switch {
 		case st.fence == nil:
@@ -291,9 +292,9 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder, reached 
 			st.noteDelays(c, now)
 			reached = max(reached, c.Position)
 			st.passage.arrived.Store(uint64(c.Position))
-			st.transit.Store(int64(st.socket.readAt - st.holdback.sentAt))
+			st.transit.Store(int64(st.socket.ReadAt - st.holdback.SentAt))
 			committedAt := time.Duration(c.CommitMicros-value.EpochSeconds*value.Second) * time.Microsecond
-			st.holdback.noteCommit(committedAt)
+			st.holdback.NoteCommit(committedAt)
 			if err = st.checkClock(c, committedAt); err == nil {
 				err, bytes = st.put(ctx, c, bytes), 0
 			}
@@ -306,8 +307,8 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder, reached 
 
 func (st *Stream) noteDelays(c *decode.Commit, decodedAt time.Time) {
 	delays := st.delays.Load()
-	delays.NoteEntries(stages.Sent, time.Unix(value.EpochSeconds, 0).Add(st.holdback.sentAt), c.Entry)
-	delays.NoteEntries(stages.Read, decodedAt.Add(st.socket.readAt-decodedAt.Sub(st.socket.born)), c.Entry)
+	delays.NoteEntries(stages.Sent, time.Unix(value.EpochSeconds, 0).Add(st.holdback.SentAt), c.Entry)
+	delays.NoteEntries(stages.Read, decodedAt.Add(st.socket.ReadAt-decodedAt.Sub(st.socket.Born)), c.Entry)
 	delays.NoteEntries(stages.Decoded, decodedAt, c.Entry)
 }
 
@@ -353,7 +354,7 @@ func (st *Stream) nextData() ([]byte, lsn.Position, error) {
 		case *pgproto3.CopyData:
 			switch data := message.Data; {
 			case len(data) >= dataHeader && data[0] == pglogrepl.XLogDataByteID:
-				st.holdback.sentAt = time.Duration(binary.BigEndian.Uint64(data[dataHeader-8:])) * time.Microsecond
+				st.holdback.SentAt = time.Duration(binary.BigEndian.Uint64(data[dataHeader-8:])) * time.Microsecond
 				position := lsn.Position(binary.BigEndian.Uint64(data[1:]))
 				st.newest = max(st.newest, position)
 				return data[dataHeader:], position, nil

@@ -14,6 +14,9 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/copytext"
+	"github.com/fanlight/fanlight/internal/follow/source/drift"
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -43,7 +46,7 @@ type tableRead struct {
 	maxBytes int64
 	// raced counts the table's reads that have given way since the last whole one.
 	raced int
-	chunking
+	copytext.Chunking
 	take func([]value.Row)
 	// beside, if set, runs from when the rows are asked for, until ctx ends with the read. It must send nothing on conn.
 	beside func(ctx context.Context, conn *pgconn.PgConn)
@@ -59,7 +62,7 @@ type findings struct {
 
 // read gives the rows to take. After an error, take may have had some of the rows.
 func (s *Source) read(ctx context.Context, t tableRead) (findings, error) {
-	rows := newDecoding(t.table, t.chunking, t.take)
+	rows := copytext.NewDecoding(t.table, t.Chunking, t.take)
 	if raced, ok := s.racedReads.Load(t.table.ID); ok {
 		t.raced = raced.(int)
 	}
@@ -73,11 +76,11 @@ func (s *Source) read(ctx context.Context, t tableRead) (findings, error) {
 	} else if err == nil {
 		s.racedReads.Delete(t.table.ID)
 	}
-	return found, rows.finish(err)
+	return found, rows.Finish(err)
 }
 
 // readText is the part of a read that holds the lock.
-func (s *Source) readText(ctx context.Context, t tableRead, rows *decoding, watch func(*pgconn.PgConn)) (found findings, err error) {
+func (s *Source) readText(ctx context.Context, t tableRead, rows *copytext.Decoding, watch func(*pgconn.PgConn)) (found findings, err error) {
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	reading, stop := context.WithCancelCause(ctx)
@@ -99,7 +102,7 @@ func (s *Source) readText(ctx context.Context, t tableRead, rows *decoding, watc
 	if err != nil && reading.Err() != nil {
 		return findings{}, context.Cause(reading)
 	}
-	if slices.Contains([]string{stateNoTable, stateNoSchema, stateNoColumn, stateWrongKind, stateLockTimeout}, sqlState(err)) {
+	if slices.Contains([]string{sqlstate.NoTable, sqlstate.NoSchema, sqlstate.NoColumn, sqlstate.WrongKind, sqlstate.LockTimeout}, sqlstate.Of(err)) {
 		return findings{}, errors.Join(errRaced, err)
 	}
 	return found, err
@@ -130,8 +133,8 @@ const inspectTable = `SELECT pg_current_snapshot()::text, pg_table_size(c.oid),
 		ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '')
 	FROM pg_class c WHERE c.oid = $1 AND c.oid = to_regclass($2) AND relfilenode = pg_relation_filenode(c.oid)`
 
-func (t *tableRead) run(ctx context.Context, conn *pgx.Conn, rows *decoding, watch func(*pgconn.PgConn)) (found findings, err error) {
-	name := tableName(t.table)
+func (t *tableRead) run(ctx context.Context, conn *pgx.Conn, rows *copytext.Decoding, watch func(*pgconn.PgConn)) (found findings, err error) {
+	name := copytext.TableName(t.table)
 	// The lock comes before a snapshot of the read's own.
 	if _, err := conn.Exec(ctx, beginAt(t.exported)+"; LOCK TABLE ONLY "+name+" IN ACCESS SHARE MODE NOWAIT"); err != nil {
 		return findings{}, err
@@ -148,19 +151,19 @@ func (t *tableRead) run(ctx context.Context, conn *pgx.Conn, rows *decoding, wat
 	case t.maxBytes > 0 && bytes > t.maxBytes:
 		return findings{}, errLarge
 	}
-	if selects(t.table, generated) {
+	if copytext.Selects(t.table, generated) {
 		// An index may have been made since the table was described.
 		if err := conn.QueryRow(ctx, "SELECT fanlight.logs_generated($1::oid)", uint32(t.table.ID)).Scan(&same); err != nil || !same {
 			return findings{}, cmp.Or(err, errRaced)
 		}
 	}
 	if len(generated) > 0 {
-		if found.drifted, err = findDrifted(ctx, conn, t.table); err != nil {
+		if found.drifted, err = drift.Find(ctx, conn, t.table); err != nil {
 			return findings{}, err
 		}
 	}
 	watch(conn.PgConn())
-	if err := rows.read(ctx, conn.PgConn(), generated); err != nil {
+	if err := rows.Read(ctx, conn.PgConn(), generated); err != nil {
 		return findings{}, err
 	}
 	// The lock does not stop a rename of the schema, after which the name may be another table's.
@@ -178,8 +181,4 @@ func beginAt(exported string) string {
 		sql += "; SET TRANSACTION SNAPSHOT '" + strings.ReplaceAll(exported, "'", "''") + "'"
 	}
 	return sql
-}
-
-func tableName(table *catalog.Table) string {
-	return pgx.Identifier{table.Schema, table.Name}.Sanitize()
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/choice"
 	"github.com/fanlight/fanlight/internal/follow/source/hosts"
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
@@ -445,7 +446,7 @@ func TestAFirstStartBesideAStandbyWithoutAReceiver(t *testing.T) {
 	standby := pgtest.Connect(t, p.second.URL())
 	eventually(t, "the standby to refuse", func() bool {
 		_, err := standby.Exec(t.Context(), "SELECT FROM pg_stat_wal_receiver")
-		return sqlState(err) == "0A000"
+		return sqlstate.Of(err) == "0A000"
 	})
 	p.follower()
 }

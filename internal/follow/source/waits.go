@@ -12,7 +12,10 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/copytext"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
+	"github.com/fanlight/fanlight/internal/follow/source/holders"
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -43,7 +46,7 @@ func (st *Stream) explainWaits(ctx context.Context) {
 	const topic = "tables"
 	s := st.source
 	defer s.waits.post(topic)
-	var seen holders
+	var seen holders.Seen
 	var waiting map[uint32]*waitingTable
 	for wait.Sleep(ctx, explainEvery) == nil {
 		cat, _ := st.fence.Catalog()
@@ -64,7 +67,7 @@ func (st *Stream) failCrowded(ctx context.Context, waiting map[uint32]*waitingTa
 		if !w.crowded || w.CopyFailure != "" {
 			continue
 		}
-		if _, err := st.fence.Send(ctx, fence.Step{Table: w.ID, Mark: w.Copying, Failure: stateLockTimeout}); err == nil {
+		if _, err := st.fence.Send(ctx, fence.Step{Table: w.ID, Mark: w.Copying, Failure: sqlstate.LockTimeout}); err == nil {
 			slog.Error("queries on a busy table fail until it has a primary key or REPLICA IDENTITY FULL", "table", w.name)
 		}
 	}
@@ -80,14 +83,14 @@ func stillWaiting(before map[uint32]*waitingTable, cat *catalog.Catalog) map[uin
 		if old := before[id]; old != nil && old.Copying == table.Copying && old.Publication == table.Publication {
 			since = old.since
 		}
-		waiting[id] = &waitingTable{Table: table, since: since, name: tableName(table)}
+		waiting[id] = &waitingTable{Table: table, since: since, name: copytext.TableName(table)}
 	}
 	return waiting
 }
 
-func (s *Source) explainTables(ctx context.Context, waiting map[uint32]*waitingTable, seen *holders) (sentences []string, err error) {
+func (s *Source) explainTables(ctx context.Context, waiting map[uint32]*waitingTable, seen *holders.Seen) (sentences []string, err error) {
 	ids := slices.Sorted(maps.Keys(waiting))
-	locks, err := seen.look(ctx, s, ids)
+	locks, err := seen.Look(ctx, s.pool, ids)
 	ids = slices.DeleteFunc(ids, func(id uint32) bool {
 		w := waiting[id]
 		w.setbacks, _ = s.setbacks.of(w.ID)
@@ -118,12 +121,12 @@ func (s *Source) explainTables(ctx context.Context, waiting map[uint32]*waitingT
 }
 
 // cause is empty for a table that is being copied, or waits only for its turn.
-func (w *waitingTable) cause(locks []tableLock, restoring bool) string {
+func (w *waitingTable) cause(locks []holders.Lock, restoring bool) string {
 	at := slices.IndexFunc(locks, w.waitsBehind)
 	switch {
 	case at >= 0:
-		return locks[at].blame()
-	case w.CopyFailure != "" && w.CopyFailure != stateInUse && w.CopyFailure != stateLockTimeout:
+		return locks[at].Blame()
+	case w.CopyFailure != "" && w.CopyFailure != sqlstate.InUse && w.CopyFailure != sqlstate.LockTimeout:
 		return "a copy that the database keeps refusing, with " + w.CopyFailure + ". See the reader's log."
 	case w.setbacks >= namedAfter:
 		return "a copy that has to start again each time that the table is rewritten or locked exclusively. Leave it alone until it is copied."
@@ -138,12 +141,12 @@ func (w *waitingTable) cause(locks []tableLock, restoring bool) string {
 }
 
 // heldInTurns reports whether the table is locked, but by no dump, nor by a transaction that was there from the start. Those end by themselves.
-func (w *waitingTable) heldInTurns(locks []tableLock) (held bool) {
+func (w *waitingTable) heldInTurns(locks []holders.Lock) (held bool) {
 	for _, lock := range locks {
-		if lock.table != uint32(w.ID) {
+		if lock.Table != uint32(w.ID) {
 			continue
 		}
-		if lock.dumping || lock.since.Sub(w.since) < explainAfter {
+		if lock.Dumping || lock.Since.Sub(w.since) < explainAfter {
 			return false
 		}
 		held = true
@@ -151,32 +154,32 @@ func (w *waitingTable) heldInTurns(locks []tableLock) (held bool) {
 	return held
 }
 
-func (w *waitingTable) waitsBehind(lock tableLock) bool {
+func (w *waitingTable) waitsBehind(lock holders.Lock) bool {
 	switch {
-	case lock.table != uint32(w.ID) || time.Since(lock.since) < explainEvery:
+	case lock.Table != uint32(w.ID) || time.Since(lock.Since) < explainEvery:
 		return false
 	case w.Publication == "":
-		return w.keyless || lock.barsPublishing()
+		return w.keyless || lock.BarsPublishing()
 	}
 	// A copy waits for no writer that began after the mark.
-	return lock.mode == "AccessExclusiveLock" || lock.mode == "RowExclusiveLock" && lock.since.Sub(w.since) < explainEvery
+	return lock.Mode == "AccessExclusiveLock" || lock.Mode == "RowExclusiveLock" && lock.Since.Sub(w.since) < explainEvery
 }
 
 // explainSlotWait posts which transaction the process that creates a slot waits for, until stop is called.
 func (s *Source) explainSlotWait(ctx context.Context, pid uint32) (stop func()) {
 	const topic = "slot"
-	const sql = "SELECT " + processColumns + " FROM unnest(pg_blocking_pids($1)) pid LEFT JOIN pg_stat_activity a USING (pid)"
+	const sql = "SELECT " + holders.ProcessColumns + " FROM unnest(pg_blocking_pids($1)) pid LEFT JOIN pg_stat_activity a USING (pid)"
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	running.Go(func() {
 		defer s.waits.post(topic)
 		for pause := explainAfter; wait.Sleep(ctx, pause) == nil; pause = explainEvery {
-			var p process
-			if s.pool.QueryRow(ctx, sql, pid).Scan(&p.pid, &p.application, &p.autovacuum) != nil {
+			var p holders.Process
+			if s.pool.QueryRow(ctx, sql, pid).Scan(&p.PID, &p.Application, &p.Autovacuum) != nil {
 				s.waits.post(topic)
 				continue
 			}
-			s.waits.post(topic, "The copy of all tables waits for "+p.blame())
+			s.waits.post(topic, "The copy of all tables waits for "+p.Blame())
 		}
 	})
 	return func() { cancel(); running.Wait() }

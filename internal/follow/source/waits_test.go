@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/follow/source/holders"
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
@@ -135,7 +137,7 @@ func TestAKeylessTableThatIsNeverFreeIsNamedWithItsRemedy(t *testing.T) {
 	check(t, m.source.pool.QueryRow(t.Context(), `SELECT 'public."Clicks"'::regclass::oid`).Scan(&id))
 	unpublished := *cat.TableNamed("public", "notes")
 	unpublished.Publication = ""
-	sentences := must(m.source.explainTables(t.Context(), map[uint32]*waitingTable{id: {Table: &unpublished}}, new(holders)))(t)
+	sentences := must(m.source.explainTables(t.Context(), map[uint32]*waitingTable{id: {Table: &unpublished}}, new(holders.Seen)))(t)
 	if len(sentences) != 1 || !strings.HasSuffix(sentences[0], `ALTER TABLE public."Clicks" REPLICA IDENTITY FULL.`) {
 		t.Errorf("the waits are %q", sentences)
 	}
@@ -169,7 +171,7 @@ func TestQueriesStopWaitingForAKeylessTableThatIsNeverFree(t *testing.T) {
 
 	must(second.Exec(t.Context(), "BEGIN; SELECT FROM logs"))(t)
 	check(t, first.Close(t.Context()))
-	eventually(t, "its queries to fail", func() bool { m.beatAndApply(); return m.table("busy").CopyFailure == stateLockTimeout })
+	eventually(t, "its queries to fail", func() bool { m.beatAndApply(); return m.table("busy").CopyFailure == sqlstate.LockTimeout })
 	check(t, second.Close(t.Context()))
 	m.awaitNoWait()
 	wantEqual(t, "the failure once it is published", m.table("busy").CopyFailure, "")

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/follow/source/copytext"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -85,7 +86,7 @@ func TestAStalledReadOverAUnixSocketLetsAMigrationPass(t *testing.T) {
 			s, read := open(t, Config{URL: engineURL}), make(chan error, 1)
 			check(t, s.widen(t.Context()))
 			go func() {
-				_, err := s.read(t.Context(), tableRead{table: table, chunking: chunking{stepTextBytes, 1}, take: func([]value.Row) {}})
+				_, err := s.read(t.Context(), tableRead{table: table, Chunking: copytext.Chunking{ChunkBytes: stepTextBytes, Goroutines: 1}, take: func([]value.Row) {}})
 				read <- err
 			}()
 			select {

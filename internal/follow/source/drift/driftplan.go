@@ -1,4 +1,4 @@
-package source
+package drift
 
 import (
 	"context"
@@ -37,8 +37,8 @@ const namesUntrusted = `SELECT EXISTS (SELECT FROM pg_type WHERE typname = ANY (
 const listExpressions = `SELECT concat(indexprs, indpred) FROM pg_index WHERE indrelid = $1
 	UNION ALL SELECT concat(stxexprs) FROM pg_statistic_ext WHERE stxrelid = $1`
 
-// plansWithoutUntrusted reports whether planning a query on a table runs no function of a less trusted role.
-func plansWithoutUntrusted(ctx context.Context, conn *pgx.Conn, table *catalog.Table) (bool, error) {
+// PlansWithoutUntrusted reports whether planning a query on a table runs no function of a less trusted role.
+func PlansWithoutUntrusted(ctx context.Context, conn *pgx.Conn, table *catalog.Table) (bool, error) {
 	type function struct {
 		ID    string
 		Inert bool

@@ -1,4 +1,4 @@
-package source
+package pacing
 
 import (
 	"testing"
@@ -9,21 +9,21 @@ const ms = time.Millisecond
 
 // playedStream plays reads of a stream whose primary's clock is ahead by skew.
 type playedStream struct {
-	*holdback
+	*Holdback
 	now, skew time.Duration
 }
 
 // read takes a message of some age, with a commit that was sent after lag, and gives the pause that follows.
 func (l *playedStream) read(bytes int, age, lag time.Duration) (time.Duration, bool) {
 	l.now += ms
-	l.readAt, l.sentAt = l.now, l.now+l.skew-age
-	l.noteCommit(l.sentAt - lag)
+	l.readAt, l.SentAt = l.now, l.now+l.skew-age
+	l.NoteCommit(l.SentAt - lag)
 	return l.pause(l.now, bytes)
 }
 
 func calmStream(t *testing.T, lag time.Duration, reads int) *playedStream {
 	t.Helper()
-	l := &playedStream{holdback: &holdback{}, skew: time.Hour}
+	l := &playedStream{Holdback: &Holdback{}, skew: time.Hour}
 	pressed := false
 	for range reads {
 		_, pressed = l.read(busyBytes, 0, lag)
@@ -48,7 +48,7 @@ func TestReadsAreHeldOnlyWhileTheSenderIsPressed(t *testing.T) {
 	if _, pressed := l.read(busyBytes, 0, ms); pressed {
 		t.Error("reads are held back after the sender has caught up")
 	}
-	l.large = true
+	l.Large = true
 	if _, pressed := l.read(busyBytes, 0, ms); !pressed {
 		t.Error("a large transaction is not held back")
 	}
@@ -57,7 +57,7 @@ func TestReadsAreHeldOnlyWhileTheSenderIsPressed(t *testing.T) {
 func TestTheHoldGrowsWithTheSendersLateness(t *testing.T) {
 	for lag, want := range map[time.Duration]time.Duration{ms: shortestHold, 9 * ms: 4 * ms, time.Second: longestHold} {
 		l := calmStream(t, ms, 2000)
-		l.large = true
+		l.Large = true
 		if pause, _ := l.read(busyBytes, 0, lag); (pause - want).Abs() > ms/100 {
 			t.Errorf("a lag of %v gives a hold of %v, want %v", lag, pause, want)
 		}
@@ -68,7 +68,7 @@ func TestASlowDiskIsNotAPressedSender(t *testing.T) { calmStream(t, 10*ms, 10_00
 
 func TestHoldingSurvivesTimeAndJumpsOfTheClock(t *testing.T) {
 	l := calmStream(t, ms, 2000)
-	l.large = true
+	l.Large = true
 	l.read(busyBytes, 0, ms)
 	for range 100_000 {
 		if pause, _ := l.read(busyBytes, shortestHold-ms, ms); pause != ms {
@@ -80,11 +80,11 @@ func TestHoldingSurvivesTimeAndJumpsOfTheClock(t *testing.T) {
 		if pause, _ := l.read(busyBytes, 0, ms); pause > shortestHold {
 			t.Errorf("a jump of %v gives a pause of %v", jump, pause)
 		}
-		l.large = false
+		l.Large = false
 		for range 1000 {
 			l.read(busyBytes, 0, ms)
 		}
-		l.large = true
+		l.Large = true
 		if pause, _ := l.read(busyBytes, 0, ms); (pause - shortestHold).Abs() > ms/10 {
 			t.Errorf("a second after a jump of %v, the pause is %v", jump, pause)
 		}
@@ -96,7 +96,7 @@ func TestABacklogDoesNotLengthenTheHold(t *testing.T) {
 	for range 100 {
 		l.read(narrowWindow, 50*ms, ms)
 	}
-	l.large = true
+	l.Large = true
 	if pause, _ := l.read(narrowWindow, 20*ms, ms); pause != shortestHold-20*ms {
 		t.Errorf("a message that has waited 20 ms gives a pause of %v", pause)
 	}

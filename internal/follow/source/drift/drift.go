@@ -1,4 +1,5 @@
-package source
+// Package drift finds the stored generated columns whose values are not what their expressions give today.
+package drift
 
 import (
 	"context"
@@ -6,11 +7,12 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/fanlight/fanlight/internal/follow/source/copytext"
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -68,8 +70,8 @@ const listFormulas = `SELECT adnum - 1,
 // computed reports whether nodes compute a column.
 func computed(c *catalog.Column) bool { return c.Generated != "" && c.Unsupported == "" }
 
-// findDrifted gives the table's Drifted at the snapshot of conn's transaction, which has locked the table.
-func findDrifted(ctx context.Context, conn *pgx.Conn, table *catalog.Table) (drifted []int, err error) {
+// Find gives the table's Drifted at the snapshot of conn's transaction, which has locked the table.
+func Find(ctx context.Context, conn *pgx.Conn, table *catalog.Table) (drifted []int, err error) {
 	if !slices.ContainsFunc(table.Columns, computed) {
 		return nil, nil
 	}
@@ -78,7 +80,7 @@ func findDrifted(ctx context.Context, conn *pgx.Conn, table *catalog.Table) (dri
 	if err != nil {
 		return nil, err
 	}
-	plansSafely, err := plansWithoutUntrusted(ctx, conn, table)
+	plansSafely, err := PlansWithoutUntrusted(ctx, conn, table)
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +95,7 @@ func findDrifted(ctx context.Context, conn *pgx.Conn, table *catalog.Table) (dri
 			return nil, err
 		}
 		if reason != "" {
-			slog.Info("a generated column is refused", "table", tableName(table), "column", column.Name, "reason", reason)
+			slog.Info("a generated column is refused", "table", copytext.TableName(table), "column", column.Name, "reason", reason)
 			drifted = append(drifted, f.Column)
 		}
 	}
@@ -108,7 +110,7 @@ func (f formula) doubt(ctx context.Context, conn *pgx.Conn, table *catalog.Table
 	}
 	differs, err := f.compare(ctx, conn, table)
 	switch {
-	case errors.Is(err, errSlowSlice) || statementFailed(err) && !passing(err):
+	case errors.Is(err, errSlowSlice) || sqlstate.StatementFailed(err) && !sqlstate.Passing(err):
 		return "comparing its stored values failed: " + err.Error(), nil
 	case differs:
 		return "a stored value is not what its expression gives", err
@@ -122,7 +124,7 @@ func (f formula) compare(ctx context.Context, conn *pgx.Conn, table *catalog.Tab
 		began := time.Now()
 		differs, err := f.compareSlice(ctx, conn, table, from, from+size)
 		took := time.Since(began)
-		timedOut := sqlState(err) == stateCanceled && took >= sliceTimeout
+		timedOut := sqlstate.Of(err) == sqlstate.Canceled && took >= sliceTimeout
 		switch {
 		case timedOut && size == 1:
 			return false, errSlowSlice
@@ -145,7 +147,7 @@ func (f formula) compareSlice(ctx context.Context, conn *pgx.Conn, table *catalo
 	const sql = `SAVEPOINT comparing; SET LOCAL constraint_exclusion = off; SET LOCAL enable_seqscan = off;
 		SET LOCAL max_parallel_workers_per_gather = 0; SET LOCAL statement_timeout = %d;
 		SELECT FROM ONLY %s WHERE ctid >= '(%d,0)' AND ctid < '(%d,0)' AND %s LIMIT 1`
-	tag, err := conn.Exec(ctx, fmt.Sprintf(sql, sliceTimeout.Milliseconds(), tableName(table), from, to, f.Differs))
+	tag, err := conn.Exec(ctx, fmt.Sprintf(sql, sliceTimeout.Milliseconds(), copytext.TableName(table), from, to, f.Differs))
 	if err != nil && conn.IsClosed() {
 		return false, err
 	}
@@ -153,10 +155,4 @@ func (f formula) compareSlice(ctx context.Context, conn *pgx.Conn, table *catalo
 		return false, undoErr
 	}
 	return tag.RowsAffected() > 0, err
-}
-
-// passing reports whether a statement failed for a conflict, a lack of resources or a cancellation.
-func passing(err error) bool {
-	state := sqlState(err)
-	return state == stateLockTimeout || strings.HasPrefix(state, "40") || strings.HasPrefix(state, "53") || strings.HasPrefix(state, "57")
 }

@@ -1,4 +1,4 @@
-package source
+package pacing
 
 import "time"
 
@@ -23,7 +23,7 @@ const (
 	// A sender is pressed if one read brings busyBytes, and a large transaction is arriving or its commits
 	// were sent later than holding them would make them. It is taken to stay so for a while after each.
 	busyBytes  = 4 << 10
-	largeBytes = 64 << 10
+	LargeBytes = 64 << 10
 	afterLarge = 30 * time.Millisecond
 	// A busy stream's last message is younger than freshFor, unless more are queued behind it.
 	freshFor = time.Millisecond
@@ -37,12 +37,12 @@ func windowFor(trip time.Duration) int {
 	return 0
 }
 
-// holdback decides when to read. Its times are on the primary's clock or on the node's, and those need not agree.
-type holdback struct {
+// Holdback decides when to read. Its times are on the primary's clock or on the node's, and those need not agree.
+type Holdback struct {
 	// These are about the last read: when it returned, when its last message was sent, the least time from
 	// a commit to its sending, and whether it ended amid a large transaction.
-	readAt, sentAt, lag time.Duration
-	committed, large    bool
+	readAt, SentAt, lag time.Duration
+	committed, Large    bool
 
 	// offset is the node's clock less the primary's, with the time in transit.
 	offset time.Duration
@@ -52,29 +52,29 @@ type holdback struct {
 	started              bool
 }
 
-// noteCommit takes the time of a commit in the last message.
-func (h *holdback) noteCommit(at time.Duration) {
-	if lag := h.sentAt - at; !h.committed || lag < h.lag {
+// NoteCommit takes the time of a commit in the last message.
+func (h *Holdback) NoteCommit(at time.Duration) {
+	if lag := h.SentAt - at; !h.committed || lag < h.lag {
 		h.lag, h.committed = lag, true
 	}
 }
 
 // age is how long the last message had waited when it was read.
-func (h *holdback) age() time.Duration { return h.readAt - h.sentAt - h.offset }
+func (h *Holdback) age() time.Duration { return h.readAt - h.SentAt - h.offset }
 
 // hold is how long after its sending a message is read while the sender is pressed.
-func (h *holdback) hold() time.Duration {
+func (h *Holdback) hold() time.Duration {
 	return min(shortestHold+max(0, h.lag-h.leastLag)/holdShare, longestHold)
 }
 
 // pause says how long to wait before the next read, if the sender is pressed. The last read got some bytes.
-func (h *holdback) pause(now time.Duration, bytes int) (_ time.Duration, pressed bool) {
-	if h.sentAt == 0 {
+func (h *Holdback) pause(now time.Duration, bytes int) (_ time.Duration, pressed bool) {
+	if h.SentAt == 0 {
 		return 0, false
 	}
 	// A message cannot arrive before it was sent. That it seems late tells of the clocks only if it was
 	// not held back, and no others were queued behind it.
-	if offset := h.readAt - h.sentAt; offset < h.offset || !h.started {
+	if offset := h.readAt - h.SentAt; offset < h.offset || !h.started {
 		h.offset, h.started = offset, true
 	} else if h.readAt >= h.pressedUntil && bytes < narrowWindow/2 {
 		h.offset += (offset - h.offset) / 16
@@ -86,10 +86,10 @@ func (h *holdback) pause(now time.Duration, bytes int) (_ time.Duration, pressed
 	}
 	switch {
 	case bytes < busyBytes:
-	case h.large:
+	case h.Large:
 		h.pressedUntil = now + afterLarge
 	case late:
 		h.pressedUntil = max(h.pressedUntil, now+longestHold)
 	}
-	return h.sentAt + h.offset + h.hold() - now, now < h.pressedUntil
+	return h.SentAt + h.offset + h.hold() - now, now < h.pressedUntil
 }

@@ -1,4 +1,4 @@
-package source
+package pacing
 
 import (
 	"errors"

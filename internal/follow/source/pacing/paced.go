@@ -1,4 +1,5 @@
-package source
+// Package pacing reads the socket of the logical log at the times that cost PostgreSQL's sender least.
+package pacing
 
 import (
 	"bufio"
@@ -25,10 +26,10 @@ const (
 	trickle = 16 << 10
 )
 
-// pacedConn reads a busy socket in batches. PostgreSQL writes each message by itself, and a reader
+// Conn reads a busy socket in batches. PostgreSQL writes each message by itself, and a reader
 // that wakes for every one costs both sides more than decoding does. It lies below TLS, which hands
 // over one record at a time.
-type pacedConn struct {
+type Conn struct {
 	*nonblock.Conn
 	// reading is needed because pgconn drains a failed connection while its background reader may still be at it.
 	reading sync.Mutex
@@ -37,25 +38,25 @@ type pacedConn struct {
 	limiter *rate.Limiter
 	// last is how much the last read of the socket got, and readAt is when, counted from born.
 	last   int
-	readAt time.Duration
+	ReadAt time.Duration
 	// window is the size of the receive buffer, or zero if that is up to the kernel.
 	window int
-	held   atomic.Pointer[holdback]
-	born   time.Time
-	// waitsSince is when the read that waits for the socket began, counted from born. It is zero if none does.
-	waitsSince atomic.Int64
-	// waited is the time that earlier reads have waited.
-	waited atomic.Int64
-	// bytes counts what they have brought.
-	bytes atomic.Int64
-	// usedUp, once set, is called whenever all that was read from the socket has been used.
-	usedUp atomic.Pointer[func()]
+	held   atomic.Pointer[Holdback]
+	Born   time.Time
+	// WaitsSince is when the read that waits for the socket began, counted from born. It is zero if none does.
+	WaitsSince atomic.Int64
+	// Waited is the time that earlier reads have waited.
+	Waited atomic.Int64
+	// Bytes counts what they have brought.
+	Bytes atomic.Int64
+	// UsedUp, once set, is called whenever all that was read from the socket has been used.
+	UsedUp atomic.Pointer[func()]
 }
 
-// paced dials with the window that is set at the time. TCP cannot take back one that it has offered.
-func paced(window *atomic.Int64) pgconn.DialFunc {
+// Dialer dials with the window that is set at the time. TCP cannot take back one that it has offered.
+func Dialer(window *atomic.Int64) pgconn.DialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		c := &pacedConn{window: int(window.Load()), born: time.Now(), limiter: rate.NewLimiter(rate.Every(readEvery), readBurst)}
+		c := &Conn{window: int(window.Load()), Born: time.Now(), limiter: rate.NewLimiter(rate.Every(readEvery), readBurst)}
 		var dialer net.Dialer
 		if network == "unix" {
 			c.window = 0
@@ -78,8 +79,8 @@ func paced(window *atomic.Int64) pgconn.DialFunc {
 	}
 }
 
-// windowTo chooses the window for the primary at the other end of a pooled connection.
-func windowTo(conn *pgconn.PgConn) int {
+// WindowTo chooses the window for the primary at the other end of a pooled connection.
+func WindowTo(conn *pgconn.PgConn) int {
 	if tcp, ok := connect.Socket(conn.Conn()).(*nonblock.Conn).Conn.(*net.TCPConn); ok {
 		if trip, known := roundTrip(tcp); known {
 			return windowFor(trip)
@@ -88,63 +89,64 @@ func windowTo(conn *pgconn.PgConn) int {
 	return 0
 }
 
-// holdBack starts to hold reads back if the window is narrow. The caller reads the socket from now on,
+// HoldBack starts to hold reads back if the window is narrow. The caller reads the socket from now on,
 // and tells the result what it has read.
-func (c *pacedConn) holdBack() *holdback {
-	h := &holdback{}
+func (c *Conn) HoldBack() *Holdback {
+	h := &Holdback{}
 	if c.window > 0 {
 		c.held.Store(h)
 	}
 	return h
 }
 
-func (c *pacedConn) Close() error {
+// Close also ends a pause.
+func (c *Conn) Close() error {
 	c.timer.Close()
 	return c.Conn.Close()
 }
 
-func (c *pacedConn) Read(p []byte) (int, error) {
+func (c *Conn) Read(p []byte) (int, error) {
 	c.reading.Lock()
 	defer c.reading.Unlock()
 	if c.buffer.Buffered() > 0 {
 		return c.buffer.Read(p)
 	}
-	if usedUp := c.usedUp.Load(); usedUp != nil {
+	if usedUp := c.UsedUp.Load(); usedUp != nil {
 		(*usedUp)()
 	}
 	var delay time.Duration
 	h, pressed := c.held.Load(), false
 	if h != nil {
-		delay, pressed = h.pause(time.Since(c.born), c.last)
+		delay, pressed = h.pause(time.Since(c.Born), c.last)
 	}
 	if pressed {
 		c.timer.Sleep(delay)
 	} else if !c.moreWaits(h) {
 		c.pause(c.limiter.Reserve().Delay())
 	}
-	c.waitsSince.Store(int64(time.Since(c.born)))
+	c.WaitsSince.Store(int64(time.Since(c.Born)))
 	n, err := c.buffer.Read(p)
-	readAt := time.Since(c.born)
-	c.waited.Add(int64(readAt) - c.waitsSince.Swap(0))
-	c.last, c.readAt = n+c.buffer.Buffered(), readAt
-	c.bytes.Add(int64(c.last))
+	readAt := time.Since(c.Born)
+	c.Waited.Add(int64(readAt) - c.WaitsSince.Swap(0))
+	c.last, c.ReadAt = n+c.buffer.Buffered(), readAt
+	c.Bytes.Add(int64(c.last))
 	if h != nil {
 		h.readAt = readAt
 	}
 	return n, err
 }
 
-// silence is how long a read has been waiting for a byte.
-func (c *pacedConn) silence() time.Duration {
-	if since := c.waitsSince.Load(); since != 0 {
-		return time.Since(c.born) - time.Duration(since)
+// Silence is how long a read has been waiting for a byte.
+func (c *Conn) Silence() time.Duration {
+	if since := c.WaitsSince.Load(); since != 0 {
+		return time.Since(c.Born) - time.Duration(since)
 	}
 	return 0
 }
 
 // moreWaits reports whether the last read probably left some behind. A narrow window opens by whole
 // segments, so a read can be short even then.
-func (c *pacedConn) moreWaits(h *holdback) bool {
+func (c *Conn) moreWaits(h *Holdback) bool {
 	if h == nil {
 		return c.last >= readBuffer/4
 	}
@@ -153,7 +155,7 @@ func (c *pacedConn) moreWaits(h *holdback) bool {
 
 // pause also silences the socket, because Go's poller wakes for each packet even while no goroutine
 // is reading. It does not while a large transaction arrives, which that was measured to slow down.
-func (c *pacedConn) pause(delay time.Duration) {
+func (c *Conn) pause(delay time.Duration) {
 	if delay > 0 && c.last < trickle {
 		// A closed socket fails the next read.
 		_ = c.SetLowWater(2 * trickle)

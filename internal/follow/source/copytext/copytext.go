@@ -1,4 +1,5 @@
-package source
+// Package copytext reads a table with COPY, and decodes its text on several goroutines.
+package copytext
 
 import (
 	"cmp"
@@ -18,14 +19,14 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// chunking says how much of a table's text one goroutine decodes at a time, and how many do.
-type chunking struct{ chunkBytes, goroutines int }
+// Chunking says how much of a table's text one goroutine decodes at a time, and how many do.
+type Chunking struct{ ChunkBytes, Goroutines int }
 
 // decoderWait is the longest that a read waits for its decoders. The server ends one that takes nothing for a few seconds.
 const decoderWait = 250 * time.Millisecond
 
-// decoding calls take with the rows of each chunk of a table's text, from several goroutines at once.
-type decoding struct {
+// Decoding calls take with the rows of each chunk of a table's text, from several goroutines at once.
+type Decoding struct {
 	table      *catalog.Table
 	format     *decode.Copy
 	chunkBytes int
@@ -35,14 +36,15 @@ type decoding struct {
 	abandoned  atomic.Bool
 }
 
-func newDecoding(table *catalog.Table, c chunking, take func([]value.Row)) *decoding {
-	return &decoding{table: table, format: decode.NewCopy(table), chunkBytes: c.chunkBytes, take: take, turns: make(chan struct{}, c.goroutines)}
+// NewDecoding does nothing until Read.
+func NewDecoding(table *catalog.Table, c Chunking, take func([]value.Row)) *Decoding {
+	return &Decoding{table: table, format: decode.NewCopy(table), chunkBytes: c.ChunkBytes, take: take, turns: make(chan struct{}, c.Goroutines)}
 }
 
-// read returns when all text has arrived. generated names the columns that PostgreSQL generates.
-func (d *decoding) read(ctx context.Context, conn *pgconn.PgConn, generated []string) error {
+// Read returns when all text has arrived. generated names the columns that PostgreSQL generates.
+func (d *Decoding) Read(ctx context.Context, conn *pgconn.PgConn, generated []string) error {
 	lines := &lineChunker{stopped: ctx.Err, chunkBytes: d.chunkBytes, full: d.add}
-	_, err := conn.CopyTo(ctx, lines, copyStatement(d.table, d.format.Columns, generated))
+	_, err := conn.CopyTo(ctx, lines, Statement(d.table, d.format.Columns, generated))
 	if err == nil {
 		lines.flush()
 	}
@@ -50,7 +52,7 @@ func (d *decoding) read(ctx context.Context, conn *pgconn.PgConn, generated []st
 }
 
 // add waits a while for the chunk's turn, and then lets it wait in memory.
-func (d *decoding) add(text string) {
+func (d *Decoding) add(text string) {
 	begun := make(chan struct{})
 	d.chunks.Go(func() error {
 		d.turns <- struct{}{}
@@ -68,37 +70,37 @@ func (d *decoding) add(text string) {
 	}
 }
 
-// finish takes the end of the read, and waits for the decoders. The read's connection must have been given back.
-func (d *decoding) finish(err error) error {
+// Finish takes the end of the read, and waits for the decoders. The read's connection must have been given back.
+func (d *Decoding) Finish(err error) error {
 	d.abandoned.Store(err != nil)
 	return cmp.Or(err, d.name(d.chunks.Wait()))
 }
 
-func (d *decoding) name(err error) error {
+func (d *Decoding) name(err error) error {
 	if err != nil {
 		err = fmt.Errorf("table %s.%s: %w", d.table.Schema, d.table.Name, err)
 	}
 	return err
 }
 
-// copyStatement has a query only for generated columns, which COPY cannot name. Without one it plans
+// Statement has a query only for generated columns, which COPY cannot name. Without one it plans
 // nothing, so it runs none of the functions that the table's indexes call.
-func copyStatement(table *catalog.Table, columns, generated []string) string {
+func Statement(table *catalog.Table, columns, generated []string) string {
 	quoted := make([]string, len(columns))
 	for i, name := range columns {
 		quoted[i] = pgx.Identifier{name}.Sanitize()
 	}
 	switch list := strings.Join(quoted, ", "); {
-	case selects(table, generated):
-		return "COPY (SELECT " + list + " FROM ONLY " + tableName(table) + ") TO STDOUT"
+	case Selects(table, generated):
+		return "COPY (SELECT " + list + " FROM ONLY " + TableName(table) + ") TO STDOUT"
 	case list != "":
-		return "COPY " + tableName(table) + " (" + list + ") TO STDOUT"
+		return "COPY " + TableName(table) + " (" + list + ") TO STDOUT"
 	}
-	return "COPY " + tableName(table) + " TO STDOUT"
+	return "COPY " + TableName(table) + " TO STDOUT"
 }
 
-// selects reports whether nodes store a column that PostgreSQL generates.
-func selects(table *catalog.Table, generated []string) bool {
+// Selects reports whether nodes store a column that PostgreSQL generates.
+func Selects(table *catalog.Table, generated []string) bool {
 	return slices.ContainsFunc(table.Columns, func(c *catalog.Column) bool { return c.Generated == "" && slices.Contains(generated, c.Name) })
 }
 
@@ -122,4 +124,9 @@ func (w *lineChunker) Write(data []byte) (int, error) {
 func (w *lineChunker) flush() {
 	w.full(string(w.buffer))
 	w.buffer = w.buffer[:0]
+}
+
+// TableName is the table's, as a statement needs it.
+func TableName(table *catalog.Table) string {
+	return pgx.Identifier{table.Schema, table.Name}.Sanitize()
 }
