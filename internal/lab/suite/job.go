@@ -23,15 +23,21 @@ type job struct {
 	part       string
 	otherParts []string
 
-	room room
+	conditions
 	// seconds is how long it is expected to take.
 	seconds float64
 	// place is its position in the queue, from 1.
 	place int
 }
 
+// conditions are what the tests of one job have in common.
+type conditions struct {
+	room      room
+	ownSurvey bool
+}
+
 func scriptJob(path string, known times) *job {
-	j := &job{script: path, room: scriptRoom}
+	j := &job{script: path, conditions: conditions{room: scriptRoom}}
 	j.seconds = known.of(j.String(), unknownScriptSeconds)
 	return j
 }
@@ -43,7 +49,7 @@ func (b *binary) jobs(known times, wanted func(name string) bool) []*job {
 		unknown = unknownEndToEndSeconds
 	}
 	var jobs []*job
-	batches := map[room]*job{}
+	batches := map[conditions]*job{}
 	for _, test := range b.tests {
 		n := needOf(b.pkg, test)
 		for _, j := range b.split(test, n) {
@@ -51,12 +57,12 @@ func (b *binary) jobs(known times, wanted func(name string) bool) []*job {
 				continue
 			}
 			j.seconds = known.of(j.String(), unknown)
-			batch := batches[n.room]
+			batch := batches[j.conditions]
 			switch {
 			case n.alone || len(n.parts) > 0 || j.seconds > batchSeconds:
 				jobs = append(jobs, j)
 			case batch == nil || batch.seconds+j.seconds > batchSeconds:
-				jobs, batches[n.room] = append(jobs, j), j
+				jobs, batches[j.conditions] = append(jobs, j), j
 			default:
 				batch.tests, batch.seconds = append(batch.tests, test), batch.seconds+j.seconds
 			}
@@ -66,9 +72,10 @@ func (b *binary) jobs(known times, wanted func(name string) bool) []*job {
 }
 
 func (b *binary) split(test string, n *need) []*job {
-	jobs := []*job{{binary: b, tests: []string{test}, room: n.room, otherParts: n.parts}}
+	c := conditions{room: n.room, ownSurvey: anyHas(ownSurveys, b.pkg, test)}
+	jobs := []*job{{binary: b, tests: []string{test}, conditions: c, otherParts: n.parts}}
 	for i, part := range n.parts {
-		jobs = append(jobs, &job{binary: b, tests: []string{test}, room: n.room, part: part, otherParts: n.parts[:i]})
+		jobs = append(jobs, &job{binary: b, tests: []string{test}, conditions: c, part: part, otherParts: n.parts[:i]})
 	}
 	return jobs
 }

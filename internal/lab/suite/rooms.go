@@ -40,6 +40,17 @@ var needs = []need{
 	{selection: all("internal/tables/store|internal/serve/gateway/cost"), room: room{2, 2}},
 }
 
+// ownSurveys has the tests whose first copies survey the time zones themselves. All others share one survey of
+// each installation, which makes that copy a second or two shorter.
+var ownSurveys = []selection{
+	// Faults keep their timing, and so does whatever happens beside a copy.
+	all("e2e/faults"),
+	pick("e2e(/host)?|internal/follow/source(/.*)?", "Cop(y|ie[sd])|ColdRows|Takeover|Failover|Switchover|Crash|Restart|StartingBeside"),
+	// These test the survey.
+	all("internal/follow/source/zones"),
+	pick("internal/follow/source(/.*)?", "Zones"),
+}
+
 var (
 	ordinaryNeed = need{room: room{1, 1}}
 	scriptRoom   = room{cores: 4}

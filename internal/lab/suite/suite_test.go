@@ -47,7 +47,7 @@ func TestEachWayToFailIsCountedAndShown(t *testing.T) {
 		"TestExits":  {counts{failed: 1}, "exit status 3"},
 		"TestIsGone": {counts{failed: 1}, "TestIsGone gave no verdict"},
 	} {
-		got, out := runJobs(t, &job{binary: b, tests: []string{test}, room: room{1, 1}})
+		got, out := runJobs(t, &job{binary: b, tests: []string{test}, conditions: conditions{room: room{1, 1}}})
 		if got != want.counts || !strings.Contains(out, want.shown) {
 			t.Errorf("%s: got %+v, want %+v and %q in:\n%s", test, got, want.counts, want.shown, out)
 		}
@@ -116,7 +116,7 @@ func TestNoTwoJobsShareACore(t *testing.T) {
 	for _, cores := range [][]int{{5}, {2, 9}, {1, 3, 4, 6, 7, 8, 20}} {
 		var jobs []*job
 		for i := range 200 {
-			jobs = append(jobs, &job{room: room{cores: 1 + i%6}, seconds: float64(i % 7)})
+			jobs = append(jobs, &job{conditions: conditions{room: room{cores: 1 + i%6}}, seconds: float64(i % 7)})
 		}
 		orderQueue(jobs, len(cores))
 		var busy sync.Map
@@ -145,7 +145,7 @@ func TestEachSelectionNamesAPackage(t *testing.T) {
 	t.Chdir("../../..")
 	packages, err := build{tags: "invariants"}.packagesWithTests(t.Context(), nil)
 	testkit.Check(t, err)
-	var selections []selection
+	selections := slices.Clone(ownSurveys)
 	for _, n := range needs {
 		selections = append(selections, n.selection)
 	}

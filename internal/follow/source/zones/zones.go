@@ -64,7 +64,15 @@ func lendOnly(conn *pgx.Conn) Lender {
 // Survey gives the lines for value.PatchedZones. Any login can run it, in a transaction or not, and
 // it changes nothing. Outside the recent years it finds no new pair of changes in a zone that is otherwise as known.
 func Survey(ctx context.Context, conn *pgx.Conn) (string, error) {
-	return Resurvey(ctx, lendOnly(conn), "")
+	anew := func() (string, error) { return Resurvey(ctx, lendOnly(conn), "") }
+	file, err := answerFile(ctx, conn)
+	if err != nil {
+		return "", err
+	}
+	if file != "" {
+		return remembered(file, anew)
+	}
+	return anew()
 }
 
 // Resurvey is a Survey that also knows the rules from an earlier one, and gives the session back in between.
