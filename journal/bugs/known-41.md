@@ -18,11 +18,30 @@ for a writer that its snapshot already has. That failed `TestConcurrentTotalsMis
 
 **Cost.** A volatile function is called twice for a row that was written meanwhile, as in PostgreSQL.
 
-**Test.** `waited-joins.sql` and the end of `waited-functions.sql` in `pgwire`'s `TestScripts`, with answers recorded from PostgreSQL 18, and `TestALockingReadThatCannotFollowAnotherTransactionIsRefused`.
+## Why the partners went again
 
-**Open.** A tester (a model) compared random waits with PostgreSQL 18. After [its find](refix-standin-locked-join-with-view-refused.md) was fixed, 38 of 3,098 locking joins gave other rows, and 10 were refused.
+A tester (a model) compared random waits with PostgreSQL 18. After [its find](refix-standin-locked-join-with-view-refused.md) was fixed, 38 of 3,098 locking joins gave other rows, and 10 were refused.
+PostgreSQL makes a join of an `EXISTS` and keeps its partner, reads a `UNION ALL` again, and keeps the row of a sorted lateral subquery without its condition. Each of those follows from its plan, which the stand-in does not have.
+No promise was broken, since subscribers get what was stored.
 
-- PostgreSQL makes a join of an `EXISTS`, and keeps its partner. The stand-in asks again, as a statement that began after the commit would. A refusal would fail everyday updates under load. `TestALockedRowThatChangedFindsNoNewPartnerInExists` shows it.
-- PostgreSQL reads a `UNION ALL` again, and can find a new partner. The stand-in padded it, and now runs such a statement again, as before the fix. So it also sees the union's newer rows, and the plan does not tell that union from a table's children.
-- PostgreSQL keeps the row of a sorted lateral subquery without its condition, and the stand-in pads it.
-- A locking `WITH` query's volatile calls all come before the `INSERT` that reads it. We tried to read it row by row, as is done without a lock. The calls still came first, and that was undone.
+| option | for | against |
+|---|---|---|
+| Go on copying PostgreSQL's recheck | The same rows, where it works | Two rounds had left 48 of 3,098, and each form needs a rule. |
+| Run every locking join again if its row changed | One rule | A counter that is locked beside a lookup would run twice at every wait, and inner joins would lose the answer that they share with PostgreSQL. |
+| Run it again if a column changed that such a join reads | One rule, and other waits stay as in PostgreSQL | Chosen. |
+
+**Fix.** A step lists the columns that an outer join, a lateral item, a join with a union, or an `EXISTS` or `IN` reads. If one changed, the statement runs again, and gives what PostgreSQL gives one that starts a moment later.
+That also holds for `UPDATE` and `DELETE`. `Partners`, `Fixed`, `Restart` and the refusal of lateral subqueries are gone.
+
+We had believed that `EXISTS` gave that later answer already. It did not: it took the new row with the old snapshot of the other table, so a task could match a state that the same commit had deleted.
+The attempt goes on to take its other locks before it ends. Ending at the first changed row, as the rule for unions did, costs an attempt for each such row.
+There is no bound on attempts, as for deleted rows. A bound [had given a job queue `40001`](standin-reruns.md).
+
+**Calls that miss inserts.** A locking `WITH` query's volatile calls all come before the `INSERT` that reads it, and so do those in any locking query's conditions. Reading it row by row was tried, and the calls still came first.
+That now gets `0A000`, but only as it runs: if several rows were locked, the calls read a table, and several rows go into that table.
+Refusing every such call in the planner would have failed `WITH locked AS (SELECT total(id) … FOR UPDATE) UPDATE …`, and the numbering of one invoice, which both have PostgreSQL's answer.
+
+**Cost.** Such a statement runs twice, and keeps the locks of its first attempt. In 13 of the 17 cases that `waited-joins.sql` had, it now gives the later statement's rows where it gave PostgreSQL's padded ones, and those left the script.
+
+**Test.** `TestAJoinWhoseLockedRowChangedGivesWhatALaterStatementWould`, `TestOneMoreAttemptServesAllRowsThatChanged` and `TestCallsThatWouldMissTheirStatementsInsertsAreRefused`.
+`waited-joins.sql` and the end of `waited-functions.sql` in `pgwire`'s `TestScripts` have answers recorded from PostgreSQL 18.

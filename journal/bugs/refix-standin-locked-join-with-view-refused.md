@@ -9,3 +9,5 @@
 **Fix.** Only what a side reads from outside itself counts.
 
 **Test.** The end of `waited-joins.sql` in `pgwire`'s `TestScripts`, with answers recorded from PostgreSQL 18.
+
+The refusal has since gone altogether: such a statement [runs again](known-41.md#why-the-partners-went-again).

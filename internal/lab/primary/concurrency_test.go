@@ -191,19 +191,6 @@ func TestAVolatileFunctionSeesTheCommitThatOvertookItsStatement(t *testing.T) {
 	}
 }
 
-func TestALockingReadThatCannotFollowAnotherTransactionIsRefused(t *testing.T) {
-	const sql = "SELECT l.n FROM t LEFT JOIN LATERAL (SELECT coalesce(u.n + t.n, 0) AS n FROM u) l ON true WHERE hook() FOR UPDATE OF t"
-	db := open(t, vfs.NewMemory())
-	expect(t, db, "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE u (n int); INSERT INTO t VALUES (1, 0); INSERT INTO u VALUES (1)", "")
-	s := overtaken(t, db, "UPDATE t SET n = n + 1")
-	if _, err := s.Exec(sql); err == nil || sqlerr.From(err).Code != sqlerr.FeatureNotSupported {
-		t.Errorf("it gives %v once it is overtaken", err)
-	}
-	if got := number(t, s, sql); got != 2 {
-		t.Errorf("it gives %d by itself, want 2", got)
-	}
-}
-
 // crowd has eight sessions run a transaction 50 times each. None may fail.
 func crowd(t *testing.T, db *DB, statements ...string) {
 	t.Helper()

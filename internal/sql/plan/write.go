@@ -66,6 +66,9 @@ type Step struct {
 	// Recheck is for a target that changed before it was locked. It reads the source's row with
 	// the newest version in the target's place. Unless it holds, the row is skipped.
 	Recheck Expr
+	// Joined lists the target's columns by which Source finds other rows in a way that Recheck cannot
+	// follow. If one of them changed before the lock, the statement must run again.
+	Joined []int
 	// Change gives the new row of an Insert or Update from the source's row.
 	Change
 	Conflict *Conflict
@@ -121,12 +124,6 @@ const (
 type Locking struct {
 	Strength           Strength
 	SkipLocked, NoWait bool
-	// Partners has the outer joins, in order, whose conditions are checked again before Recheck.
-	Partners []Partner
-	// Restart is set if one of those is a union, which PostgreSQL reads again for a row that has changed.
-	Restart bool
-	// Fixed lists the target's columns from which a lateral subquery computes values that cannot be computed again.
-	Fixed []int
 	// SortKeys counts the last items of Returning, which give the rows' order. A row that changed keeps its place.
 	SortKeys int
 	// Late is set if volatile functions are called for the rows only after all have been locked, each at its row's Moment.
@@ -135,12 +132,6 @@ type Locking struct {
 	// the step's Args is a placeholder for how many rows Source is to yield, where NULL is all.
 	// If skipped rows leave too few, run Source again for more.
 	Count, Offset Expr
-}
-
-// Partner is the right side of an outer join. A row that changed looks for no other: unless On still holds, these Columns become NULL.
-type Partner struct {
-	On      Expr
-	Columns []int
 }
 
 // Scalar is an expression over one row of a table.

@@ -21,6 +21,7 @@ func (r *run) currentReader() access.Reader {
 
 // Read implements access.Reader.
 func (c *currentView) Read(request *access.Request, yield func(value.Row) bool) error {
+	c.run.early.noteRead(request.Table)
 	return c.run.read(&c.view, request, yield)
 }
 

@@ -1,10 +1,7 @@
 package txn
 
 import (
-	"slices"
-
 	"github.com/fanlight/fanlight/internal/sql/plan"
-	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -75,28 +72,4 @@ func (s *stepRun) keepingPlace(returned, found value.Row) (value.Row, error) {
 		return "", err
 	}
 	return value.NewRow(values...), nil
-}
-
-// rejoin pads the partners that no longer match the target of a source's row, which was old.
-func (s *stepRun) rejoin(source, old value.Row) (value.Row, error) {
-	if s.Locking.Restart && s.targetOf(source) != old {
-		return "", errStale
-	}
-	if slices.ContainsFunc(s.Locking.Fixed, func(column int) bool { return source.Value(column) != old.Value(column) }) {
-		return "", sqlerr.Unsupported("locking a row that was changed meanwhile in a column from which a lateral subquery computes a value")
-	}
-	for _, partner := range s.Locking.Partners {
-		matches, err := s.holds(partner.On, source)
-		if err != nil {
-			return "", err
-		}
-		if !matches {
-			values := source.AppendValues(nil)
-			for _, column := range partner.Columns {
-				values[column] = value.Null
-			}
-			source = value.NewRow(values...)
-		}
-	}
-	return source, nil
 }

@@ -43,10 +43,9 @@ func (s *stepRun) lockTarget(source, old value.Row) (value.Row, error) {
 	case !written:
 		return source, nil
 	}
-	if source, s.rechecked = withTarget(source, current), true; s.Locking != nil && !s.replaced {
-		if source, err = s.rejoin(source, old); err != nil {
-			return "", err
-		}
+	source, s.rechecked = withTarget(source, current), true
+	if !s.replaced && slices.ContainsFunc(s.Joined, func(column int) bool { return current.Value(column) != old.Value(column) }) {
+		s.outdated = true
 	}
 	if ok, err := s.holds(s.Recheck, source); !ok {
 		return "", err

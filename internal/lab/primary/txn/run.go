@@ -34,6 +34,7 @@ type run struct {
 	rowByRow bool
 	current  store.Snapshot
 	late     lateCalls
+	early    earlyCalls
 	steps    []*plan.Step
 	executor *exec.Executor
 	outputs  map[catalog.TableID]overlay.Rows
@@ -209,6 +210,12 @@ func (r *run) runSteps(p *plan.Write) (result Result, err error) {
 func (r *run) runStep(step *plan.Step) (Result, error) {
 	s := &stepRun{run: r, Step: step, env: r.env(step.Args)}
 	err := s.execute()
+	if s.outdated && !isLockFailure(err) {
+		return Result{}, cmp.Or(context.Cause(r.ctx), errStale)
+	}
+	if err == nil {
+		err = s.checkEarlyCalls()
+	}
 	if step.Output != 0 {
 		if r.outputs == nil {
 			r.outputs = map[catalog.TableID]overlay.Rows{}

@@ -101,7 +101,7 @@ var errGone = fmt.Errorf("%w", errStale)
 
 // Run executes a statement. After an error the caller must roll back.
 //
-// Where a row that it wants has been deleted or has a new key, or the schema has changed, the
+// Where a row that it wants has been deleted or has a new key or Joined column, or the schema has changed, the
 // statement starts again. It keeps its locks, but for those that lockSource gives back, so each attempt has less to lose.
 func (tx *Tx) Run(ctx context.Context, s *Statement, call Call) (Result, error) {
 	for mark := tx.Mark(); ; call.reruns++ {

@@ -19,6 +19,9 @@ type stepRun struct {
 	returned []value.Row
 	// rechecked is set if the row that was locked last had been written since the snapshot.
 	rechecked bool
+	// outdated is set once a row has changed in a Joined column. The step goes on only to gain its other locks,
+	// or each such row would cost an attempt.
+	outdated bool
 }
 
 // candidate is a row of a step's source, with the row that an update makes of it.

@@ -209,83 +209,10 @@ func (s *selection) lock(q *query, count, offset expr) *query {
 			Strength: strengths[clause.GetStrength()], SortKeys: len(q.Order),
 		},
 	}
-	s.notePartners(step, rows)
+	step.Joined = s.joinedColumns(e.row, rows)
 	if s.stmt != s.root && s.own.scans > 0 && logical.Summarize(exprsOf(q.columns)...).Volatile { // Each call is to see the rows written before it.
 		step.Locking.Late = true
 		return s.computedLater(q, step)
 	}
 	return s.output(s.addStep(step, q), q)()
-}
-
-// notePartners says what becomes of the other items of a join if the locked row has changed.
-// As in PostgreSQL each keeps its row, and only the conditions are checked again.
-func (b *Binder) notePartners(step *logical.Step, rows *logical.Select) {
-	changing, fixed := logical.SetOf(step.Target), logical.Set{}
-	for _, item := range rows.Items {
-		side, outside := logical.Join(item.Rel), b.reuse(1, &logical.Subquery{Rel: item.Rel}).Reads
-		for _, part := range side.Items {
-			if columns, ok := part.Rel.(*logical.Compute); ok && item.Outer && !columns.Barrier { // A subquery's conditions count as the join's.
-				inner := logical.Join(columns.Input)
-				side.Where = append(inner.Where, side.Where...)
-				part.Rel = &logical.Compute{Input: &logical.Select{Items: inner.Items}, Defs: columns.Defs, Guard: columns.Guard}
-			}
-			for v := range logical.Summarize(b.mergedInto(part.Rel)...).Reads {
-				if outside[v] { // What it computes from its own rows stays as it is.
-					fixed[v] = true
-				}
-			}
-		}
-		if b.reuse(1, side.Where...).Reads.Meets(changing) {
-			step.Partners, changing = append(step.Partners, side), changing.With(logical.Exprs(side.Exposed())...)
-			step.Locking.Restart = step.Locking.Restart || b.mergesUnion(item.Rel)
-		}
-	}
-	for _, side := range slices.Backward(step.Partners) {
-		if fixed.Meets(logical.SetOf(side.Exposed())) {
-			fixed = fixed.With(side.Where...)
-		}
-	}
-	for i, v := range step.Target {
-		if fixed[v] {
-			step.Locking.Fixed = append(step.Locking.Fixed, i)
-		}
-	}
-}
-
-// mergedInto lists the expressions in r that PostgreSQL may merge into the join around it, and so compute again.
-func (b *Binder) mergedInto(r logical.Rel) (merged []expr) {
-	b.budget.Spend(1)
-	switch r := r.(type) {
-	case *logical.Compute:
-		if r.Barrier && !r.View {
-			return nil
-		}
-	case *logical.Select, *logical.Union, *logical.Values:
-	default:
-		return nil
-	}
-	logical.Rebuild(r,
-		func(input logical.Rel) logical.Rel { merged = append(merged, b.mergedInto(input)...); return input },
-		func(e expr) expr { merged = append(merged, e); return e })
-	return merged
-}
-
-// mergesUnion reports whether PostgreSQL may merge a union in r into the join around it.
-func (b *Binder) mergesUnion(r logical.Rel) bool {
-	b.budget.Spend(1)
-	switch r := r.(type) {
-	case *logical.Compute:
-		return b.mergesUnion(r.Input)
-	case *logical.Select:
-		return slices.ContainsFunc(r.Items, func(item logical.Item) bool { return b.mergesUnion(item.Rel) })
-	}
-	_, isUnion := r.(*logical.Union)
-	return isUnion
-}
-
-func recheck(target *logical.Scan, conditions ...expr) expr {
-	if target.Policy != nil {
-		conditions = append([]expr{target.Policy}, conditions...)
-	}
-	return logical.And(conditions...)
 }

@@ -90,7 +90,7 @@ func (w *writer) find(command string, from logical.Rel, where expr) {
 		w.secure(scan, w.table, scan.Vars, "SELECT")
 	}
 	w.step.Source = logical.Filter(logical.Join(scan, from), where)
-	w.step.Recheck = recheck(scan, where)
+	w.step.Recheck, w.step.Joined = recheck(scan, where), w.joinedColumns(scan.Vars, logical.Join(w.step.Source))
 }
 
 func (w *writer) returning(list []*pg.Node, visible namespace) []*column {

@@ -31,14 +31,13 @@ type Step struct {
 	// New is the row that Change makes.
 	New       []*Var
 	Recheck   Expr
+	Joined    []int
 	Change    plan.Change
 	Conflict  *plan.Conflict
 	Locking   *plan.Locking
 	Returning []Expr
 	Output    catalog.TableID
 	Unread    bool
-	// Partners has the right sides of the outer joins that become the Partners of Locking.
-	Partners []*Select
 }
 
 // Fail abandons planning with an error. Binding and lowering recurse through dozens of functions

@@ -57,7 +57,7 @@ func (l *Lowerer) Scalar(e logical.Expr, row []*logical.Var) *plan.Scalar {
 // Step lowers one write or locking read.
 func (l *Lowerer) Step(st *logical.Step) *plan.Step {
 	s := l.newScope()
-	out := &plan.Step{Action: st.Action, Table: st.Table, Output: st.Output, Unread: st.Unread}
+	out := &plan.Step{Action: st.Action, Table: st.Table, Joined: st.Joined, Output: st.Output, Unread: st.Unread}
 	target, created := logical.Exprs(st.Target), logical.Exprs(st.New)
 
 	// The source's row is the target, then whatever else the step reads of it.
@@ -65,8 +65,7 @@ func (l *Lowerer) Step(st *logical.Step) *plan.Step {
 	if st.Action != plan.Insert {
 		layout = target
 	}
-	joins := logical.Each(st.Partners, func(r *logical.Select) expr { return logical.And(r.Where...) })
-	reads := l.summarize(slices.Concat(st.Change.Row, st.Returning, joins, []expr{st.Recheck})...).Reads
+	reads := l.summarize(slices.Concat(st.Change.Row, st.Returning, []expr{st.Recheck})...).Reads
 	extra, _ := partition(st.Source.Exposed(), func(v *logical.Var) bool { return reads[v] })
 	layout = extended(layout, logical.Exprs(extra))
 
@@ -99,10 +98,6 @@ func (l *Lowerer) Step(st *logical.Step) *plan.Step {
 	if st.Locking != nil {
 		out.Locking = new(*st.Locking)
 		out.Locking.Count, out.Locking.Offset = f.expr(st.Locking.Count), f.expr(st.Locking.Offset)
-		for i, r := range st.Partners {
-			columns, _ := partition(positions(layout, logical.Exprs(r.Exposed())), func(at int) bool { return at >= 0 })
-			out.Locking.Partners = append(out.Locking.Partners, plan.Partner{On: f.expr(joins[i]), Columns: columns})
-		}
 		// The placeholder was numbered when the source first read it. Its twin goes last.
 		out.Source.Args[slices.IndexFunc(out.Source.Args, isArg(s.indexes[batch]))] = s.argument(&logical.Literal{})
 	}
