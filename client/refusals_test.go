@@ -11,7 +11,7 @@ import (
 
 func TestATokenThatACacheGivesAgainEndsTheClientOnlyAfterAWhile(t *testing.T) {
 	const every = 100 * time.Millisecond
-	for accepted, grace := range map[bool]time.Duration{false: repeatGrace, true: expiryGrace} {
+	for accepted, grace := range map[bool]time.Duration{false: repeatGrace, true: acceptedGrace} {
 		synctest.Test(t, func(t *testing.T) {
 			c := &Client{config: Config{RefreshToken: func(context.Context) (string, error) { return "cached", nil }}}
 			signIn := func() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/format/protocol"
@@ -14,12 +15,12 @@ import (
 const (
 	// maxTokenRefusals is how many fresh tokens in a row a node may refuse before the client gives up.
 	maxTokenRefusals = 3
-	// A token older than freshTokenAge may have expired while it waited for a busy node.
+	// A token older than freshTokenAge may have turned bad while it waited for a busy node.
 	freshTokenAge = 2 * time.Second
-	// An application's cache may give a token for a while after it has expired. So the same one is not
-	// counted again for repeatGrace after its refusal, or for expiryGrace if a node had accepted it.
-	repeatGrace = 3 * time.Second
-	expiryGrace = time.Minute
+	// An application's cache may give a token for a while after its refusal. So the same one is not
+	// counted again for repeatGrace, or for acceptedGrace if a node had accepted it.
+	repeatGrace   = 3 * time.Second
+	acceptedGrace = time.Minute
 	// fetchLimit is how long Config.RefreshToken may take. It doubles twice while that runs out, so a slow one still works.
 	fetchLimit = 15 * time.Second
 )
@@ -92,7 +93,7 @@ func (c *Client) tokenAccepted() {
 func (t *tokens) countRefusal(now time.Time) {
 	grace := repeatGrace
 	if t.current == t.accepted {
-		grace = expiryGrace
+		grace = acceptedGrace
 	}
 	if t.current != t.refused {
 		t.refused, t.refusedAt = t.current, now
@@ -115,7 +116,10 @@ func (c *Client) mendToken(e *Error) bool {
 	if t.current != t.judged || slices.ContainsFunc(t.unanswered, func(sent string) bool { return sent != t.current }) {
 		return true
 	}
-	t.countRefusal(time.Now())
+	// An expired token says nothing against the user, only that the token server is out of reach.
+	if !strings.HasSuffix(e.Message, protocol.ExpiredEnding) {
+		t.countRefusal(time.Now())
+	}
 	t.current = ""
 	return c.config.RefreshToken != nil && t.refusals < maxTokenRefusals
 }

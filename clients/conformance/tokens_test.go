@@ -32,9 +32,20 @@ func TestThreeBadTokensEndTheClient(t *testing.T) {
 	each(t, func(t *testing.T, s *subject) {
 		s.do(command{Do: "start", URLs: []string{gt.Start(t).URL}})
 		s.subscribe("q")
-		s.giveTokens(gt.Token(t, "ann", "exp", 1), gt.Token(t, "ann", "exp", 2), gt.Token(t, "ann", "exp", 3))
+		s.giveTokens("bad", "worse", "worst")
 		s.expect(steps, "failed 28000")
 		s.expectNone(asks)
+	})
+}
+
+func TestExpiredTokensDoNotEndAClientThatCanAskForOthers(t *testing.T) {
+	each(t, func(t *testing.T, s *subject) {
+		n := gt.Start(t)
+		s.do(command{Do: "start", URLs: []string{n.URL}})
+		s.subscribe("q")
+		s.giveTokens(gt.Token(t, "ann", "exp", 1), gt.Token(t, "ann", "exp", 2), gt.Token(t, "ann", "exp", 3), gt.Token(t, "ann"))
+		n.Session().Answer(0x10, "a")
+		s.expect(drops, "28000", "28000", "28000")
 	})
 }
 
@@ -47,8 +58,7 @@ func TestTokensThatWaitedForABusyNodeDoNotEndTheClient(t *testing.T) {
 		})
 		s.do(command{Do: "start", URLs: []string{busy}})
 		s.subscribe("q")
-		expired := gt.Token(t, "ann", "exp", 1)
-		s.giveTokens(expired, expired, expired, gt.Token(t, "ann"))
+		s.giveTokens("bad", "worse", "worst", gt.Token(t, "ann"))
 		n.Session().Answer(0x10, "a")
 		s.expect(drops, "28000", "28000", "28000")
 	})

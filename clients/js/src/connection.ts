@@ -15,6 +15,11 @@ export interface ConnectionOptions {
   url: string | readonly string[];
   /** A JWT, or a function that gives one. The function is called again before its token expires, and if a node refuses it. */
   token: string | TokenSource;
+  /**
+   * The last token that the function gave this user in an earlier run, even if it has expired. It stands in until the
+   * function gives one, so saved rows show while that hangs or fails. Forget it when the user signs out.
+   */
+  lastToken?: string | null | undefined;
   /** For a runtime with no WebSocket of its own, such as Node.js 20. */
   WebSocket?: WebSocketClass;
 }
@@ -33,7 +38,7 @@ export interface ConnectionOwner extends Pick<SessionOwner, "results" | "advance
 export class Connection {
   readonly tokens: Tokens;
   readonly tokenListeners = new Listeners<void>();
-  private readonly nodes: Nodes;
+  readonly nodes: Nodes;
   private readonly Socket: WebSocketClass;
   running = false;
   session: Session | undefined;
@@ -50,7 +55,7 @@ export class Connection {
     private readonly owner: ConnectionOwner,
   ) {
     this.nodes = new Nodes([options.url ?? []].flat());
-    this.tokens = new Tokens(options.token, (token) => {
+    this.tokens = new Tokens(options.token, options.lastToken, (token) => {
       this.send(refresh(token));
       owner.results.onOutdated?.();
       this.takeClaims(claimsOf(token));
@@ -182,7 +187,8 @@ export class Connection {
     this.tokens.stop();
 
     const retryAfterMs = ending.why === "refused" ? ending.error.retryAfterMs : undefined;
-    if (ending.why === "refused" && !retryAfterMs && !(ending.error.code === badToken && this.tokens.refused())) {
+    const final = ending.why === "refused" && !retryAfterMs;
+    if (final && !(ending.error.code === badToken && this.tokens.refused(ending.error))) {
       this.running = false;
       this.owner.failed(node.url, ending.error);
       return;

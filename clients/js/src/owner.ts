@@ -17,13 +17,13 @@ function parse(claims: Claims): Record<string, unknown> | undefined {
 const digest = (text: string) =>
   Array.from(sha256(new TextEncoder().encode(text)), (byte) => byte.toString(16).padStart(2, "0")).join("");
 
-/** Names a security context. What is not a JWT has the empty name, which matches nothing. */
-export const ownerOf = (claims: Claims): string => (parse(claims) ? digest(claims) : "");
+/** Names a security context, within a cluster if one is given. What is not a JWT has the empty name, which matches nothing. */
+export const ownerOf = (claims: Claims, cluster = ""): string => (parse(claims) ? digest(cluster + claims) : "");
 
 /** Names all contexts of one user. */
-export function userOf(claims: Claims): string {
+export function userOf(claims: Claims, cluster = ""): string {
   const all = parse(claims);
-  return digest(all?.["'sub"] ? JSON.stringify([all["'iss"], all["'sub"]]) : claims);
+  return digest(cluster + (all?.["'sub"] ? JSON.stringify([all["'iss"], all["'sub"]]) : claims));
 }
 
 /** Whether any visitor may bear these claims. */

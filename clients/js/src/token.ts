@@ -10,12 +10,14 @@ const refreshAttempts = 8;
 const minRetryMs = 100;
 /** How many fresh tokens in a row nodes may refuse before the client gives up. */
 const maxRefusals = 3;
-/** An older token may have expired while it waited for a busy node. */
+/** An older token may have turned bad while it waited for a busy node. */
 const freshForMs = 2000;
-/** An application's cache may give a token for a while after it has expired. For so long, it is not counted again. */
+/** An application's cache may give a token for a while after its refusal. For so long, it is not counted again. */
 const repeatGraceMs = 3000;
-/** The same for a token that a node had accepted. */
-const expiryGraceMs = 60_000;
+/** The same for a token that a node had accepted, as before its key was replaced. */
+const acceptedGraceMs = 60_000;
+/** How a node ends its refusal of a token that is only too old. The device's own clock may be wrong. */
+const expiredEnding = "token is expired";
 
 /** Holds the token to sign in with, and replaces it before it expires. */
 export class Tokens {
@@ -34,16 +36,23 @@ export class Tokens {
   private lastRefused = { token: "", at: never };
   private acceptedAt: Moment = never;
   private lifetimeMs = 0;
+  /** Set until the function is first asked, if the token is from an earlier run. */
+  private inherited = false;
   private timer: Timer | undefined;
   private readonly timeouts = new Set<Timer>();
 
   constructor(
     given: string | TokenSource,
+    last: string | null | undefined,
     private readonly changed: (token: string) => void,
   ) {
     if (typeof given === "function") this.source = given;
     else if (typeof given === "string" && given) this.token = given;
     else throw new TypeError("no token: want a JWT, or a function");
+    if (!last) return;
+    if (typeof last !== "string") throw new TypeError("lastToken is not a JWT");
+    this.token ||= last;
+    this.inherited = true;
   }
 
   /** Gives the token that a new socket begins with. */
@@ -56,10 +65,15 @@ export class Tokens {
   /** Makes sure that there is a token. One that ran out while the device slept is not worth a handshake. */
   async ensure(): Promise<void> {
     const expired = this.lifetimeMs > 0 && since(this.acceptedAt, now()) >= this.lifetimeMs;
-    if (this.source && (!this.token || expired)) await this.fetch(this.source);
+    const { source, inherited } = this;
+    this.inherited = false;
+    if (source && (!this.token || expired)) await this.fetch(source);
+    // Nothing waits for this, since it may hang while a node is in reach.
+    else if (source && inherited) this.fetch(source).catch(() => {});
   }
 
   set(token: string): void {
+    this.inherited = false;
     if (token === this.token) return;
     this.token = token;
     this.setAt = now();
@@ -70,12 +84,14 @@ export class Tokens {
   }
 
   /** Hears that a node refused a token. Returns whether another may help, which the next socket then gets. */
-  refused(): boolean {
+  refused({ message }: Error): boolean {
     if ([this.judged, ...this.unanswered].some((sent) => sent !== this.token)) return true;
     if (!this.source) return false;
     const { token } = this;
     this.token = "";
-    const graceMs = token === this.lastGood ? expiryGraceMs : repeatGraceMs;
+    // It says nothing against the user, only that the token server is out of reach.
+    if (message.endsWith(expiredEnding)) return true;
+    const graceMs = token === this.lastGood ? acceptedGraceMs : repeatGraceMs;
     if (token !== this.lastRefused.token) this.lastRefused = { token, at: now() };
     else if (since(this.lastRefused.at, now()) < graceMs) return true;
     if (since(this.setAt, now()) < freshForMs) this.refusals++;

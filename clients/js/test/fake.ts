@@ -9,6 +9,14 @@ const requestNames = ["", "hello", "resume", "subscribe", "unsubscribe", "refres
 export const jwt = (claims: string) => `h.${Buffer.from(claims).toString("base64url")}.s`;
 export const tokenOf = (sub: string, more = {}) => jwt(JSON.stringify({ role: "authenticated", sub, ...more }));
 
+export const expiredMessage = "invalid JWT: token is expired";
+
+/** Gives a source of whole numbers below a limit. */
+export const seeded = (seed: number) => (below: number) => {
+  seed = (seed * 48271) % 2147483647;
+  return seed % below;
+};
+
 /** Writes one item of a step. */
 type Item = (out: Writer) => void;
 
@@ -150,8 +158,8 @@ export class FakeSocket {
     this.batch((out) => out.byte(8).uint(id).string(cursor));
   }
 
-  refuse(code: string, retryAfterMs = 0): void {
-    this.batch((out) => out.byte(7).string(code).string("refused").uint(retryAfterMs));
+  refuse(code: string, retryAfterMs = 0, message = "refused"): void {
+    this.batch((out) => out.byte(7).string(code).string(message).uint(retryAfterMs));
   }
 
   private batch(write: (out: Writer) => void): void {

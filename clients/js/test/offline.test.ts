@@ -126,6 +126,37 @@ test("another user, role or tenant sees none, and neither does a client with no 
   assert.equal(shown((await launch()).list), "stale boiler");
 });
 
+test("a name takes the place of the URLs, and the empty one opens what 0.3.0 saved", async (t) => {
+  const world = await device(t, { name: "" });
+  const open = async (options: OfflineOptions) => {
+    const client = world.client({
+      url: "ws://b",
+      token: ann,
+      storage: offlineStorage({ store: world.tab(), ...options }),
+    });
+    const list = client.subscribe(jobs);
+    await world.pass(10);
+    return list;
+  };
+  assert.ok(world.disk.has(`fanlight//rows/${createHash("sha256").update(claimsOf(ann)).digest("hex")}`));
+  assert.deepEqual([shown(await open({ name: "" })), shown(await open({}))], ["stale boiler", "loading"]);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "roof"]));
+  await world.pass(100);
+  assert.deepEqual(["boiler", "roof"].filter(world.has), ["roof"]);
+});
+
+test("the last token's rows go when the function gives another user's", async (t) => {
+  const world = await device(t);
+  let arrive = (_: string) => {};
+  const token = () => new Promise<string>((resolve) => (arrive = resolve));
+  const list = world.client({ token, lastToken: ann, storage: offlineStorage({ store: world.tab() }) }).subscribe(jobs);
+  await world.pass(10);
+  assert.equal(shown(list), "stale boiler");
+  arrive(tokenOf("bob"));
+  assert.deepEqual([(await world.connect()).token, shown(list)], [tokenOf("bob"), "loading"]);
+});
+
 test("claims are told apart by every digit, and not by their order", () => {
   const owners = ["9007199254740992", "9007199254740993", '"9007199254740993"', '"#9007199254740993"'].map((tenant) =>
     claimsOf(jwt(`{"tenant":${tenant}}`)),

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { sql } from "../src/index.js";
-import { fakeWorld, reset, tokenOf } from "./fake.js";
+import { fakeWorld, reset, seeded, tokenOf } from "./fake.js";
 
 const jobs = sql<{ id: bigint; title: string }>`SELECT id, title FROM jobs`;
 
@@ -25,11 +25,7 @@ for (const ending of ["silence", "an accept and a break", "disconnect"]) {
 
 test("under random tokens, outages and writes, only a refresh that a node has yet to answer shows another tenant", async (t) => {
   const world = fakeWorld(t);
-  let seed = 1;
-  const random = (below: number) => {
-    seed = (seed * 48271) % 2147483647;
-    return seed % below;
-  };
+  const random = seeded(1);
   let org = "0";
   const client = world.client({ token: tokenOf("ann", { org }) });
   let list = client.subscribe(jobs);
@@ -44,7 +40,7 @@ test("under random tokens, outages and writes, only a refresh that a node has ye
       );
     const switchTenant = () => {
       org = `${random(3)}`;
-      client.setToken(tokenOf("ann", { org, iat: seed }));
+      client.setToken(tokenOf("ann", { org, iat: random(1e9) }));
     };
     answer();
     assert.ok(list.result.rows.length > 0);

@@ -69,7 +69,7 @@ test("a bad token that is taken back before its refusal does not end the client"
 
 for (const [name, accepted, graceMs] of [
   ["was never accepted", false, 3000],
-  ["has expired", true, 60_000],
+  ["was accepted", true, 60_000],
 ] as const) {
   test(`a token that ${name} ends the client only once it has been given again for ${graceMs} ms`, async (t) => {
     const world = fakeWorld(t);

@@ -40,7 +40,7 @@ var (
 )
 
 // ErrExpired ends a connection whose token has expired.
-var ErrExpired = sqlerr.New(sqlerr.InvalidAuthorization, "invalid JWT: token is expired")
+var ErrExpired = sqlerr.New(sqlerr.InvalidAuthorization, "invalid JWT: "+protocol.ExpiredEnding)
 
 // explain gives the cause of a connection's end, and what to tell the client, if anything.
 func explain(err error) (cause string, notice *protocol.Error) {

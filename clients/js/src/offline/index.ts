@@ -8,7 +8,7 @@ export type { OfflineStorage, Store };
 export interface OfflineOptions {
   /** IndexedDB by default. In React Native, pass `AsyncStorage`. */
   store?: Store;
-  /** Keeps apart the rows of several databases or applications in one store. */
+  /** Says whose database the rows are, in place of the client's URLs. Give one if those change, or lead to several. */
   name?: string;
   /** How many queries stay subscribed and saved after they were closed, so that their screens open offline too. 16 by default. */
   keep?: number;
@@ -23,12 +23,17 @@ const storeMethods = ["getItem", "setItem", "removeItem", "getAllKeys"] as const
  * const client = createClient({ url, token, storage: offlineStorage() });
  * ```
  */
-export function offlineStorage({ store = indexedDBStore, name = "", keep = 16 }: OfflineOptions = {}): OfflineStorage {
+export function offlineStorage({ store = indexedDBStore, name, keep = 16 }: OfflineOptions = {}): OfflineStorage {
   const missing = storeMethods.find((method) => typeof store?.[method] !== "function");
   if (missing) throw new TypeError(`the store has no method ${missing}`);
   if (!Number.isInteger(keep) || keep < 0) throw new TypeError(`keep is ${keep}: want a whole number from 0`);
   return {
-    clear: () => new Shelf(store, name).clear(),
-    attach: (results, connection, emit) => new ResultKeeper(results, connection, emit, new Shelf(store, name), keep),
+    clear: () => new Shelf(store, name ?? "").clear(),
+    attach(results, connection, emit) {
+      // A proxy may choose the cluster by any part of a URL.
+      const urls = JSON.stringify(connection.nodes.all.map(({ url }) => url).sort());
+      const shelf = name === undefined ? new Shelf(store, "", urls) : new Shelf(store, name);
+      return new ResultKeeper(results, connection, emit, shelf, keep);
+    },
   };
 }

@@ -63,6 +63,8 @@ const isAsLate = (claims: Claims, place: Place, other: Place) =>
  *   Any snapshot from before its `since` is outdated.
  * - `era` changes when all is erased. Snapshots of another era do not count, and a shelf of another writes no more.
  *   It is never empty, so a store that the browser has wiped is of no shelf's era. It begins with its sign-out's time, or 0.
+ *
+ * An owner is a hash of the `cluster` and the claims. So clusters share an era, and one sign-out erases the rows of all.
  */
 export class Shelf {
   readonly #prefix: string;
@@ -78,6 +80,7 @@ export class Shelf {
   constructor(
     private readonly store: Store,
     name: string,
+    private readonly cluster = "",
   ) {
     this.#prefix = `fanlight/${encodeURIComponent(name)}/`;
   }
@@ -94,7 +97,7 @@ export class Shelf {
 
   /** What is damaged, or of another format, counts as nothing. */
   load(claims: Claims): Promise<Snapshot | undefined> {
-    const owner = ownerOf(claims);
+    const owner = this.#ownerOf(claims);
     return this.#inTurn(async () => {
       if (!owner || !(await this.#inEra())) return undefined;
       const [entry, later] = await Promise.all([this.#get(`rows/${owner}`), this.#getPlace(owner)]);
@@ -119,7 +122,7 @@ export class Shelf {
    * Its rows have been the same `since` a place. Unless it is `news`, it first looks at what other tabs have done.
    */
   async save({ claims, place, results }: Snapshot, since: Place, news: boolean): Promise<void> {
-    const owner = ownerOf(claims);
+    const owner = this.#ownerOf(claims);
     if (!owner) return;
     this.#used.add(owner);
     const plain = results.map((result) => ({ ...result, cursor: [...result.cursor] }));
@@ -139,13 +142,13 @@ export class Shelf {
     await this.#write(owner, !!atOnce, async () => {
       if (!news && (await this.#isOvertaken(claims, place))) return;
       await (atOnce ?? put());
-      await this.#evict(owner);
+      await this.#evict(claims);
     });
   }
 
   /** Says that the last snapshot still holds at a later place, if the store still has that one. */
   async advance(claims: Claims, place: Place): Promise<boolean> {
-    const owner = ownerOf(claims);
+    const owner = this.#ownerOf(claims);
     if (!owner) return true;
     const saves = this.#saves;
     let stands = false;
@@ -158,11 +161,11 @@ export class Shelf {
 
   /** Erases all that this client has used, and all that its user has saved in any run. */
   erase(present: Claims, sparePresent: boolean): Promise<void> {
-    const [own, user] = [ownerOf(present), userOf(present)];
+    const [own, user] = [this.#ownerOf(present), userOf(present, this.cluster)];
     return this.#inTurn(async () => {
       for (const owner of await this.#owners()) {
         const its = (await this.#getPlace(owner))?.user ?? user; // Rows whose user is not known may be this one's.
-        const goes = owner === own ? !sparePresent : this.#used.has(owner) || its === user;
+        const goes = owner === own ? !sparePresent : this.#used.has(owner) || its === user || its === userOf(present);
         if (goes) await this.#erase(owner);
       }
     });
@@ -179,9 +182,13 @@ export class Shelf {
 
   /** Whether another tab has erased this one's rows, or saved some that may be later. */
   async #isOvertaken(claims: Claims, place: Place): Promise<boolean> {
-    const saved = await this.#getPlace(ownerOf(claims));
+    const saved = await this.#getPlace(this.#ownerOf(claims));
     if (saved?.checksum === this.#checksum) return false;
     return !saved || !isAsLate(claims, place, parsePlace(saved.place));
+  }
+
+  #ownerOf(claims: Claims): string {
+    return ownerOf(claims, this.cluster);
   }
 
   #inTurn<T>(work: () => Promise<T>): Promise<T> {
@@ -247,8 +254,13 @@ export class Shelf {
   }
 
   #placeEntry(claims: Claims, place: Place, since = place): Entry {
-    const entry = { at: Date.now(), user: userOf(claims), checksum: this.#checksum, place: printPlace(place) };
-    return [`place/${ownerOf(claims)}`, JSON.stringify({ ...entry, since: printPlace(since) })];
+    const entry = {
+      at: Date.now(),
+      user: userOf(claims, this.cluster),
+      checksum: this.#checksum,
+      place: printPlace(place),
+    };
+    return [`place/${this.#ownerOf(claims)}`, JSON.stringify({ ...entry, since: printPlace(since) })];
   }
 
   async #erase(owner: string): Promise<void> {
@@ -260,8 +272,12 @@ export class Shelf {
     return new Set(keys.flatMap((key) => key.split("/")[3] ?? []));
   }
 
-  async #evict(spared: string): Promise<void> {
-    const others = [...(await this.#owners())].filter((owner) => owner !== spared);
+  async #evict(spared: Claims): Promise<void> {
+    const owners = await this.#owners();
+    owners.delete(this.#ownerOf(spared));
+    // Version 0.3.0 named no cluster. Nothing would take revoked rows out of what it saved.
+    if (owners.delete(ownerOf(spared))) await this.#erase(ownerOf(spared));
+    const others = [...owners];
     if (others.length < maxOwners) return;
     const dated = await Promise.all(
       others.map(async (owner) => ({ owner, at: (await this.#getPlace(owner))?.at ?? 0 })),

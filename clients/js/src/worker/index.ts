@@ -25,7 +25,7 @@ export class WorkerClient extends Client {
 
   constructor(options: ClientOptions) {
     super(options);
-    this.#options = { ...options, merge: false, storage: undefined };
+    this.#options = { ...options, merge: false, storage: undefined, lastToken: undefined };
   }
 
   /**
