@@ -5,6 +5,7 @@
 package zones
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -228,7 +229,7 @@ func unlike(ctx context.Context, conn *pgx.Conn, zones []*zone, series grid) (ot
 		batch.Queue(digestSQL, series.first, series.last, series.step).QueryRow(func(row pgx.Row) error {
 			var digest []byte
 			err := row.Scan(&digest)
-			if want := z.digest(series); !slices.Equal(digest, want[:]) {
+			if !bytes.Equal(digest, z.digest(series)) {
 				others = append(others, z)
 			}
 			return err
@@ -237,20 +238,31 @@ func unlike(ctx context.Context, conn *pgx.Conn, zones []*zone, series grid) (ot
 	return others, err
 }
 
-// digest is what digestSQL gives if the periods are right.
-func (z *zone) digest(series grid) [sha256.Size]byte {
-	var text []byte
-	periods := z.periods
-	for at := series.first; at <= series.last; at += series.step {
-		for len(periods) > 1 && periods[1].Start <= at {
-			periods = periods[1:]
+// digest is what digestSQL gives if the periods are right. The series steps by whole days, so within a period
+// only the day of the week changes, and the text repeats after seven moments.
+func (z *zone) digest(series grid) []byte {
+	hash, at := sha256.New(), series.first
+	var week []byte
+	for i, p := range z.periods {
+		last := series.last
+		if i+1 < len(z.periods) {
+			last = min(last, z.periods[i+1].Start-1)
 		}
-		local := time.Unix(at+periods[0].Offset, 0).UTC()
+		if at > last {
+			continue
+		}
+		local := time.Unix(at+p.Offset, 0).UTC()
 		hour, minute, second := local.Clock()
-		text = strconv.AppendInt(append(text, '1'+byte(local.Weekday())), int64(hour*3600+minute*60+second), 10)
-		text = append(text, periods[0].Abbreviation...)
+		weekday, clock := int64(local.Weekday()), strconv.Itoa(hour*3600+minute*60+second)+p.Abbreviation
+		week = week[:0]
+		for n := range int64(7) {
+			week = append(append(week, '1'+byte((weekday+n*series.step/day)%7)), clock...)
+		}
+		moments := int((last-at)/series.step) + 1
+		hash.Write(bytes.Repeat(week, moments/7+1)[:moments*len(week)/7])
+		at += int64(moments) * series.step
 	}
-	return sha256.Sum256(text)
+	return hash.Sum(nil)
 }
 
 // inEach asks something under each of some zones, in one round trip.
