@@ -29,16 +29,20 @@ type binary struct {
 }
 
 // buildAll compiles into dir what the passes need of some packages, each binary once, and lists the tests.
-func buildAll(ctx context.Context, passes []*pass, patterns []string, dir string) ([]*binary, error) {
+func buildAll(ctx context.Context, passes []*pass, within scope, dir string) ([]*binary, error) {
 	var binaries []*binary
 	byBuild := map[build][]*binary{}
 	for _, p := range passes {
-		packages, err := p.build.packagesWithTests(ctx, patterns)
+		packages, err := p.build.packagesWithTests(ctx, within.patterns)
 		if err != nil {
 			return nil, err
 		}
 		for _, pkg := range packages {
-			if !p.hasPackage(pkg) {
+			wanted, err := within.hasPackage(pkg)
+			if err != nil {
+				return nil, err
+			}
+			if !wanted || !p.hasPackage(pkg) {
 				continue
 			}
 			if p.postgres != "" && os.Getenv(p.postgres) == "" {
@@ -56,7 +60,7 @@ func buildAll(ctx context.Context, passes []*pass, patterns []string, dir string
 				return err
 			}
 			// The tests' packages are compiled by now, so the command needs little but linking.
-			if how.tags == "" || how.tags == "invariants" {
+			if slices.ContainsFunc(same, func(b *binary) bool { return runsCommand.MatchString(b.pkg) }) {
 				return testkit.BuildCommand(ctx, ".", dir, how.race, how.tags != "")
 			}
 			return nil
@@ -68,7 +72,7 @@ func buildAll(ctx context.Context, passes []*pass, patterns []string, dir string
 	var lists errgroup.Group
 	lists.SetLimit(runtime.NumCPU())
 	for _, b := range binaries {
-		lists.Go(func() error { return b.listTests(ctx) })
+		lists.Go(func() error { return b.listTests(ctx, within) })
 	}
 	return binaries, lists.Wait()
 }
@@ -106,12 +110,14 @@ func (how build) compile(ctx context.Context, binaries []*binary, dir string) er
 	return nil
 }
 
-func (b *binary) listTests(ctx context.Context) error {
+func (b *binary) listTests(ctx context.Context, within scope) error {
 	list := exec.CommandContext(ctx, b.path, "-test.list=^(Test|Fuzz|Example)")
 	list.Dir = b.pkg
 	list.Env = append(list.Environ(), "GORACE=atexit_sleep_ms=0")
 	listed, err := output(list)
-	b.tests = slices.DeleteFunc(strings.Fields(listed), func(test string) bool { return !b.pass.hasTest(b.pkg, test) })
+	b.tests = slices.DeleteFunc(strings.Fields(listed), func(test string) bool {
+		return !b.pass.hasTest(b.pkg, test) || !within.hasTest(b.pkg, test)
+	})
 	return err
 }
 

@@ -1,14 +1,13 @@
 package main
 
 import (
-	"os/exec"
 	"runtime"
 
 	"golang.org/x/sys/unix"
 )
 
-// runOnCores runs a command that, with all that it starts, can use only these cores.
-func runOnCores(cmd *exec.Cmd, cores []int) error {
+// onCores does some work on a thread that, with all the processes that it starts, can use only these cores.
+func onCores(cores []int, work func() error) error {
 	var mask unix.CPUSet
 	for _, core := range cores {
 		mask.Set(core)
@@ -19,7 +18,7 @@ func runOnCores(cmd *exec.Cmd, cores []int) error {
 		runtime.LockOSThread()
 		err := unix.SchedSetaffinity(0, &mask)
 		if err == nil {
-			err = cmd.Run()
+			err = work()
 		}
 		ended <- err
 	}()

@@ -2,7 +2,5 @@
 
 package main
 
-import "os/exec"
-
-// runOnCores cannot pin a command here. The queue still runs no more jobs than there are cores for.
-func runOnCores(cmd *exec.Cmd, _ []int) error { return cmd.Run() }
+// onCores cannot pin work here. The queue still runs no more jobs than there are cores for.
+func onCores(_ []int, work func() error) error { return work() }

@@ -21,7 +21,7 @@ func sample(t *testing.T) *binary {
 	t.Chdir("../../..")
 	b := &binary{pass: &pass{name: "sample", tests: []selection{all(".*")}}, pkg: "internal/lab/suite/testdata/sample"}
 	testkit.Check(t, build{}.compile(t.Context(), []*binary{b}, t.TempDir()))
-	testkit.Check(t, b.listTests(t.Context()))
+	testkit.Check(t, b.listTests(t.Context(), scope{}))
 	return b
 }
 
@@ -79,7 +79,7 @@ func TestAScriptRunsOnItsCoresAndCountsOnce(t *testing.T) {
 	last := cores[len(cores)-1]
 	cmd, out := exec.CommandContext(t.Context(), "grep", "Cpus_allowed_list", "/proc/self/status"), &strings.Builder{}
 	cmd.Stdout = out
-	testkit.Check(t, runOnCores(cmd, []int{last}))
+	testkit.Check(t, onCores([]int{last}, cmd.Run))
 	if !strings.HasSuffix(out.String(), fmt.Sprintf("\t%d\n", last)) {
 		t.Errorf("a job for core %d has %s", last, out)
 	}
