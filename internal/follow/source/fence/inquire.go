@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -259,11 +258,8 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 		return err
 	}
 	stamp.Ahead = found.ahead(cat, f.reached(), until)
-	if stamp.Server.Timeline != found.before.Stamp.Server.Timeline {
-		f.account.suspect(math.MaxInt64, until, found.before.Stamp.ReloadedUnwatched, false) // Any commit may be the old primary's.
-	} else if found.reloaded {
-		byCommits := f.watch.server.Restarted(found.before.Stamp.Server) || found.before.Stamp.LoadedMicros == 0
-		f.account.suspect(loaded.at.UnixMicro(), until, found.reloadedUnwatched(f.watch, loaded), byCommits)
+	if err := f.suspectReload(ctx, found, loaded, until); err != nil {
+		return err
 	}
 	if found.reloaded {
 		f.askForSurvey()

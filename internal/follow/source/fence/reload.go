@@ -2,6 +2,7 @@ package fence
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 	"time"
@@ -24,8 +25,20 @@ type reload struct {
 	doubting, untimed bool
 	// unwatched is set if there was time for another configuration that no look has described.
 	unwatched bool
-	// byCommits is set if no tick can tell that, as after a restart. A write long after the last heartbeat then does.
-	byCommits bool
+	// unticked has the commits for which no tick can tell that. A write long after the last heartbeat then does.
+	unticked earlierRun
+}
+
+// earlierRun has the commits from before a restart or a promotion, and those that a reload has followed since.
+type earlierRun struct {
+	// loadedMicros is when the present server last read its configuration.
+	loadedMicros int64
+	// forkedAt ends a former primary's commits, whose times are another clock's.
+	forkedAt lsn.Position
+}
+
+func (e earlierRun) has(c *decode.Commit) bool {
+	return !c.Replicated && (c.Position <= e.forkedAt || c.CommitMicros <= e.loadedMicros)
 }
 
 // Two ticks that are this far apart are not trusted to have seen each reload. Most reloads change no setting, so that takes longer
@@ -63,11 +76,35 @@ func (f *finding) reloadedUnwatched(w *watch, last loading) bool {
 // reloadSlackMicros lets one doubt cover commits whose times are not in the order of their positions.
 const reloadSlackMicros = 250_000
 
-// suspect takes the time since which the settings that were just described have held. It comes before learn.
-func (a *account) suspect(loadedMicros int64, until lsn.Position, unwatched, byCommits bool) {
+// suspectReload notes a reload, a restart or a promotion that a look has found. It comes before the account learns of that look.
+func (f *Fence) suspectReload(ctx context.Context, found *finding, loaded loading, until lsn.Position) (err error) {
+	stamp, unticked := found.before.Stamp, earlierRun{loadedMicros: loaded.at.UnixMicro()}
+	switch {
+	case f.watch.server.Timeline != stamp.Server.Timeline:
+		if unticked.forkedAt, err = readFork(ctx, f.watch.conn); err == nil {
+			f.account.suspect(math.MaxInt64, until, stamp.ReloadedUnwatched, unticked) // Any commit may be the old primary's.
+		}
+	case !found.reloaded:
+	case f.watch.server.Restarted(stamp.Server) || stamp.LoadedMicros == 0:
+		f.account.suspect(loaded.at.UnixMicro(), until, found.reloadedUnwatched(f.watch, loaded), unticked)
+	default:
+		f.account.suspect(loaded.at.UnixMicro(), until, found.reloadedUnwatched(f.watch, loaded), earlierRun{})
+	}
+	return err
+}
+
+// readFork gives the end of what a promoted server has replayed. That is zero if it has restarted since, and so
+// has read its configuration after all of the former primary's commits.
+func readFork(ctx context.Context, db querier) (at lsn.Position, err error) {
+	err = db.QueryRow(ctx, "SELECT coalesce(pg_last_wal_replay_lsn(), '0/0') - '0/0'").Scan((*uint64)(&at))
+	return at, err
+}
+
+// suspect takes the time since which the settings that were just described have held.
+func (a *account) suspect(loadedMicros int64, until lsn.Position, unwatched bool, unticked earlierRun) {
 	r := cmp.Or(a.reload, &reload{timeline: a.catalog.Stamp.Server.Timeline})
 	r.micros, r.until, r.unwatched, a.reload = max(r.micros, loadedMicros), until, r.unwatched || unwatched, r
-	r.byCommits = (r.byCommits || byCommits) && r.micros != math.MaxInt64
+	r.unticked = earlierRun{max(r.unticked.loadedMicros, unticked.loadedMicros), max(r.unticked.forkedAt, unticked.forkedAt)}
 }
 
 // judgeReload starts a doubt if a commit may have been made under other settings. The commits'
@@ -89,7 +126,7 @@ func (a *account) judgeReload(c *decode.Commit) {
 	case hasRows(c) && (c.Replicated || since <= 0):
 		r.doubting, r.untimed = true, r.untimed || c.Replicated
 		unattended := a.attendedMicros != 0 && c.CommitMicros-a.attendedMicros >= blindlyUnwatchedAfter.Microseconds()
-		r.unwatched = r.unwatched || r.byCommits && unattended && !c.Replicated
+		r.unwatched = r.unwatched || unattended && r.unticked.has(c)
 	case !c.Replicated && !r.untimed && since > 0:
 		r.doubting = false
 	}

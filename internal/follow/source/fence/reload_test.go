@@ -85,6 +85,37 @@ func TestAWriteThatNoReaderAttendedBeforeARestartConcernsEveryone(t *testing.T) 
 	}
 }
 
+// Each case has the times of the last heartbeat and of a write, in milliseconds from the new primary's last reload.
+func TestAWriteThatNoReaderAttendedBeforeAPromotionConcernsEveryone(t *testing.T) {
+	t.Parallel()
+	promoted := pgtest.Start(t, "autovacuum=off").NewStandby(t)
+	promoted.Promote(t)
+	r := newRig(t, promoted, true)
+	fork, err := readFork(t.Context(), r.owner)
+	check(t, err)
+	head := r.account.catalog.Clone()
+	head.Stamp.Server.Timeline = "00000001"
+	for name, c := range map[string]struct {
+		position    lsn.Position
+		beat, write int64
+		doubted     bool
+	}{
+		"the old primary's last write":        {fork, 5000, 5100, false},
+		"one in an outage":                    {fork, 5000, 6000, true},
+		"the new primary's first":             {fork + 1, 5000, 60000, false},
+		"one that the new one reloaded after": {fork + 1, -60000, -5000, true},
+	} {
+		r.start(head)
+		r.account.attendedMicros = head.Stamp.LoadedMicros + c.beat*1000
+		r.tick()
+		write := writeNow()
+		write.Position, write.CommitMicros = c.position, head.Stamp.LoadedMicros+c.write*1000
+		if r.account.judgeReload(write); (r.doubted("SELECT id FROM notes") != nil) != c.doubted {
+			t.Errorf("for %s the doubt is %+v", name, r.account.catalog.Doubt)
+		}
+	}
+}
+
 func TestAnUnwatchedReloadCountsThoughNoFileShowsAnEdit(t *testing.T) {
 	t.Parallel()
 	f := &finding{before: &catalog.Catalog{Stamp: &catalog.Stamp{LoadedMicros: time.Hour.Microseconds()}}, unticked: blindlyUnwatchedAfter}
