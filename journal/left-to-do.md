@@ -6,7 +6,7 @@ Topic: Testing and measuring
 
 ## Not built
 
-- No fix was built for known-40, nor for most of the harm to the database and the resets that are still listed. Their files have what was weighed.
+- No fix was built for most of the harm to the database and the resets that are still listed. Their files have what was weighed.
 
 ## Not run
 

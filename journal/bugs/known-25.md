@@ -34,6 +34,10 @@ A definer's function of the other role's then runs as the dump's owner. That was
 If an event trigger needs a schema that others can write, or the printed script is run, a namesake that is committed there during the setup is called, as it would be by the owner's own migrations.
 
 **Tests.** `TestAnotherRolesTriggerIsDroppedUnfired`, `TestAnotherRolesObjectInTheSchemaIsRefusedByName`, `TestNoOverloadWinsACall`, `TestAnotherRolesFunctionOnTheEventTriggersPathIsNotCalled`.
-`TestANodeCallsNoFunctionThatTookTheNameOfOneOfItsOwn` has the restore. `TestANodeThatIsHeldUpCallsNoFunctionOfAnothers` is expected to fail.
+`TestANodeCallsNoFunctionThatTookTheNameOfOneOfItsOwn` has the restore.
 
 **Weighed again, and not built.** The check is a round trip of its own, so a lock would have to join each statement's transaction, which the driver's hook cannot do. The restore would still hand over the function.
+
+**Closed.** The hand-over was tried again on 18 without Fanlight: after the failed `CREATE FUNCTION` and the `ALTER FUNCTION … OWNER TO`, the other role's definer ran as the new owner. That owner made the nodes' role, so nodes add no power.
+With `--no-owner` nothing is handed over, but the function still stands under the dump's name, where the restore's own checks and indexes or the application would call it as a node does.
+A node must also have been held up inside one transaction for all the drops, and the server ends a pooled session after 5 s of that. The expected failure had to switch that timeout off, and is gone. [The limits](../../docs/reference/limits.md) give the remedy.

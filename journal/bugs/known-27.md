@@ -10,7 +10,7 @@
 
 **Test.** `TestADeniedBodyFailsThoughNothingReadsItsValue`.
 
-**Open.** The estimates in views, policies and bodies, and in a condition that also has a subquery or a volatile call. `TestADeniedBodyFailsInTheEstimateOfAView` shows it.
+**What remains.** The estimates in views, policies and bodies, and in a condition that also has a subquery or a volatile call.
 Whether PostgreSQL estimates those depends on which joins and subqueries its planner has removed by then, and a needless denial there is not the subscriber's to mend.
 To deny every such call would end `SELECT helper(id) FROM docs` for a role that sees no row, which PostgreSQL answers.
 
@@ -18,3 +18,6 @@ To deny every such call would end `SELECT helper(id) FROM docs` for a role that 
 The last left out an outer query's columns, stored outer joins, functions with parameters and a policy beside `USING (true)`, and so denied only objects that PostgreSQL denies when they are read by themselves.
 It still denied one that PostgreSQL drops whole, as under `WHERE false` or in an unread outer join, which a tester (a model) showed too. That fails a query that works, where the bug only answers one that should fail.
 A sound fix needs PostgreSQL's removal of joins. `TestADeniedBodyFailsNoViewOrTableThatIsDropped` holds those queries.
+
+**Closed.** The result does not need the value, so [the fourth assumption](../../docs/reference/guarantees.md#assumptions-and-exceptions) covers it, and now names it. PostgreSQL 18 itself answers once the call is written as `(SELECT peek())`.
+`TestADeniedBodyThatOnlyAnEstimateNeedsLeavesTheRowsRight` wants those rows.

@@ -19,9 +19,9 @@ Where the cast of an array fails, its elements are now cast and checked in turn.
 PostgreSQL has more reasons not to expand a function, and then computes the unread arguments. Two are now followed: an `IMMUTABLE` one with a stable body, and an argument that is read twice and is a subquery.
 Arguments that are read in some branch stay lazy: to compute them ahead would cost the probes of everyday helpers. `TestAnUnreadArgumentFailsWherePostgreSQLDoesNotExpandTheCall` has the cases.
 
-**Open.** The last reason is its cost model: an argument that is read twice, and holds over ten operators, a subquery or a call that is not expanded. The catalog has no function's `COST`, and a view's column hides its operators.
+**What remains.** The last reason is its cost model: an argument that is read twice, and holds over ten operators, a subquery or a call that is not expanded. The catalog has no function's `COST`, and a view's column hides its operators.
 Counting the last two [caused a false error](refix-dropped-call-computes-unread-argument.md).
-To refuse in doubt would refuse `f(n + 1, …)`, which both answer. `TestAnUnreadArgumentBesideALongOneFails` shows it. A parameter that cannot be read also comes after a denial, since a plan is made without parameters.
+To refuse in doubt would refuse `f(n + 1, …)`, which both answer. A parameter that cannot be read also comes after a denial, since a plan is made without parameters.
 
 Another 100 seeds of each test on 18 (from 2100000) and on 15 (from 2500000) made 97,176 queries, before these fixes. Two seeds differed, and in both each side failed.
 Fanlight gave `23514` for a constant argument's domain, and PostgreSQL `22P02` (2100067) or `22001` (2500060).
@@ -33,3 +33,6 @@ an array of a domain over an array (3100086), and `54001` for nested helpers (35
 In 3200002 both sides failed, PostgreSQL with `P0002` from a body whose argument breaks its domain, and Fanlight with `23514`. That seed passed when it was run alone, and the cause is not known.
 
 **Test.** `domain-results.sql` and `icu.sql` in `TestAnswersOnPostgres`, `TestAFailingConstantComesBeforeADenial` and `TestTheFirstErrorIsPostgreSQLs`.
+
+**Closed.** The result does not need the argument, so [the fourth assumption](../../docs/reference/guarantees.md#assumptions-and-exceptions) covers it, and now names it. With `cpu_operator_cost = 0`, PostgreSQL 18 gives the same rows as Fanlight.
+In the other seeds both sides fail and neither gives a row. `TestAnUnreadArgumentBesideALongOneLeavesTheRowsRight` wants the rows that PostgreSQL gives where it expands the call.

@@ -1,6 +1,6 @@
 # Hidden rows decide some verdicts on limits
 
-**Found by** a review of the documents, by models. **It is narrowed, and open.**
+**Found by** a review of the documents, by models.
 
 **How it showed.** Plans compete by what they really cost, and hidden rows are part of that. A join of the same 200 visible rows was charged 193,132 bytes alone, and 451,241 among 60,000 hidden ones,
 where another plan won. A user who tuned a second query to the limit could tell which did.
@@ -26,4 +26,7 @@ If the policy has a subquery for each row, its memory has none either, unless ea
 If it is an answer, one query can take any amount of a node. If it is a refusal, the table of one row is refused too. So `53000` must depend on hidden rows, as PostgreSQL's `statement_timeout` does.
 It tells how much work they are, and shows no value.
 
-**Tests.** `TestThePlanThatHiddenRowsChooseLeavesTheSameRoom` and `TestThePlanThatHiddenRowsChooseEndsNoQueryThatGrows`. `TestThePlanThatHiddenRowsChooseSharesTheSameCells` is expected to fail.
+**Tests.** `TestThePlanThatHiddenRowsChooseLeavesTheSameRoom` and `TestThePlanThatHiddenRowsChooseEndsNoQueryThatGrows`.
+
+**Closed.** Any bound on a node's work depends on hidden rows, and without one a query could take the node. PostgreSQL tells more: an ordinary user's `EXPLAIN ANALYZE` counted all 776 hidden rows of 777.
+The case of shared cells could be mended, but tells the same thing, so its expected failure is gone. [The limits](../../docs/reference/limits.md) have it.

@@ -24,4 +24,7 @@ Any role may write its own setting, so reading all would let it choose which cla
 and another login's only until the restored database has a record of its own. A former login that replicates by a managed service's role, and has neither owner's rights, is still not believed.
 One login's databases share the setting, which [was a bug of its own](refix-simultaneous-undo-fails.md).
 
-**Tests.** `TestARestoreForgetsNoTableThatIsLeftOut`, `TestOptionsComeBackFromANodeUnlessASetupHasChangedThem`, `TestAnyNodeBringsBackTheOptionsOfADatabaseThatIsMadeAnew`, `TestOptionsComeBackFromTheServerIfNoNodeRemembersThem`, whose case without the comment is expected to fail, `TestOptionsComeBackFromTheServerIfNodesHaveNoRole` and `TestOptionsComeBackFromTheLoginThatARestoreHasReplaced`.
+**Tests.** `TestARestoreForgetsNoTableThatIsLeftOut`, `TestOptionsComeBackFromANodeUnlessASetupHasChangedThem`, `TestAnyNodeBringsBackTheOptionsOfADatabaseThatIsMadeAnew`, `TestOptionsComeBackFromTheServerIfNoNodeRemembersThem`, whose case without the comment needs the options again, `TestOptionsComeBackFromTheServerIfNodesHaveNoRole` and `TestOptionsComeBackFromTheLoginThatARestoreHasReplaced`.
+
+**Closed.** A new server and empty nodes get the same bytes whether or not a later setup left a table out, so any reader treats both alike. Grants apply, and the restore takes those back too.
+Only refusing every plain setup after a move would end it. [The limits](../../docs/reference/limits.md) say to give the options again.

@@ -30,8 +30,11 @@ It costs a table that is made, renamed and given an owner under a pattern with `
 **Narrowed again, by sequences.** A serial or identity column's sequence keeps the table's first name, as a key does, and also where a tool names keys its own way. That needs no slot, and holds for a table in a known one's place.
 Names of `NOT NULL` and other constraints were passed over, since `LIKE` and partitions copy them to innocent tables.
 
-**Open,** for a table with neither. Nothing keeps dead rows before nodes have a slot, and there no fix is possible. `CREATE TABLE cards; RENAME TO a; OWNER TO x` and `CREATE TABLE a; OWNER TO y; OWNER TO x` leave the same live rows, with the same command numbers.
+**What remains** is for a table with neither. Nothing keeps dead rows before nodes have a slot, and there no fix is possible. `CREATE TABLE cards; RENAME TO a; OWNER TO x` and `CREATE TABLE a; OWNER TO y; OWNER TO x` leave the same live rows, with the same command numbers.
 Refusing both was tried above. A slot from the setup on would keep the log of a database that no node may ever follow.
 With a slot, the old entries of another table that has just had the same name can hide a rename, and a table in a known one's place is wanted as that was. No scan can tell whose a dead entry is.
 
-**Tests.** `TestATableThatNobodySawUnderItsLeftOutNameStaysOut`, `TestALeftOutNameWhoseTracesAreErasedIsNoticed`, `TestASequenceShowsTheFirstNameWithoutASlot`. `TestARenameThatANewOwnerHidesIsNoticedWithoutASlot` is expected to fail.
+**Tests.** `TestATableThatNobodySawUnderItsLeftOutNameStaysOut`, `TestALeftOutNameWhoseTracesAreErasedIsNoticed`, `TestASequenceShowsTheFirstNameWithoutASlot`.
+
+**Closed.** Before a slot exists, a hidden rename and an innocent migration leave the same catalog and no log, so any reader treats both alike. The two cases with a slot are not proved so: we only know of no scan that tells them apart.
+None breaks a promise, since the table goes only to roles that may read it. [The limits](../../docs/reference/limits.md) say that `--leave-out` judges the names that it can see, and the expected failure is gone.

@@ -78,20 +78,3 @@ func TestAGrantInTheMomentOfTheNodesOwn(t *testing.T) {
 	must(node.Exec(t.Context(), "COMMIT"))(t)
 	testkit.KnownBug(t, "known-58", <-outcome)
 }
-
-// The node's transaction has passed the check, and is then held up for most of a restore.
-func TestANodeThatIsHeldUpCallsNoFunctionOfAnothers(t *testing.T) {
-	t.Parallel()
-	m := prepare(t, pgtest.Start(t).URL(), planter+"; RESET ROLE; ALTER DEFAULT PRIVILEGES GRANT ALL ON SCHEMAS TO planter")
-	session := must(m.source.pool.Acquire(t.Context()))(t)
-	defer session.Release()
-	must(session.Exec(t.Context(), "BEGIN ISOLATION LEVEL READ COMMITTED; SET idle_in_transaction_session_timeout = 0"))(t)
-	m.exec(`DROP SCHEMA fanlight CASCADE; CREATE SCHEMA fanlight; SET ROLE planter;
-		CREATE FUNCTION fanlight.check_strangers() RETURNS int8 LANGUAGE sql RETURN nextval('own.calls')`)
-	must(session.Exec(t.Context(), "SELECT fanlight.check_strangers() FROM pg_am"))(t)
-	var ran error
-	if m.ask("SELECT concat(is_called) FROM own.calls") == "t" {
-		ran = errors.New("another role's function ran as the nodes' role")
-	}
-	testkit.KnownBug(t, "known-25", ran)
-}

@@ -126,3 +126,11 @@ func TestAReleasesMutableIndexStays(t *testing.T) {
 		"CREATE INDEX ON t (lower(note)); ALTER TABLE t ALTER n TYPE bigint", "",
 		"CREATE INDEX ON t (n) WHERE at < now()", "42P17", "DROP INDEX past", "")
 }
+
+// 5b3f869 made the table copied by CREATE TABLE AS, from a column with the collation "C" that held 'é'.
+func TestAnEarlierCopyOfATableHasPlainColumns(t *testing.T) {
+	expect(t, open(t, releasedDirectory(t, "copied-5b3f869")),
+		"SELECT upper(word) FROM copied", "É",
+		`ALTER TABLE copied ALTER word TYPE text COLLATE "C"`, "",
+		"SELECT upper(word) FROM copied", "é")
+}
