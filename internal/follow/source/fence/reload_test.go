@@ -107,7 +107,7 @@ func TestAWriteThatNoReaderAttendedBeforeAPromotionConcernsEveryone(t *testing.T
 	} {
 		r.start(head)
 		r.account.attendedMicros = head.Stamp.LoadedMicros + c.beat*1000
-		r.tick()
+		r.tickBeforeSurvey()
 		write := writeNow()
 		write.Position, write.CommitMicros = c.position, head.Stamp.LoadedMicros+c.write*1000
 		if r.account.judgeReload(write); (r.doubted("SELECT id FROM notes") != nil) != c.doubted {
