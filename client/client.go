@@ -75,7 +75,8 @@ type Client struct {
 	mu            sync.Mutex
 	subscriptions map[uint32]*Subscription
 	lastID        uint32
-	waiters       []waiter
+	waiters       []*waiter
+	lastInquiry   uint32
 	interrupted   time.Time // when it last turned live again, entered another history or found a write lost, as after a failover
 	askingAgain   bool
 	expiry        *time.Timer // nil until watchExpiry needs it

@@ -6,6 +6,8 @@ import (
 	"log"
 	"os"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/fanlight/fanlight/client"
 )
 
@@ -50,20 +52,30 @@ func ExampleConfig_onEvent() {
 	select {}
 }
 
-// To read your own write, wait for a position that includes it.
-func ExampleClient_WaitFor() {
+// To read your own write, take a receipt in its transaction, and wait for that.
+func ExampleClient_WaitForWrite() {
 	c, err := client.New(client.Config{URLs: []string{"ws://a:7400"}, Token: os.Getenv("TOKEN")})
 	if err != nil {
 		log.Fatal(err)
 	}
 	jobs := c.Subscribe(client.Query{SQL: "SELECT id, title FROM jobs ORDER BY id DESC LIMIT 10"})
 
-	// After the commit, SELECT pg_current_wal_insert_lsn() gave this.
-	position, err := client.ParsePosition("0/16B3748")
+	ctx := context.Background()
+	db, err := pgx.Connect(ctx, os.Getenv("DATABASE_URL"))
 	if err != nil {
 		log.Fatal(err)
 	}
-	if err := c.WaitFor(context.Background(), position); err != nil {
+	var receipt string
+	err = pgx.BeginFunc(ctx, db, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, "UPDATE jobs SET title = 'Boiler' WHERE id = 7"); err != nil {
+			return err
+		}
+		return tx.QueryRow(ctx, client.ReceiptSQL).Scan(&receipt)
+	})
+	if err == nil {
+		err = c.WaitForWrite(ctx, receipt)
+	}
+	if err != nil {
 		log.Fatal(err)
 	}
 	fmt.Println(jobs.Wait(context.Background()))

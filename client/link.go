@@ -22,6 +22,8 @@ type link struct {
 	conn   net.Conn
 	// early has the bytes that arrived with the handshake's answer.
 	early []byte
+	// served is set once the node has sent a position, and findsReceipts if its pongs say so. The client's mu guards both.
+	served, findsReceipts bool
 
 	mu      sync.Mutex
 	queued  bytes.Buffer

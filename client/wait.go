@@ -23,34 +23,39 @@ type waiter struct {
 	called   time.Time
 	// needsProof says that the results must be fresh as of the call.
 	needsProof bool
-	outcome    chan error
+	// inquiry is nil for a bare position. Once it has found the commit, position is that one's.
+	inquiry *inquiry
+	outcome chan error
 }
 
-// WaitFor returns when every result is at or past a position, also one that got ChangeStale. To read
-// your own write, commit it, ask the database for pg_current_wal_insert_lsn(), and wait for that.
+// WaitFor returns when every result is at or past a position, also one that got ChangeStale. That does not
+// prove that a write at that position has survived a failover, so for your own writes use [Client.WaitForWrite].
 //
 // It also waits for a heartbeat that began after the call, which the node brings forward. A position
 // alone proves nothing after a failover, when the client may still be in a history that has ended.
 // If the client stays live and short of the position, it gives ErrLostPosition.
 func (c *Client) WaitFor(ctx context.Context, position Position) error {
-	return c.wait(ctx, waiter{position: position, needsProof: true})
+	return c.wait(ctx, &waiter{position: position, needsProof: true})
 }
 
 // Reach is WaitFor without the heartbeat, for a position that is known to be of the client's history.
 func (c *Client) Reach(ctx context.Context, position Position) error {
-	return c.wait(ctx, waiter{position: position})
+	return c.wait(ctx, &waiter{position: position})
 }
 
-func (c *Client) wait(ctx context.Context, w waiter) error {
+func (c *Client) wait(ctx context.Context, w *waiter) error {
 	w.called = time.Now()
 	c.mu.Lock()
-	if c.hasReached(w.position) && c.isFreshFor(w) {
+	if w.inquiry == nil && c.hasReached(w.position) && c.isFreshFor(w) {
 		c.mu.Unlock()
 		return nil
 	}
 	w.outcome = make(chan error, 1)
 	c.waiters = append(c.waiters, w)
 	c.send(&protocol.Request{Kind: protocol.RequestAwait, Position: w.position})
+	if w.inquiry != nil {
+		_, _ = c.inquire(w) // Nothing is known yet.
+	}
 	c.mu.Unlock()
 
 	select {
@@ -61,7 +66,7 @@ func (c *Client) wait(ctx context.Context, w waiter) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.waiters = slices.DeleteFunc(c.waiters, func(other waiter) bool { return other.outcome == w.outcome })
+	c.waiters = slices.DeleteFunc(c.waiters, func(other *waiter) bool { return other == w })
 	if c.err != nil {
 		return c.err
 	}
@@ -86,9 +91,15 @@ func (c *Client) releaseWaiters() {
 	if c.err != nil {
 		return
 	}
-	c.waiters = slices.DeleteFunc(c.waiters, func(w waiter) bool {
-		if c.hasLost(w) {
-			w.outcome <- ErrLostPosition
+	c.waiters = slices.DeleteFunc(c.waiters, func(w *waiter) bool {
+		found, err := true, error(nil)
+		if w.inquiry != nil {
+			found, err = c.inquire(w)
+		} else if c.hasLost(w) {
+			err = ErrLostPosition
+		}
+		if err != nil {
+			w.outcome <- err
 			if c.interrupted.IsZero() {
 				c.doubtPositions()
 			}
@@ -101,15 +112,17 @@ func (c *Client) releaseWaiters() {
 			c.askAgain()
 			return false
 		}
-		w.outcome <- nil
-		return true
+		if found {
+			w.outcome <- nil
+		}
+		return found
 	})
 }
 
-func (c *Client) isFreshFor(w waiter) bool { return !w.needsProof || c.freshness.covers(w.called) }
+func (c *Client) isFreshFor(w *waiter) bool { return !w.needsProof || c.freshness.covers(w.called) }
 
 // hasLost needs a heartbeat from after any failover, since a new primary may be the one which took the write.
-func (c *Client) hasLost(w waiter) bool {
+func (c *Client) hasLost(w *waiter) bool {
 	failedOver := w.called.Add(formerPrimaryTime)
 	if c.interrupted.After(w.called) {
 		failedOver = c.interrupted

@@ -116,22 +116,3 @@ func TestAWaitEndsIfLiveResultsStayShortOfItsPosition(t *testing.T) {
 		t.Errorf("the wait gave %v", err)
 	}
 }
-
-func TestAWaitTellsOfAWriteThatANewHistoryLost(t *testing.T) {
-	t.Parallel()
-	n := gt.Start(t)
-	c := start(t, client.Config{}, n)
-	session := n.Session()
-	session.Sink.Flush(gt.History, 400, 0)
-	waited := make(chan error, 1)
-	go func() { waited <- c.WaitFor(t.Context(), 500) }()
-	testkit.Eventually(t, "the wait ends", func() bool {
-		session.Sink.Flush(gt.History+1, 600, 0)
-		return len(waited) > 0
-	})
-	var wrong error
-	if <-waited == nil {
-		wrong = errors.New("the wait resolved")
-	}
-	testkit.KnownBug(t, "clients-lost-write-reported-as-done", wrong)
-}

@@ -53,6 +53,11 @@ func (d *goDriver) do(c command) {
 				d.emit(report{reached, c.Position})
 			}
 		}()
+	case "waitForWrite":
+		outcomes := map[error]string{nil: "done", client.ErrLostWrite: "lost", client.ErrUnknownWrite: "unknown"}
+		go func() { d.emit(report{reached, outcomes[d.client.WaitForWrite(d.t.Context(), c.Receipt)]}) }()
+	case "receiptSql":
+		d.emit(report{shown, client.ReceiptSQL})
 	case "setToken":
 		d.client.SetToken(c.Token)
 	case "giveToken":

@@ -21,7 +21,7 @@ import (
 
 // command is a call of the library. A subscription's SQL is also its name.
 type command struct {
-	// Do is start, subscribe, close, show, waitFor, setToken, giveToken, disconnect or reconnect.
+	// Do is start, subscribe, close, show, waitFor, waitForWrite, receiptSql, setToken, giveToken, disconnect or reconnect.
 	Do   string   `json:"do"`
 	URLs []string `json:"urls,omitempty"`
 	// Token is empty in start if the library must ask for tokens, and in giveToken if asking fails.
@@ -30,6 +30,7 @@ type command struct {
 	SQL      string    `json:"sql,omitempty"`
 	Params   []*string `json:"params,omitempty"`
 	Position string    `json:"position,omitempty"`
+	Receipt  string    `json:"receipt,omitempty"`
 }
 
 // report is something that the library did. Results show only their first column.
@@ -44,8 +45,8 @@ const (
 	steps   topic = "steps"   // "0/14 replayed q:update[b a]", or "failed 28000"
 	marks   topic = "marks"   // "stale" or "live"
 	drops   topic = "drops"   // "violation", a SQLSTATE or "other"
-	shown   topic = "shown"   // the answer to show: "live 0/14 [b a]", or "error 42501"
-	reached topic = "reached" // the position of a waitFor that has returned
+	shown   topic = "shown"   // the answer to show: "live 0/14 [b a]", or "error 42501", or to receiptSql
+	reached topic = "reached" // the position of a waitFor that has returned, or "done", "lost" or "unknown" for a write
 	asks    topic = "asks"    // the library waits for giveToken
 )
 

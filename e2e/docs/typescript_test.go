@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/lab/audit"
+	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/internal/lab/browsertest"
 	"github.com/fanlight/fanlight/internal/lab/doctest"
 	"github.com/fanlight/fanlight/internal/lab/jstest"
@@ -75,8 +75,9 @@ func openProgram(t *testing.T, sh *doctest.Shell, cluster *local.Cluster, code s
 	backend.Handle("/", http.FileServer(http.Dir(dir)))
 	backend.HandleFunc("/api/token", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, token) })
 	backend.HandleFunc("POST /api/jobs", func(w http.ResponseWriter, r *http.Request) {
-		position, err := audit.CurrentPosition(r.Context(), cluster.DB)
-		if fmt.Fprint(w, position); err != nil {
+		var receipt string
+		err := pgtest.Connect(t, cluster.DB).QueryRow(r.Context(), client.ReceiptSQL).Scan(&receipt)
+		if fmt.Fprint(w, receipt); err != nil {
 			t.Error(err)
 		}
 	})

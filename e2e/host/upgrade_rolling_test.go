@@ -1,12 +1,15 @@
 package host
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
@@ -25,6 +28,8 @@ func upgradeUnnoticed(t *testing.T, old string) {
 	bulk, slot := s.view("SELECT count(*), md5(string_agg(body, '' ORDER BY id)) FROM bulk"), s.sql(slots)
 	s.binary = current
 	s.fanlight("setup", "--db", s.owner)
+	var waits sync.WaitGroup
+	defer waits.Wait()
 	for i, node := range s.cluster.Nodes {
 		node.Stop()
 		check(t, os.Remove(node.Log))
@@ -32,7 +37,15 @@ func upgradeUnnoticed(t *testing.T, old string) {
 		if emptied {
 			check(t, os.RemoveAll(node.Dir))
 		}
-		s.sql(fmt.Sprint("DELETE FROM bulk WHERE id % 100 = ", i))
+		for _, statement := range []string{fmt.Sprint("DELETE FROM bulk WHERE id % 100 = ", i), ""} {
+			receipt := s.takeReceipt(statement, "COMMIT")
+			waits.Go(func() {
+				// The client's node or the reader may be one that knows no receipts.
+				if err := bulk.client.WaitForWrite(bounded(t), receipt); err != nil && !errors.Is(err, client.ErrUnknownWrite) {
+					t.Errorf("a wait for a write gave %v", err)
+				}
+			})
+		}
 		node.Command[0] = current
 		check(t, node.Start())
 		check(t, node.WaitReady(bounded(t)))
@@ -42,6 +55,7 @@ func upgradeUnnoticed(t *testing.T, old string) {
 			t.Errorf("%s should take a checkpoint only for an empty directory:\n%s", node.Name, log)
 		}
 	}
+	check(t, bulk.client.WaitForWrite(bounded(t), s.takeReceipt("", "COMMIT")))
 	if sent, resets := bulk.history(); slices.Equal(resets, []string{"schema"}) && s.majorVersion() == 15 && strings.HasSuffix(t.Name(), optionsInSchema[:8]) {
 		testkit.KnownBug(t, "upgrade-on-15-resets", fmt.Errorf("the subscriber got the resets %q", resets))
 	} else if len(resets) > 0 || len(sent) != 1+len(s.cluster.Nodes) {

@@ -1,15 +1,14 @@
 import { Connection, type ConnectionOptions } from "./connection.js";
-import { badToken, closedError, type FanlightError, lostWriteError } from "./errors.js";
+import { badToken, closedError, type FanlightError } from "./errors.js";
 import type { ClientEvent } from "./events.js";
 import type { OfflineStorage } from "./keeper.js";
 import { Listeners } from "./listeners.js";
 import { type Mutation, Overlay, type Patch, unsettled } from "./optimistic.js";
-import { formatPosition, type Position, parsePosition } from "./position.js";
+import { formatPosition, type Position, parsePosition, type Receipt } from "./position.js";
 import { type Compiled, compile, type Query, type RowOf, type RowOptions } from "./query.js";
-import { awaitPosition } from "./requests.js";
 import { Results } from "./results.js";
 import { LiveQuery, type Subscription } from "./subscription.js";
-import { clearTimer, type Moment, now, plus, setTimer, since, type Timer } from "./time.js";
+import { type HeldUp, Waits } from "./waits.js";
 
 export interface ClientOptions extends ConnectionOptions, RowOptions {
   /**
@@ -23,26 +22,9 @@ export interface ClientOptions extends ConnectionOptions, RowOptions {
 }
 
 export interface SubscribeOptions {
-  /** The query is planned and answered only at or past this position, such as that of your own write. */
-  after?: Position | undefined;
+  /** The query is planned and answered only after this write, or at or past this position. */
+  after?: Receipt | Position | undefined;
 }
-
-interface Waiter {
-  /** Hears the texts of the results that a migration holds up, once all others have the position. */
-  heldUp: ((texts: string[]) => void) | undefined;
-  position: bigint;
-  called: Moment;
-  settle(error?: unknown): void;
-}
-
-/** Half the usual time between a cluster's heartbeats. */
-const askAgainAfterMs = 50;
-/** For so long after a promotion, nodes may still get heartbeats from the former primary. */
-const formerPrimaryMs = 2000;
-
-/** A new primary may be the one that took a write, so only a heartbeat from after any failover shows a loss. */
-const failedOverBy = (called: Moment, interrupted: Moment | undefined): Moment =>
-  interrupted && since(called, interrupted) >= 0 ? interrupted : plus(called, formerPrimaryMs);
 
 /** A browser's signs that the device has woken or changed networks. */
 const wakeEvents = ["online", "visibilitychange", "pageshow"];
@@ -59,8 +41,7 @@ export class Client {
   readonly connection: Connection;
   private readonly storage: OfflineStorage | undefined;
   private readonly listeners = new Listeners<ClientEvent>();
-  private readonly waiters = new Set<Waiter>();
-  private timer: Timer | undefined;
+  private readonly waits: Waits;
   private used = false;
   private offline = false;
   /** Why the client has ended. */
@@ -70,20 +51,21 @@ export class Client {
   constructor(options: ClientOptions) {
     const emit = (event: ClientEvent) => this.listeners.emit(event);
     // A subscription may be removed amid a step, which must be whole before a waiter hears of it.
-    const removed = () => Promise.resolve().then(() => this.settle());
+    const removed = () => Promise.resolve().then(() => this.waits.settle());
     const results = new Results(options, (request) => this.connection.send(request), emit, removed);
     this.results = results;
-    results.freshness.confirmed = () => this.settle();
+    results.freshness.confirmed = () => this.waits.settle();
     this.connection = new Connection(options, {
       results,
       greet: (token, wantReset) => {
         results.greet(token, !!options.merge, wantReset);
-        for (const { position } of this.waiters) this.connection.send(awaitPosition(position));
+        this.waits.greet();
       },
       advance: (record) => {
         results.advance(record);
-        this.settle();
+        this.waits.settle();
       },
+      found: (finding) => this.waits.hear(finding),
       connected: (url) => {
         results.forget();
         emit({ kind: "connected", url });
@@ -98,6 +80,7 @@ export class Client {
         emit({ kind: "failed", url, error });
       },
     });
+    this.waits = new Waits(results, this.connection, () => emit({ kind: "reached", position: this.position }));
     this.storage = options.storage;
     results.keeper = this.storage?.attach(results, this.connection, emit);
   }
@@ -134,37 +117,22 @@ export class Client {
   }
 
   /**
-   * Resolves when every result is at or past a position. To read your own write, have your server
-   * run `SELECT pg_current_wal_insert_lsn()` after the commit, and wait for that.
+   * Resolves when every result includes a write. Have your server run `receiptSql` of `@fanlight/client/server` in the
+   * write's transaction, and pass on what that gave after the commit. It rejects with a `WriteError` if the database
+   * has no such commit, or if the node cannot tell.
    *
-   * It also waits for a heartbeat that began after the call, which the node brings forward. A position
-   * alone proves nothing after a failover, when the client may still be in a history that has ended.
-   * If the client stays live and short of the position, it rejects with `08007`.
+   * It takes a position too, and then claims only that the results have reached that.
    */
-  waitFor(position: Position, { signal }: { signal?: AbortSignal } = {}): Promise<void> {
-    return this.wait(position, signal);
+  waitFor(write: Receipt | Position, { signal }: { signal?: AbortSignal } = {}): Promise<void> {
+    return this.wait(write, signal);
   }
 
-  private wait(position: Position, signal?: AbortSignal, heldUp?: Waiter["heldUp"]): Promise<void> {
+  private wait(write: Receipt | Position, signal?: AbortSignal, heldUp?: HeldUp): Promise<void> {
     return new Promise((resolve, reject) => {
-      const abort = () => waiter.settle(signal?.reason ?? new Error("aborted"));
-      const waiter: Waiter = {
-        position: parsePosition(position),
-        called: now(),
-        heldUp,
-        settle: (error) => {
-          this.waiters.delete(waiter);
-          signal?.removeEventListener("abort", abort);
-          if (error === undefined) resolve();
-          else reject(error);
-        },
-      };
+      parsePosition(write); // A bad one opens no connection.
       if (this.error) throw this.error;
-      if (signal?.aborted) return abort();
-      this.use();
-      signal?.addEventListener("abort", abort);
-      this.waiters.add(waiter);
-      this.connection.send(awaitPosition(waiter.position));
+      if (!signal?.aborted) this.use();
+      this.waits.add(write, { resolve, reject, signal, heldUp });
     });
   }
 
@@ -259,8 +227,7 @@ export class Client {
 
   private stop(): void {
     for (const name of wakeEvents) globalThis.removeEventListener?.(name, this.wake);
-    clearTimer(this.timer);
-    this.timer = undefined;
+    this.waits.stop();
     this.connection.stop();
     this.results.pacer.reset();
   }
@@ -273,37 +240,6 @@ export class Client {
     this.results.notifyAll();
   }
 
-  private settle(): void {
-    if (this.waiters.size === 0) return;
-    const { results } = this;
-    const { freshness, interrupted } = results;
-    for (const { position, called, settle, heldUp } of this.waiters) {
-      if (!freshness.covers(called) || results.reached(position)) continue;
-      if (position <= results.place.position) {
-        heldUp?.(results.lacking(position).map(({ query }) => query.sql));
-      } else if (freshness.covers(failedOverBy(called, interrupted))) {
-        settle(lostWriteError());
-        if (!results.interrupted) results.doubtPositions();
-      }
-    }
-    const passed = [...this.waiters].filter(({ position }) => results.reached(position));
-    const reached = passed.filter(({ called }) => freshness.covers(called));
-    if (reached.length < passed.length && !freshness.stale) this.askAgain();
-    if (reached.length > 0) this.listeners.emit({ kind: "reached", position: this.position });
-    for (const { position, settle } of reached) {
-      if (position > results.awaited) results.awaited = position;
-      settle();
-    }
-  }
-
-  /** Asks for another progress record in a moment, in case the one that follows the heartbeat seems too old. */
-  private askAgain(): void {
-    this.timer ??= setTimer(() => {
-      this.timer = undefined;
-      if (this.waiters.size > 0) this.connection.send(awaitPosition(this.results.place.position));
-    }, askAgainAfterMs);
-  }
-
   private end(error: FanlightError): void {
     this.error = error;
     this.results.keeper?.stop(error);
@@ -311,7 +247,7 @@ export class Client {
     this.results.freshness.stop();
     for (const subscription of this.results.all) subscription.drop(error);
     this.results.forget();
-    for (const waiter of this.waiters) waiter.settle(error);
+    this.waits.stop(error);
     this.results.notifyAll();
   }
 }

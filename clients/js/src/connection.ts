@@ -25,7 +25,7 @@ export interface ConnectionOptions {
 }
 
 /** What a connection works for. */
-export interface ConnectionOwner extends Pick<SessionOwner, "results" | "advance"> {
+export interface ConnectionOwner extends Pick<SessionOwner, "results" | "advance" | "found"> {
   /** Sends the hello, and all that the client holds and wants. After a step that did not fit, a replay would only bring it again. */
   greet(token: string, wantReset: boolean): void;
   connected(url: string): void;
@@ -162,6 +162,7 @@ export class Connection {
     const session = new Session(link, this.silences, scout, {
       results: owner.results,
       advance: owner.advance,
+      found: owner.found,
       opened: () => owner.greet(tokens.forHello(), this.wantReset),
       serving: () => owner.connected(node.url),
       accepted: (lifetimeMs) => {

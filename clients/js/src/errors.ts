@@ -25,8 +25,20 @@ export const badToken = "28000";
 export const overLimit = "54000";
 export const nodeFull = "53000";
 
-export const lostWriteError = (): FanlightError =>
-  new FanlightError("08007", "the database lacks this position, so a failover may have lost the write");
+/**
+ * A wait did not find its write. It is `lost` if the database has no commit with its receipt, and `unknown` if
+ * nobody can tell. After either, a write that is safe to repeat can be made again.
+ */
+export class WriteError extends FanlightError {
+  constructor(readonly outcome: "lost" | "unknown") {
+    super(
+      "08007",
+      outcome === "lost"
+        ? "the database lacks this write: it was rolled back, or a failover lost it"
+        : "the node cannot tell whether the database has this write",
+    );
+  }
+}
 
 export const closedError = (): FanlightError => new FanlightError("08003", "the subscription or its client is closed");
 

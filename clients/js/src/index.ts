@@ -1,8 +1,8 @@
 export { type Client, type ClientOptions, createClient, type SubscribeOptions } from "./client.js";
-export { FanlightError } from "./errors.js";
+export { FanlightError, WriteError } from "./errors.js";
 export type { ClientEvent } from "./events.js";
 export type { Mutation, Patcher, RowPatch } from "./optimistic.js";
-export type { Position } from "./position.js";
+export type { Position, Receipt } from "./position.js";
 export type { Query, RowOf } from "./query.js";
 export type { Column } from "./records.js";
 export { identifier, type Sql, sql, type TextQuery } from "./sql.js";

@@ -4,7 +4,7 @@ import type { Cell } from "./bytes.js";
 import { alike } from "./differs.js";
 import { asError } from "./errors.js";
 import { madeFrom, mayShow, type Origin, origins } from "./origin.js";
-import type { Position } from "./position.js";
+import type { Position, Receipt } from "./position.js";
 import type { Compiled, Query, RowOf } from "./query.js";
 import { loading, type Result } from "./subscription.js";
 
@@ -24,8 +24,8 @@ export interface Patcher {
 export interface Mutation {
   /** It is called once, before `run`. */
   optimistic?(patcher: Patcher): void;
-  /** Makes the write, and gives `pg_current_wal_insert_lsn()` from after its commit. */
-  run(): Position | Promise<Position>;
+  /** Makes the write, and gives its receipt once it has committed. */
+  run(): Receipt | Position | Promise<Receipt | Position>;
 }
 
 /** @internal */

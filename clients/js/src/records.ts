@@ -63,14 +63,29 @@ export interface Advice {
   looks: number;
 }
 
+/** What a node knows of a receipt. The position includes the commit, if there is one. */
+export interface Finding {
+  kind: "finding";
+  id: number;
+  outcome: number;
+  position: bigint;
+}
+
+/** Its outcomes. */
+export const unknown = 0;
+export const absent = 1;
+export const committed = 2;
+
 /** The flags of a pong's standing. */
 export const readyFlag = 1;
 export const roomFlag = 2;
 export const stayFlag = 4;
 export const holdFlag = 8;
+export const receiptsFlag = 16;
 
 export type NodeRecord =
   | Advice
+  | Finding
   | Step
   | Progress
   | { kind: "history" }
@@ -133,6 +148,8 @@ export class Decoder {
         return { kind: "cursor", id: input.uint(), cursor: input.opaque() };
       case 9:
         return { kind: "advice", from: input.uint(), to: input.uint(), looks: input.uint() };
+      case 10:
+        return { kind: "finding", id: input.uint(), outcome: input.byte(), position: input.bigUint() };
     }
     throw new Violation("record");
   }

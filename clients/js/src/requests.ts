@@ -39,3 +39,6 @@ export const refresh = (token: string): Uint8Array => request(5).string(token).b
 export const ping = (position: bigint): Uint8Array => request(6).bigUint(position).bytes;
 
 export const awaitPosition = (position: bigint): Uint8Array => request(7).bigUint(position).bytes;
+
+export const findReceipt = (id: number, receipt: string, { history, position }: Place): Uint8Array =>
+  request(8).uint(id).string(receipt).fixed64(history).bigUint(position).bytes;

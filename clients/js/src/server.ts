@@ -1,21 +1,28 @@
-// Queries that are answered once, over HTTP.
+// For an application's server: queries that are answered once, over HTTP, and receipts for its writes.
 
 import type { Cell } from "./bytes.js";
 import { claimsOf } from "./claims.js";
 import { asError, FanlightError } from "./errors.js";
 import { arePublic, ownerOf } from "./owner.js";
-import type { Position } from "./position.js";
+import { formatPosition, isReceipt, type Position, parsePosition, type Receipt } from "./position.js";
 import { compile, type Query, type RowOf, type RowOptions } from "./query.js";
 import type { Column } from "./records.js";
 import type { Statement } from "./requests.js";
+
+/**
+ * Gives a receipt for the transaction that it runs in, as one row with the text `receipt`. Run it just before the commit,
+ * and hand that text to the client after the commit, for `mutate` or `waitFor`.
+ */
+export const receiptSql =
+  "SELECT concat_ws('.', pg_logical_emit_message(true, 'fanlight receipt', id), floor(extract(epoch FROM clock_timestamp()) * 1000), id) AS receipt FROM (SELECT CAST(gen_random_uuid() AS text) AS id) drawn";
 
 export interface RequestOptions extends RowOptions {
   /** A node or several, as for `createClient` or with `http`. They are tried in order. */
   url: string | readonly string[];
   /** The JWT of the user whose rows are wanted. */
   token: string;
-  /** The queries are answered only at or past this position. */
-  after?: Position | undefined;
+  /** The queries are answered only after this write, or at or past this position. */
+  after?: Receipt | Position | undefined;
   signal?: AbortSignal | undefined;
   /** How long each node may take. 10 seconds by default. */
   timeoutMs?: number | undefined;
@@ -35,7 +42,9 @@ export interface Preloaded {
 export async function preload(queries: readonly Query[], options: RequestOptions): Promise<Preloaded> {
   const compiled = queries.map((one) => compile(one, options));
   const statements = compiled.map(({ sql, params }) => ({ sql, params }));
-  const answer = await ask(JSON.stringify({ queries: statements, after: options.after }), options);
+  const after =
+    options.after && isReceipt(options.after) ? formatPosition(parsePosition(options.after)) : options.after;
+  const answer = await ask(JSON.stringify({ queries: statements, after }), options);
   const claims = claimsOf(options.token);
   return {
     ...answer,

@@ -2,7 +2,7 @@ import { asError, type FanlightError } from "./errors.js";
 import { NodeClock } from "./freshness.js";
 import type { Link } from "./link.js";
 import type { Scout } from "./move.js";
-import { Decoder, type NodeRecord, type Progress, type Step } from "./records.js";
+import { Decoder, type Finding, type NodeRecord, type Progress, receiptsFlag, type Step } from "./records.js";
 import { ping } from "./requests.js";
 import type { Results } from "./results.js";
 import { clearTimer, type Moment, never, now, setTimer, since, type Timer } from "./time.js";
@@ -39,6 +39,7 @@ export interface SessionOwner {
   serving(): void;
   /** Throws a Violation, and changes nothing, if the record does not fit. */
   advance(record: Step | Progress): void;
+  found(finding: Finding): void;
   accepted(lifetimeMs: number): void;
   ended(ending: Ending): void;
 }
@@ -46,6 +47,8 @@ export interface SessionOwner {
 /** The life of one socket: it hands records to its owner, keeps the node's clock, and notices silence. */
 export class Session {
   served = false;
+  /** The first pong tells, which comes before any position. */
+  findsReceipts = false;
   /** Set while the socket is open. */
   private decoder: Decoder | undefined;
   private over = false;
@@ -149,6 +152,7 @@ export class Session {
         break;
       case "pong":
         this.pinging = false;
+        this.findsReceipts = !!(record.standing & receiptsFlag);
         this.tripMs = Math.min(this.tripMs, patientTrips * since(this.pinged, this.heard));
         this.clock.sync(this.pinged, record.clock, this.heard);
         results.freshness.allowFor(this.clock.roundTripMs);
@@ -157,6 +161,9 @@ export class Session {
         break;
       case "advice":
         this.scout.follow(record, results.freshness.stale);
+        break;
+      case "finding":
+        owner.found(record);
         break;
       case "accept":
         owner.accepted(record.lifetimeMs);

@@ -3,6 +3,7 @@
 import { createInterface } from "node:readline";
 import WebSocket from "ws";
 import { type Client, type ClientEvent, createClient, FanlightError, type Subscription } from "../src/index.js";
+import { receiptSql } from "../src/server.js";
 
 interface Command {
   do: string;
@@ -12,6 +13,7 @@ interface Command {
   sql: string;
   params?: (string | null)[];
   position?: string;
+  receipt: string;
 }
 
 let client: Client;
@@ -67,6 +69,12 @@ const actions: Record<string, (command: Command) => unknown> = {
     report("shown", error ? `error ${classify(error)}` : `${state} ${subscription.position} ${titles(subscription)}`);
   },
   waitFor: ({ position }) => client.waitFor(position!).then(() => report("reached", position!)),
+  waitForWrite: ({ receipt }) =>
+    client.waitFor(receipt).then(
+      () => report("reached", "done"),
+      (error) => report("reached", error.outcome),
+    ),
+  receiptSql: () => report("shown", receiptSql),
   setToken: ({ token }) => client.setToken(token!),
   giveToken: ({ token }) => asking.shift()!(token),
   disconnect: () => client.disconnect(),

@@ -4,7 +4,7 @@ import type { TestContext } from "node:test";
 import { type Cell, Reader, Writer } from "../src/bytes.js";
 import { type ClientOptions, createClient } from "../src/index.js";
 
-const requestNames = ["", "hello", "resume", "subscribe", "unsubscribe", "refresh", "ping", "await"];
+const requestNames = ["", "hello", "resume", "subscribe", "unsubscribe", "refresh", "ping", "await", "receipt"];
 
 export const jwt = (claims: string) => `h.${Buffer.from(claims).toString("base64url")}.s`;
 export const tokenOf = (sub: string, more = {}) => jwt(JSON.stringify({ role: "authenticated", sub, ...more }));
@@ -88,8 +88,12 @@ export class FakeSocket {
   summarized = false;
   /** The position of the last subscribe, which must have no parameters. */
   after: number | undefined;
+  /** The requests about receipts that have no answer yet. */
+  readonly inquiries: { id: number; receipt: string; history: bigint; position: bigint }[] = [];
+  /** The flags of its pongs. */
+  standing = 1;
   private hasHistory = false;
-  private restored = false;
+  private restored = 0n;
 
   /** Without the query, which the client adds. */
   readonly url: string;
@@ -109,6 +113,14 @@ export class FakeSocket {
       this.summarized = input.left > 0;
     }
     if (name === "subscribe" && input.string() && input.uint() === 0) this.after = input.uint();
+    if (name === "receipt") {
+      this.inquiries.push({
+        id: input.uint(),
+        receipt: input.string(),
+        history: input.fixed64(),
+        position: input.bigUint(),
+      });
+    }
     if (name === "hello" && input.uint()) {
       this.token = input.string();
       input.byte();
@@ -133,16 +145,16 @@ export class FakeSocket {
   }
 
   pong(): void {
-    this.batch((out) => out.byte(4).uint(Math.ceil(performance.now())).byte(1));
+    this.batch((out) => out.byte(4).uint(Math.ceil(performance.now())).byte(this.standing));
   }
 
   /** Advances the position by one. With no items it is only progress. */
   step(...items: Item[]): void {
     this.batch((out) => {
       if (!this.hasHistory) progress(out.byte(3).fixed64(7n));
-      if (this.restored) out.byte(3).fixed64(8n);
+      if (this.restored) out.byte(3).fixed64(this.restored);
       this.hasHistory = true;
-      this.restored = false;
+      this.restored = 0n;
       out.byte(1).byte(0).uint(1).int(0);
       for (const item of items) item(out);
       progress(out.byte(0), this.lagMs);
@@ -150,8 +162,12 @@ export class FakeSocket {
   }
 
   /** The next step is of another history. */
-  restore(): void {
-    this.restored = true;
+  restore(history = 8n): void {
+    this.restored = history;
+  }
+
+  find(id: number, outcome: number, position = 0): void {
+    this.batch((out) => out.byte(10).uint(id).byte(outcome).uint(position));
   }
 
   renew(id: number, cursor: string): void {

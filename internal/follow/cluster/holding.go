@@ -15,6 +15,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/changelog"
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
+	"github.com/fanlight/fanlight/internal/follow/cluster/ledger"
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 	"github.com/fanlight/fanlight/internal/follow/cluster/replica"
 	"github.com/fanlight/fanlight/internal/follow/stages"
@@ -43,7 +44,8 @@ type holding struct {
 	cancel   context.CancelFunc
 	applied  atomic.Uint64
 	caughtUp atomic.Bool
-	tables   atomic.Pointer[store.Store] // nil until they are loaded
+	tables   atomic.Pointer[store.Store]   // nil until they are loaded
+	receipts atomic.Pointer[ledger.Ledger] // the same
 	brake    brake
 }
 
@@ -134,7 +136,9 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 		c.metrics.countCommits(commits)
 		h.brake.slow(h.ctx, tables.Strain)
 	}
-	applier := replica.Applier{Spill: advance}
+	receipts := ledger.New(tables.Head(), c.config.ledgerLimits())
+	h.receipts.Store(receipts)
+	applier := replica.Applier{Spill: advance, Read: receipts.Add}
 	replayed := c.newMeter("catching up with the log")
 	return cursor.Each(h.ctx, func(batches []*chain.Batch) error {
 		last := batches[len(batches)-1]

@@ -26,7 +26,7 @@ const (
 	beforeCommit = "proto_version '2', streaming 'on'"
 	atCommit     = "proto_version '1'"
 	// The second publication is for tables whose rows an index identifies.
-	fromStandIn    = ", publication_names 'fanlight'"
+	fromStandIn    = ", publication_names 'fanlight', messages 'true'"
 	fromPostgreSQL = ", publication_names 'fanlight,fanlight_by_index', messages 'true'"
 	// sendBlocks has PostgreSQL send a block whenever it holds this much of open transactions.
 	sendBlocks = "SET logical_decoding_work_mem = '256kB'"

@@ -26,6 +26,8 @@ const (
 	Stay
 	// Hold says that the client is too far behind to resume elsewhere, and that this node has all its steps.
 	Hold
+	// Receipts says that the node answers RequestReceipt. One that does not would close the connection.
+	Receipts
 )
 
 // Name stands for a node's host and port. It lets a node point to one of a client's own URLs, without

@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/format/receipt"
 )
 
 // Decoder reads the records of one connection, in order. Positions travel as distances from the
@@ -66,6 +67,8 @@ func (d *Decoder) Next(batch []byte) (record *Record, rest []byte, err error) {
 		}
 	case RecordAdvice:
 		r.Advice = Advice{From: Name(in.uint32()), To: Name(in.uint32()), Looks: in.place()}
+	case RecordFinding:
+		r.ID, r.Finding = in.uint32(), receipt.Finding{Outcome: receipt.Outcome(in.byte()), Position: lsn.Position(in.uint())}
 	default:
 		in.fail("unknown record %d", r.Kind)
 	}

@@ -12,6 +12,8 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"github.com/fanlight/fanlight/internal/format/receipt"
 )
 
 var requests = []Request{
@@ -22,6 +24,7 @@ var requests = []Request{
 	{Kind: RequestRefresh, Token: "d.e.f"},
 	{Kind: RequestPing, Position: math.MaxUint64},
 	{Kind: RequestAwait, Position: 5},
+	{Kind: RequestReceipt, ID: 3, Receipt: "0/1.2.c", History: 7, Position: 5},
 }
 
 func TestRequestsRoundTrip(t *testing.T) {
@@ -59,7 +62,7 @@ func FuzzParseRequest(f *testing.F) {
 func TestRepliesRoundTrip(t *testing.T) {
 	e := &Error{Code: "53000", Message: "busy", RetryAfter: time.Second}
 	batch := AppendClose(AppendReject(AppendAccept(AppendPong(nil, time.Hour, Ready), time.Microsecond), 4, e), e)
-	batch = AppendCursor(batch, 5, "\xff")
+	batch = AppendFinding(AppendCursor(batch, 5, "\xff"), 6, receipt.Finding{Outcome: receipt.Committed, Position: 300})
 	var decoder Decoder
 	for _, want := range []Record{
 		{Kind: RecordPong, Clock: time.Hour, Standing: Ready},
@@ -67,6 +70,7 @@ func TestRepliesRoundTrip(t *testing.T) {
 		{Kind: RecordReject, ID: 4, Err: e},
 		{Kind: RecordClose, Err: e},
 		{Kind: RecordCursor, ID: 5, Cursor: "\xff"},
+		{Kind: RecordFinding, ID: 6, Finding: receipt.Finding{Outcome: receipt.Committed, Position: 300}},
 	} {
 		got, rest, err := decoder.Next(batch)
 		if batch = rest; err != nil || !cmp.Equal(*got, want) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/format/receipt"
 )
 
 // RecordKind is the first byte of a record from a node.
@@ -21,6 +22,7 @@ const (
 	RecordClose                          // Err
 	RecordCursor                         // ID, Cursor
 	RecordAdvice                         // Advice
+	RecordFinding                        // ID, Finding
 )
 
 // The flags of a step.
@@ -71,6 +73,7 @@ type Record struct {
 	Clock    time.Duration
 	Standing Standing
 	Advice   Advice
+	Finding  receipt.Finding
 	// Lifetime is how long the accepted token still holds, or zero for ever.
 	Lifetime time.Duration
 	ID       uint32
@@ -123,6 +126,12 @@ func AppendReject(dst []byte, id uint32, e *Error) []byte {
 // AppendCursor appends a cursor that takes the place of the one that a subscription was resumed with.
 func AppendCursor(dst []byte, id uint32, cursor string) []byte {
 	return AppendString(binary.AppendUvarint(append(dst, byte(RecordCursor)), uint64(id)), cursor)
+}
+
+// AppendFinding appends the answer to a RequestReceipt.
+func AppendFinding(dst []byte, id uint32, finding receipt.Finding) []byte {
+	dst = binary.AppendUvarint(append(dst, byte(RecordFinding)), uint64(id))
+	return binary.AppendUvarint(append(dst, byte(finding.Outcome)), uint64(finding.Position))
 }
 
 // AppendClose appends a connection's last record.

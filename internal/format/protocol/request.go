@@ -21,6 +21,7 @@ const (
 	RequestRefresh                            // Token
 	RequestPing                               // Position
 	RequestAwait                              // Position
+	RequestReceipt                            // ID, Receipt, History, Position
 )
 
 // Request is a message from a client.
@@ -42,6 +43,8 @@ type Request struct {
 	Hash    uint32
 	// Summary is nil unless the client can take a patch.
 	Summary *Summary
+	// Receipt is the text that receipt.SQL gave.
+	Receipt string
 }
 
 // Append appends the request's encoding.
@@ -61,6 +64,9 @@ func (r *Request) Append(dst []byte) []byte {
 		return binary.AppendUvarint(dst, uint64(r.ID))
 	case RequestRefresh:
 		return AppendString(dst, r.Token)
+	case RequestReceipt:
+		dst = AppendString(binary.AppendUvarint(dst, uint64(r.ID)), r.Receipt)
+		return binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, uint64(r.History)), uint64(r.Position))
 	default:
 		return binary.AppendUvarint(dst, uint64(r.Position))
 	}
@@ -99,6 +105,8 @@ func ParseRequest(message []byte) (Request, error) {
 		r.ID = in.uint32()
 	case RequestRefresh:
 		r.Token = in.string()
+	case RequestReceipt:
+		r.ID, r.Receipt, r.History, r.Position = in.uint32(), in.string(), lsn.History(in.fixed64()), lsn.Position(in.uint())
 	case RequestPing, RequestAwait:
 		r.Position = lsn.Position(in.uint())
 	default:

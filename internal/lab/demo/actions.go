@@ -12,6 +12,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
+	"github.com/fanlight/fanlight/internal/format/receipt"
 	"github.com/fanlight/fanlight/internal/serve/auth"
 )
 
@@ -174,16 +177,18 @@ func (d *Demo) checkAccess(ctx context.Context, u user, region int) error {
 
 // written is what a page needs to wait for its own write.
 type written struct {
-	Rows     int64  `json:"rows"`
-	Position string `json:"position"`
+	Rows    int64  `json:"rows"`
+	Receipt string `json:"receipt"`
 }
 
 func (d *Demo) write(ctx context.Context, sql string, args ...any) (w written, err error) {
-	tag, err := d.db.Exec(ctx, sql, args...)
-	if err != nil {
-		return w, err
-	}
-	w.Rows = tag.RowsAffected()
-	err = d.db.QueryRow(ctx, "SELECT pg_current_wal_insert_lsn()::text").Scan(&w.Position)
+	err = pgx.BeginFunc(ctx, d.db, func(tx pgx.Tx) error {
+		tag, err := tx.Exec(ctx, sql, args...)
+		if err != nil {
+			return err
+		}
+		w.Rows = tag.RowsAffected()
+		return tx.QueryRow(ctx, receipt.SQL).Scan(&w.Receipt)
+	})
 	return w, err
 }

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/lab/primary/ddl"
+	"github.com/fanlight/fanlight/internal/lab/primary/pgoutput"
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -43,6 +45,7 @@ var functions = []function{
 	{"pg_current_wal_lsn", nil, ddl.PositionType, (*Session).walPosition},
 	{"pg_current_wal_insert_lsn", nil, ddl.PositionType, (*Session).walPosition},
 	{"pg_current_wal_flush_lsn", nil, ddl.PositionType, (*Session).walPosition},
+	{"pg_logical_emit_message", []value.Type{boolean, text, text}, ddl.PositionType, (*Session).emitMessage},
 	{"pg_wal_lsn_diff", []value.Type{ddl.PositionType, ddl.PositionType}, value.Of(value.BaseNumeric), positionDifference},
 	{"pg_drop_replication_slot", []value.Type{text}, text, (*Session).dropSlot},
 	{"pg_terminate_backend", []value.Type{integer}, boolean, signal((*Session).Terminate)},
@@ -107,6 +110,14 @@ func (s *Session) relationOID(args []value.Value) (value.Value, error) {
 
 func (s *Session) walPosition([]value.Value) (value.Value, error) {
 	return value.Text(s.db.storage.Position().String()), nil
+}
+
+func (s *Session) emitMessage(args []value.Value) (value.Value, error) {
+	if !args[0].IsTrue() {
+		return value.Null, sqlerr.Unsupported("a logical message that is not transactional, on the stand-in,")
+	}
+	s.tx.Emit(pgoutput.Message{Prefix: strings.Clone(args[1].Str()), Content: strings.Clone(args[2].Str())})
+	return s.walPosition(nil)
 }
 
 func positionDifference(_ *Session, args []value.Value) (value.Value, error) {

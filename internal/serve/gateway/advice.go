@@ -109,6 +109,9 @@ func (c *connection) standing() (standing protocol.Standing) {
 		if standing = c.gateway.load.Load().Standing; c.held() {
 			standing |= protocol.Hold
 		}
+		if c.gateway.config.FindReceipt != nil {
+			standing |= protocol.Receipts
+		}
 	}
 	if c.gateway.config.Ready() {
 		standing |= protocol.Ready

@@ -25,6 +25,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/memory"
+	"github.com/fanlight/fanlight/internal/format/receipt"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/serve/auth"
 )
@@ -59,6 +60,8 @@ type Config struct {
 	// Origins are the web origins whose pages may connect, such as "https://app.example.com". Empty
 	// allows all, which is safe because a page must hold a token: no cookie signs it in.
 	Origins []string
+	// FindReceipt says what has become of a write in a history, at least as far as a position.
+	FindReceipt func(receipt.Receipt, lsn.History, lsn.Position) receipt.Finding
 	// Compress has large batches compressed for clients that offer it. Their sizes then tell of their text.
 	Compress bool
 	// Allow fails for a query that clients may not subscribe to.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/format/protocol"
+	"github.com/fanlight/fanlight/internal/format/receipt"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 )
 
@@ -33,6 +34,8 @@ func (c *connection) handle(ctx context.Context, request *protocol.Request, read
 		c.pong()
 	case request.Kind == protocol.RequestAwait:
 		c.session.Await(request.Position)
+	case request.Kind == protocol.RequestReceipt && c.gateway.config.FindReceipt != nil:
+		c.findReceipt(request)
 	default:
 		return protocol.Violation("request %d came after signing in", request.Kind)
 	}
@@ -106,6 +109,15 @@ func (c *connection) acknowledge(applied lsn.Position) {
 	if applied != 0 && applied <= sent {
 		c.gateway.metrics.clientLags.Observe(float64(sent - applied))
 	}
+}
+
+// findReceipt keeps nothing, so the client asks again once it is further. A text that is no receipt may be a later release's.
+func (c *connection) findReceipt(request *protocol.Request) {
+	finding := receipt.Finding{Outcome: receipt.Unknown}
+	if r, err := receipt.Parse(request.Receipt); err == nil {
+		finding = c.gateway.config.FindReceipt(r, request.History, request.Position)
+	}
+	c.reply(protocol.AppendFinding(newBatch(), request.ID, finding))
 }
 
 func (c *connection) pong() {

@@ -190,7 +190,8 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener, metrics 
 	front, err := gateway.New(gateway.Config{
 		Engine: n.engine, Memory: &n.memory, Verifier: n.verifier, FreshAsOf: n.member.FreshAsOf, Ready: n.ready, HandedOver: handedOver,
 		CursorSecret: n.config.Cluster.Secret, AlternateCursorSecret: n.config.Cluster.AlternateSecret,
-		TLS: n.tls, Compress: n.config.Compress, Origins: n.config.Origins, Allow: n.allow, HTTP: plain, Limits: n.config.GatewayLimits, Registerer: metrics,
+		FindReceipt: n.member.FindReceipt,
+		TLS:         n.tls, Compress: n.config.Compress, Origins: n.config.Origins, Allow: n.allow, HTTP: plain, Limits: n.config.GatewayLimits, Registerer: metrics,
 	})
 	if err != nil {
 		return err

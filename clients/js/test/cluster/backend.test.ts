@@ -4,7 +4,7 @@ import WebSocket from "ws";
 import { sql } from "../../src/index.js";
 import { preload, query } from "../../src/server.js";
 import { createClient } from "../../src/worker/index.js";
-import { client, pool, write } from "./cluster.js";
+import { client, commit, write } from "./cluster.js";
 
 const options = { url: process.env.FANLIGHT_URL!, token: process.env.FANLIGHT_TOKEN!, WebSocket };
 const create = (table: string) =>
@@ -27,6 +27,12 @@ test("a query over HTTP gives a subscription's values and errors", async () => {
   assert.match((await misplaced.json()).message, /unknown field "after"/);
 });
 
+test("a receipt serves as after, over HTTP and for a subscription", async () => {
+  const after = await commit("CREATE TABLE brand_new (id int); GRANT SELECT ON brand_new TO authenticated");
+  assert.deepEqual((await query(sql`TABLE brand_new`, { ...options, after })).rows, []);
+  assert.deepEqual((await client.subscribe(sql`TABLE brand_new`, { after }).ready()).rows, []);
+});
+
 test("a count never flickers under overlapping writes, and a preload among them is of one commit", async () => {
   await create("likes");
   const likes = (id: number) => sql<{ n: number }>`SELECT n FROM likes WHERE id = ${id}`;
@@ -34,15 +40,11 @@ test("a count never flickers under overlapping writes, and a preload among them 
   await subscription.ready();
   const seen = [0];
   subscription.onChange(({ rows }) => rows[0] && rows[0].n !== seen.at(-1) && seen.push(rows[0].n));
-  let last: Promise<unknown> = Promise.resolve();
+  let last = Promise.resolve("");
   const like = () =>
     client.mutate({
       optimistic: ({ patch }) => patch(likes(1), (_, [before]) => [{ n: before!.n + 1 }]),
-      run: async () => {
-        last = last.then(() => pool.query("UPDATE likes SET n = n + 1"));
-        await last;
-        return (await pool.query("SELECT pg_current_wal_insert_lsn() AS position")).rows[0].position;
-      },
+      run: () => (last = last.then(() => commit("UPDATE likes SET n = n + 1"))),
     });
   for (let round = 0; round < 5; round++) {
     const [{ results }] = await Promise.all([preload([likes(1), likes(2)], options), like(), like(), like()]);

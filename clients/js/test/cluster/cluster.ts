@@ -5,6 +5,7 @@ import { Kysely, PostgresDialect } from "kysely";
 import pg from "pg";
 import WebSocket from "ws";
 import { type ClientOptions, createClient, type Query, type RowOf } from "../../src/index.js";
+import { receiptSql } from "../../src/server.js";
 
 const { FANLIGHT_URL = "", FANLIGHT_TOKEN = "", OWNER_URL } = process.env;
 
@@ -22,8 +23,13 @@ export function connect(options: Partial<ClientOptions> = {}) {
 
 /** Commits, and waits until the client has seen it. */
 export async function write(sql: string): Promise<void> {
-  await pool.query(sql);
-  await client.waitFor((await pool.query("SELECT pg_current_wal_insert_lsn() AS position")).rows[0].position);
+  await client.waitFor(await commit(sql));
+}
+
+/** Runs statements in one transaction, and gives its receipt. */
+export async function commit(sql: string): Promise<string> {
+  const results = (await pool.query(`${sql}; ${receiptSql}`)) as unknown as pg.QueryResult[];
+  return results.at(-1)!.rows[0].receipt;
 }
 
 export async function rowsOf<Q extends Query>(query: Q): Promise<readonly RowOf<Q>[]> {

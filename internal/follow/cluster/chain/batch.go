@@ -42,8 +42,8 @@ type Batch struct {
 	// Parts holds the ops of the large entries, which body leaves out. Like body, it ends with the items'.
 	Parts []*entry.Part
 
-	// body ends with the items' entries. It may start with others, which were cut off by slicing
-	// Items, so that overlapping batches join up without being encoded again.
+	// body starts with a list of receipts, and ends with the items' entries. Between may be others, which were
+	// cut off by slicing Items, so that overlapping batches join up without being encoded again.
 	body []byte
 	// plainBytes is the length of body before it was compressed, or zero if it was not.
 	plainBytes int
@@ -68,7 +68,7 @@ type Run struct {
 // NewRun encodes one or more entries. It uses scratch, and returns it for the next call.
 func NewRun(entries []*entry.Entry, scratch []byte) (run *Run, _ []byte, err error) {
 	run = &Run{batch: Batch{Items: make([]Item, len(entries))}}
-	scratch = scratch[:0]
+	scratch = appendReceipts(scratch[:0], entries)
 	for i, e := range entries {
 		start, inBody, parts := len(scratch), *e, e.Parts
 		if parts == nil {
@@ -192,5 +192,5 @@ func (b *Batch) Entries(arena *entry.Arena) ([]*entry.Entry, error) {
 		}
 		entries[i], body = e, body[:start]
 	}
-	return entries, nil
+	return entries, readReceipts(body, entries)
 }

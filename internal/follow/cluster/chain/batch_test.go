@@ -14,6 +14,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/format/receipt"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -22,6 +23,11 @@ func commits(first, last lsn.Position, rowBytes int) (entries []*entry.Entry) {
 	for p := first; p <= last; p += 10 {
 		row := value.NewRow(value.Int(int64(p)), value.Text(strings.Repeat("x", rowBytes)))
 		entries = append(entries, &entry.Entry{Position: p, CommitMicros: 1e15 - int64(p), Ops: []entry.Op{{Kind: entry.Insert, Table: 1, New: row}}})
+		e := entries[len(entries)-1]
+		for i := range p / 10 % 3 {
+			e.Receipts = append(e.Receipts, receipt.ID{byte(p), byte(i)})
+		}
+		e.ReceiptsMissing = p%40 == 0
 	}
 	return entries
 }
@@ -38,6 +44,21 @@ func link(t testing.TB, head Mark, entries []*entry.Entry) *Batch {
 func encoded(b *Batch) []byte {
 	header, body := b.Encode(nil)
 	return append(header, body...)
+}
+
+func TestAnEarlierReleasesBatchLacksItsReceipts(t *testing.T) {
+	whole := link(t, Origin(7, 0), commits(10, 30, 10))
+	whole.body = whole.body[len(appendReceipts(nil, commits(10, 30, 10))):]
+	cut, err := whole.After(whole.MarkFrom(10))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, b := range []*Batch{whole, cut} {
+		entries, err := b.Entries(new(entry.Arena))
+		if err != nil || slices.ContainsFunc(entries, func(e *entry.Entry) bool { return !e.ReceiptsMissing || e.Receipts != nil }) {
+			t.Errorf("got %+v, %v", entries, err)
+		}
+	}
 }
 
 func TestBatchesOfTwoReadersJoin(t *testing.T) {

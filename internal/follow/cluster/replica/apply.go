@@ -20,6 +20,8 @@ type Applier struct {
 	// Spill, if set, takes the commits so far whenever their rows pass spillBytes. A few bytes of log can
 	// change a large row, so the size of a batch says little.
 	Spill func([]entry.Commit)
+	// Read, if set, sees each entry before the tables do. It must not keep them.
+	Read func([]*entry.Entry)
 
 	arena   entry.Arena
 	commits []entry.Commit
@@ -75,7 +77,9 @@ func (a *Applier) apply(tables *store.Store, batch *chain.Batch) error {
 	if err != nil {
 		return err
 	}
-	entries = entries[applied:]
+	if entries = entries[applied:]; a.Read != nil {
+		a.Read(entries)
+	}
 	tables.Fetch(entries)
 	for i, e := range entries {
 		if i%store.PrefetchEntries == 0 {

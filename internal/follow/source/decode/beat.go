@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/format/receipt"
 )
 
 // BeatPrefix marks the logical messages that are heartbeats on PostgreSQL. Their text is "ended=" with
@@ -70,21 +71,32 @@ var Seal = rand.Text()
 // beatMessages stands in for the control row's relation.
 var beatMessages = &relation{own: controlTable}
 
-// readMessage gives the text of a logical message, if it is a heartbeat.
-func readMessage(message string) (text string, isBeat bool) {
+// headBytes is as much of a logical message as tells its kind, or holds a receipt. Others' may be huge.
+const headBytes = 96
+
+// readMessage reads a logical message. The prefix is empty unless it is part of a transaction.
+func readMessage(message string) (prefix, text string) {
 	r := reader{rest: message[1:]}
 	transactional := r.byte() == 1
 	r.take(8) // position
-	prefix := r.name()
+	prefix = r.name()
 	r.take(4) // length
-	return r.rest, transactional && prefix == BeatPrefix && r.err == nil
+	if !transactional || r.err != nil {
+		return "", ""
+	}
+	return prefix, r.rest
 }
 
 // addMessage takes a logical message, which may be the application's, and outside any transaction.
 func (d *Decoder) addMessage(tx *transaction, message []byte) {
-	if _, isBeat := readMessage(string(message[:min(len(message), 64)])); isBeat {
+	switch prefix, text := readMessage(string(message[:min(len(message), headBytes)])); prefix {
+	case BeatPrefix:
 		tx.add(beatMessages, message, d.catalog.Load())
 		tx.matters = true
+	case receipt.Prefix:
+		if id, ok := receipt.ParseID(text); ok {
+			tx.receipts.add(id)
+		}
 	}
 }
 
@@ -93,7 +105,7 @@ func (d *Decoder) addMessage(tx *transaction, message []byte) {
 func (r *run) setBeat(rel *relation, message string) error {
 	var beat entry.Beat
 	if rel == beatMessages {
-		text, _ := readMessage(message)
+		_, text := readMessage(message)
 		if rest, counted := strings.CutPrefix(text, "ended="); counted {
 			rest, text, _ = strings.Cut(rest, " ")
 			rest, r.tally.ClusterSeal, _ = strings.Cut(rest, "@")

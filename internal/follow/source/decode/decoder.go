@@ -46,6 +46,9 @@ type Decoder struct {
 	tx    transaction
 	begun bool
 
+	// committed has the receipts of the commits since the last entry.
+	committed receipts
+
 	// early has the transactions that are being sent before their commits, by ID. Inside a block of
 	// one, block is that one.
 	early map[uint32]*earlyTransaction
@@ -83,6 +86,7 @@ func (d *Decoder) Feed(message []byte) (*Commit, error) {
 	case messageBegin:
 		return nil, d.begin(message)
 	case messageCommit:
+		d.committed.take(&d.tx.receipts)
 		if d.begun = false; !d.tx.matters && d.catalog.Load().OnPostgreSQL() {
 			return nil, nil
 		}
@@ -175,6 +179,7 @@ func (d *Decoder) commit(tx *transaction, fields []byte) (*Commit, error) {
 	}
 	cat := d.catalog.Load()
 	c := tx.finish(cat)
+	d.committed.giveTo(c.Entry)
 	c.RecordAt = lsn.Position(binary.BigEndian.Uint64(fields[1:]))
 	c.Position = lsn.Position(binary.BigEndian.Uint64(fields[9:]))
 	c.CommitMicros = int64(binary.BigEndian.Uint64(fields[17:])) + value.EpochSeconds*value.Second

@@ -6,6 +6,7 @@ import (
 	"maps"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/format/receipt"
 )
 
 // The messages that protocol version 2 adds, to send a transaction in blocks before it commits.
@@ -70,7 +71,7 @@ const startBytes, runBytes = 64, 384
 func (d *Decoder) countEarlyBytes() {
 	d.earlyBytes, d.earlySent = 0, 0
 	for _, tx := range d.early {
-		d.earlyBytes += tx.heldBytes + startBytes*len(tx.starts) + runBytes*len(tx.runs)
+		d.earlyBytes += tx.heldBytes + len(receipt.ID{})*len(tx.receipts.ids) + startBytes*len(tx.starts) + runBytes*len(tx.runs)
 		d.earlySent += tx.bytes
 	}
 }
@@ -105,6 +106,9 @@ func (d *Decoder) feedStream(message []byte) (*Commit, error) {
 		return nil, nil
 	}
 	delete(d.early, id)
+	if message[0] == messageStreamCommit {
+		d.committed.take(&tx.receipts)
+	}
 	// One without changes would not have been sent at its commit, and all readers must agree on that.
 	if message[0] == messageStreamAbort || tx.size.changes == 0 {
 		return nil, nil

@@ -24,6 +24,8 @@ type transaction struct {
 	known, replicated bool
 	// matters is set unless it has only others' logical messages, which make no entry.
 	matters bool
+	// receipts outlast a savepoint of an early transaction, since PostgreSQL does not say whose a message is.
+	receipts receipts
 	// relations, unless nil, holds those that were described inside it.
 	relations map[uint32]*relation
 	offer     func(*entry.Part)

@@ -4,14 +4,14 @@
  * @typedef {{ id: number, kind: "dispatcher" | "technician", region: number, cleared: boolean, skill?: string }} User
  * @typedef {{ name: string, url: string, dashboard: string, role: string, running: boolean, ready: boolean }} NodeState
  * @typedef {{ users: User[], nodes: NodeState[], traffic: boolean, trouble: string }} State
- * @typedef {{ rows: number, position: string }} Written
+ * @typedef {{ rows: number, receipt: string }} Written
  * @typedef {{ state: State, node: State, traffic: State, token: string }
  *   & Record<"create" | "assign" | "advance" | "access" | "bulk", Written>} Answers
  * @typedef {{ user?: number, assignee?: number, job?: string, skill?: string, status?: string, node?: number,
  *   on?: boolean }} Request
  */
 
-/** The position of this page's latest write. */
+/** The receipt of this page's latest write. */
 export let lastWrite = "";
 
 /**
@@ -24,7 +24,7 @@ export async function post(action, request = {}) {
   const response = await fetch(`api/${action}`, { method: "POST", body: JSON.stringify(request) });
   if (!response.ok) throw new Error(await response.text());
   const answer = await response.json();
-  if (answer.rows > 0) lastWrite = answer.position;
+  if (answer.rows > 0) lastWrite = answer.receipt;
   return answer;
 }
 

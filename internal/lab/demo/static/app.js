@@ -18,7 +18,7 @@ const dispatcher = new Pane(find("#dispatcher"), usersOf("dispatcher"), start.no
   watchBoard(pane, () => technician.user),
 );
 
-confirmWith((position, signal) => Promise.all([technician, dispatcher].map((pane) => pane.reach(position, signal))));
+confirmWith((receipt, signal) => Promise.all([technician, dispatcher].map((pane) => pane.reach(receipt, signal))));
 
 find("#create").onclick = reporting(async () => {
   const { region, id } = dispatcher.user;

@@ -6,7 +6,7 @@ import { find } from "./dom.js";
 const shownMs = 8000;
 const confirmMs = 2000;
 
-/** @type {(position: string, signal: AbortSignal) => Promise<unknown>} */
+/** @type {(receipt: string, signal: AbortSignal) => Promise<unknown>} */
 let reach = async () => {};
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let timer;
@@ -51,6 +51,8 @@ function sayingIfSlow(/** @type {Promise<string>} */ outcome) {
   });
 }
 
+const staleNotice = "The database has the change, but this page is stale and does not show it yet.";
+
 /**
  * Makes a click's handler, which reports a write as done only once the page shows it.
  * @param {() => Promise<string>} action
@@ -64,7 +66,7 @@ export const reporting = (action) => async (/** @type {Event} */ event) => {
     const shown = lastWrite === before ? Promise.resolve() : reach(lastWrite, AbortSignal.timeout(confirmMs));
     await shown.then(
       () => show(outcome),
-      () => warn("The database has the change, but this page is stale and does not show it yet."),
+      (error) => warn(error.code === "08007" ? `Not confirmed: ${error.message}.` : staleNotice),
     );
   } catch (error) {
     warn(error instanceof Error ? error.message : String(error));

@@ -65,11 +65,11 @@ export class Pane {
 
   /**
    * Resolves once the pane shows a commit.
-   * @param {string} position
+   * @param {string} receipt
    * @param {AbortSignal} signal
    */
-  async reach(position, signal) {
-    await this.#client?.waitFor(position, { signal });
+  async reach(receipt, signal) {
+    await this.#client?.waitFor(receipt, { signal });
   }
 
   #connect() {

@@ -28,10 +28,15 @@ func Document(cat *catalog.Catalog) (string, error) {
 	return string(document), err
 }
 
+// Message is a transaction's logical message.
+type Message struct{ Prefix, Content string }
+
 // Encoder writes the messages of one stream. Its zero value is ready for Reset.
 type Encoder struct {
 	// Bytes is what has been written.
 	Bytes []byte
+	// WantsMessages is set if the reader has asked for logical messages.
+	WantsMessages bool
 
 	catalog  *catalog.Catalog
 	position lsn.Position
@@ -79,13 +84,14 @@ func (e *Encoder) Begin() {
 func (e *Encoder) Commit() { e.endCommit(e.open('C')) }
 
 // Block writes operations of a transaction that has not committed yet.
-func (e *Encoder) Block(xid uint32, first bool, ops []entry.Op) error {
+func (e *Encoder) Block(xid uint32, first bool, ops []entry.Op, messages ...Message) error {
 	start := e.open('S')
 	e.uint32(xid)
 	e.flag(first)
 	e.close(start)
 	e.xid = xid
 	err := e.Ops(ops)
+	e.Messages(messages)
 	e.xid = 0
 	e.close(e.open('E'))
 	return err
@@ -144,6 +150,19 @@ func (e *Encoder) Ops(ops []entry.Op) error {
 		}
 	}
 	return nil
+}
+
+// Messages writes a transaction's logical messages, if the reader wants them.
+func (e *Encoder) Messages(messages []Message) {
+	for i := 0; e.WantsMessages && i < len(messages); i++ {
+		start := e.open('M')
+		e.flag(true)
+		e.uint64(uint64(e.position))
+		e.text(messages[i].Prefix)
+		e.uint32(uint32(len(messages[i].Content)))
+		e.Bytes = append(e.Bytes, messages[i].Content...)
+		e.close(start)
+	}
 }
 
 func (e *Encoder) change(r *relation, op entry.Op) {

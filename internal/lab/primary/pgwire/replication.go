@@ -20,8 +20,9 @@ var (
 	dropSlot    = regexp.MustCompile(`(?i)^DROP_REPLICATION_SLOT "?(\w+)"?$`)
 	startSlot   = regexp.MustCompile(`(?i)^START_REPLICATION SLOT "?(\w+)"? LOGICAL ([0-9A-F]+/[0-9A-F]+) ?\((.*)\)$`)
 	// These match the options of pgoutput that a sender heeds.
-	wantsBlocks = regexp.MustCompile(`(?i)\bstreaming"? '(true|on|1)'`)
-	wantsBinary = regexp.MustCompile(`(?i)\bbinary"? '(true|on|1)'`)
+	wantsBlocks   = regexp.MustCompile(`(?i)\bstreaming"? '(true|on|1)'`)
+	wantsMessages = regexp.MustCompile(`(?i)\bmessages"? '(true|on|1)'`)
+	wantsBinary   = regexp.MustCompile(`(?i)\bbinary"? '(true|on|1)'`)
 )
 
 // replicationCommand gives the function that runs a replication command, or nil for SQL.
@@ -44,7 +45,7 @@ func (c *conn) replicationCommand(text string) func() error {
 			return c.acknowledge(&pgproto3.CommandComplete{CommandTag: []byte("DROP_REPLICATION_SLOT")}, slots.Drop(m[1], c.session.PID))
 		}
 		if m := startSlot.FindStringSubmatch(text); m != nil && !wantsBinary.MatchString(m[3]) {
-			return c.startReplication(m[1], m[2], wantsBlocks.MatchString(m[3]))
+			return c.startReplication(m[1], m[2], m[3])
 		}
 		return sqlerr.Unsupported("this form of %s, on the stand-in,", strings.Fields(text)[0])
 	}

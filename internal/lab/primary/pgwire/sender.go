@@ -36,7 +36,7 @@ type sender struct {
 	asked chan struct{}
 }
 
-func (c *conn) startReplication(slot, from string, blocks bool) error {
+func (c *conn) startReplication(slot, from, options string) error {
 	start, err := lsn.Parse(from)
 	if err != nil {
 		return sqlerr.New(sqlerr.SyntaxError, "%v", err)
@@ -50,7 +50,8 @@ func (c *conn) startReplication(slot, from string, blocks bool) error {
 	if err := c.flush(); err != nil {
 		return err
 	}
-	s := &sender{conn: c, stream: stream, blocks: blocks, timeout: c.session.Timeout("wal_sender_timeout"), asked: make(chan struct{}, 1)}
+	s := &sender{conn: c, stream: stream, blocks: wantsBlocks.MatchString(options), timeout: c.session.Timeout("wal_sender_timeout"), asked: make(chan struct{}, 1)}
+	s.encoder.WantsMessages = wantsMessages.MatchString(options)
 	s.heard.Store(new(time.Now()))
 	if err := s.run(); err != nil {
 		return fatal{err}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/lab/primary/pgoutput"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
@@ -57,7 +58,7 @@ func (s *Storage) startCommits() {
 // caller must hold the locks that keep concurrent commits from touching the same rows. After an
 // error other than ErrInconsistent, the commit may or may not be found by recovery. Unless ahead is
 // nil, it has the first operations.
-func (s *Storage) Commit(ops []entry.Op, sequences []catalog.TableID, ahead *Ahead) (lsn.Position, error) {
+func (s *Storage) Commit(ops []entry.Op, sequences []catalog.TableID, ahead *Ahead, messages ...pgoutput.Message) (lsn.Position, error) {
 	if err := s.try(ops); err != nil {
 		if ahead != nil {
 			ahead.Withdraw()
@@ -68,6 +69,7 @@ func (s *Storage) Commit(ops []entry.Op, sequences []catalog.TableID, ahead *Ahe
 		ahead.Add(ops[ahead.ops:])
 	}
 	c := &commit{transaction: newTransaction(ops), ops: ops, applied: make(chan struct{})}
+	c.messages = messages
 	p := &s.commits
 	p.mu.Lock()
 	// As in PostgreSQL, the time is that of the commit record's place in the log, before the flush.

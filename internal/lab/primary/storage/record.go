@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/changelog"
 	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/lab/primary/pgoutput"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -27,6 +29,10 @@ const (
 	followsSync
 )
 
+// withMessages is the version of a last record that has logical messages after the sequences' values. Other records keep
+// the earlier one, so release 0.3.0 refuses only a log that it would misread.
+const withMessages = formatVersion + 1
+
 const (
 	partOps   = 1024
 	partBytes = 4 << 20
@@ -40,6 +46,7 @@ type transaction struct {
 	micros      int64
 	sequences   map[catalog.TableID]int64
 	setsCatalog bool
+	messages    []pgoutput.Message
 	parts       [][]byte
 }
 
@@ -82,6 +89,9 @@ func (tx *transaction) length() (length lsn.Position) {
 	for _, part := range tx.parts {
 		length += lsn.Position(len(part) + recordOverhead)
 	}
+	for _, m := range tx.messages {
+		length += lsn.Position(len(m.Prefix) + len(m.Content))
+	}
 	return length
 }
 
@@ -92,10 +102,9 @@ func (tx *transaction) appendTo(log *changelog.Log, flags byte) error {
 		if i == 0 {
 			header[1] |= firstPart | flags
 		}
-		if i == len(tx.parts)-1 {
-			header = tx.appendCommit(header)
+		if position += lsn.Position(len(part) + recordOverhead); i == len(tx.parts)-1 {
+			header, position = tx.appendCommit(header), tx.position
 		}
-		position += lsn.Position(len(part) + recordOverhead)
 		if err := log.Append(position, header, part); err != nil {
 			return err
 		}
@@ -111,17 +120,31 @@ func (tx *transaction) appendCommit(header []byte) []byte {
 	for id, last := range tx.sequences {
 		header = binary.AppendVarint(binary.AppendVarint(header, int64(id)), last)
 	}
+	if len(tx.messages) == 0 {
+		return header
+	}
+	header[0] = withMessages
+	header = binary.AppendVarint(header, int64(len(tx.messages)))
+	for _, m := range tx.messages {
+		header = append(binary.AppendVarint(header, int64(len(m.Prefix))), m.Prefix...)
+		header = append(binary.AppendVarint(header, int64(len(m.Content))), m.Content...)
+	}
 	return header
 }
 
 // cutCommit reads what appendCommit added, and returns the rest.
-func (tx *transaction) cutCommit(data []byte) (rest []byte, err error) {
+func (tx *transaction) cutCommit(version byte, data []byte) (rest []byte, err error) {
+	take := func(size int64) (taken []byte) {
+		if size < 0 || size > int64(len(data)) {
+			err = fmt.Errorf("%w: the commit at %s is cut short", changelog.ErrCorrupt, tx.position)
+			return nil
+		}
+		taken, data = data[:size], data[size:]
+		return taken
+	}
 	number := func() int64 {
 		n, size := binary.Varint(data)
-		if size <= 0 {
-			err = fmt.Errorf("%w: the commit at %s is cut short", changelog.ErrCorrupt, tx.position)
-		}
-		data = data[max(size, 0):]
+		take(int64(cmp.Or(size, -1)))
 		return n
 	}
 	tx.micros = number()
@@ -131,6 +154,11 @@ func (tx *transaction) cutCommit(data []byte) (rest []byte, err error) {
 		}
 		id := catalog.TableID(number())
 		tx.sequences[id] = number()
+	}
+	if version == withMessages {
+		for count := number(); count > 0 && err == nil; count-- {
+			tx.messages = append(tx.messages, pgoutput.Message{Prefix: string(take(number())), Content: string(take(number()))})
+		}
 	}
 	return data, err
 }
@@ -175,8 +203,8 @@ func (r *transactionReader) next() (tx transaction, err error) {
 		if len(record.Data) < 2 {
 			return tx, fmt.Errorf("%w: the record at %s has no header", changelog.ErrCorrupt, record.Position)
 		}
-		if err := checkVersion(int(record.Data[0])); err != nil {
-			return tx, err
+		if version := record.Data[0]; version != formatVersion && version != withMessages {
+			return tx, checkVersion(int(version))
 		}
 		flags, data := record.Data[1], record.Data[2:]
 		if flags&firstPart != 0 {
@@ -187,7 +215,7 @@ func (r *transactionReader) next() (tx transaction, err error) {
 			continue
 		}
 		tx.position, tx.setsCatalog = record.Position, flags&setsCatalog != 0
-		data, err = tx.cutCommit(data)
+		data, err = tx.cutCommit(record.Data[0], data)
 		tx.parts, r.parts = r.parts, nil
 		tx.parts = append(tx.parts, data)
 		return tx, err

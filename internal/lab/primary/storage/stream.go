@@ -100,6 +100,11 @@ func (s *Stream) encode(tx *transaction, e *pgoutput.Encoder, send func([]byte) 
 				return err
 			}
 		}
+		if len(tx.messages) > 0 {
+			if err := e.Block(xid, false, nil, tx.messages...); err != nil {
+				return err
+			}
+		}
 		e.StreamCommit(xid)
 		return nil
 	}
@@ -113,6 +118,7 @@ func (s *Stream) encode(tx *transaction, e *pgoutput.Encoder, send func([]byte) 
 			return err
 		}
 	}
+	e.Messages(tx.messages)
 	e.Commit()
 	return nil
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/lab/primary/lock"
 	"github.com/fanlight/fanlight/internal/lab/primary/overlay"
+	"github.com/fanlight/fanlight/internal/lab/primary/pgoutput"
 	"github.com/fanlight/fanlight/internal/lab/primary/storage"
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -88,12 +89,13 @@ type state struct {
 	ahead     *storage.Ahead
 	sequences []catalog.TableID
 	deferred  []keyCheck
+	messages  []pgoutput.Message
 	// claimed names the rows that it has deleted, given new keys or locked FOR UPDATE.
 	claimed []uint64
 }
 
 // Mark is a place in a transaction to roll back to. The zero Mark is its start.
-type Mark struct{ ops, locks, deferred, claimed int }
+type Mark struct{ ops, locks, deferred, claimed, messages int }
 
 // NewShared returns what the transactions on a storage share.
 func NewShared(storage *storage.Storage) *Shared {
@@ -108,16 +110,19 @@ func New(shared *Shared, host Host) *Tx { return &Tx{Shared: shared, host: host}
 
 // Mark is the present place.
 func (tx *Tx) Mark() Mark {
-	return Mark{len(tx.writes.Ops()), tx.owner.Held(), len(tx.deferred), len(tx.claimed)}
+	return Mark{len(tx.writes.Ops()), tx.owner.Held(), len(tx.deferred), len(tx.claimed), len(tx.messages)}
 }
 
 // RollBack takes back all that happened after a mark, and releases its locks.
 func (tx *Tx) RollBack(to Mark) {
 	tx.writes.RollBack(to.ops)
 	tx.checkAhead()
-	tx.deferred, tx.claimed = tx.deferred[:to.deferred], tx.claimed[:to.claimed]
+	tx.deferred, tx.claimed, tx.messages = tx.deferred[:to.deferred], tx.claimed[:to.claimed], tx.messages[:to.messages]
 	tx.locks.Release(&tx.owner, to.locks, 0)
 }
+
+// Emit has streams get a logical message with the commit.
+func (tx *Tx) Emit(message pgoutput.Message) { tx.messages = append(tx.messages, message) }
 
 // Abort ends the transaction without effect.
 func (tx *Tx) Abort() {
@@ -127,7 +132,7 @@ func (tx *Tx) Abort() {
 
 // Commit ends the transaction. It returns once the changes are durable and visible.
 func (tx *Tx) Commit(ctx context.Context) error {
-	if len(tx.writes.Ops()) == 0 && len(tx.sequences) == 0 {
+	if len(tx.writes.Ops()) == 0 && len(tx.sequences) == 0 && len(tx.messages) == 0 {
 		tx.end(0)
 		return nil
 	}
@@ -138,7 +143,7 @@ func (tx *Tx) Commit(ctx context.Context) error {
 	tx.checkAhead()
 	before := tx.storage.Catalog()
 	ops := tx.writes.Finish(before)
-	position, err := tx.storage.Commit(ops, tx.sequences, tx.ahead)
+	position, err := tx.storage.Commit(ops, tx.sequences, tx.ahead, tx.messages...)
 	if err == nil {
 		tx.written.record(position, before, ops, tx.claimed)
 	}
