@@ -75,13 +75,15 @@ func (c *Client) takeFinding(record *protocol.Record) {
 // inquire asks the node if that is due. It reports whether the present history has the write, or why the wait fails.
 func (c *Client) inquire(w *waiter) (found bool, err error) {
 	q, stage := w.inquiry, c.stageOf(w)
-	if q.finding != nil && q.finding.Outcome == receipt.Committed && q.history == c.history {
+	// Another node may have been restored with its primary, and follow another past under the same name.
+	current := q.link == c.link && q.history == c.history
+	if current && q.finding != nil && q.finding.Outcome == receipt.Committed {
 		return true, nil
 	}
 	if c.link == nil || !c.link.served {
 		return false, nil
 	}
-	if q.link != c.link || q.history != c.history || q.stage < stage {
+	if !current || q.stage < stage {
 		c.lastInquiry++
 		*q = inquiry{receipt: q.receipt, id: c.lastInquiry, link: c.link, history: c.history, stage: stage}
 		if c.link.findsReceipts {

@@ -1,4 +1,4 @@
-# A wait resolves for a write that a failover lost (open)
+# A wait resolved for a write that a failover lost
 
 **Found by** a tester (a model) of the clients.
 
@@ -6,10 +6,10 @@
 
 **Cause.** A position names no timeline, and the new primary's log passes a small gap at once.
 
-**Fix.** None. The manual now says that a wait does not prove that a write is durable.
+**Fix.** [A receipt](../receipts.md) names each write. A bare position still claims only that the results have reached it.
 
-**Cost.** None.
+**Cost.** One more statement in the write's transaction, in place of the one after it.
 
 **Wrong guesses.** Nodes could tell clients where the new timeline forked, and a wait past that could fail. That is not enough. A client that calls after the promotion cannot tell a lost write from the new primary's at the same position, and a crash that loses asynchronous commits makes no fork. Without `synchronized_standby_slots`, most such waits have also resolved, rightly, before the failover. Failing every wait that a new history finds pending would fail those for writes that the new primary has just taken. Only a synchronous standby makes a confirmed commit last.
 
-**Test.** `TestAWaitTellsOfAWriteThatANewHistoryLost` is expected to fail.
+**Test.** `TestAWaitTellsWhatANewHistoryHasOfAWrite` for both clients, `TestAReceiptTellsWhatBecameOfItsWrite` on PostgreSQL, and `clients/js/test/receipts.test.ts`.

@@ -137,7 +137,12 @@ export class Waits {
 
   /** Whether its position is the one to reach. What was found in another history says nothing. */
   #isKnown({ receipt, inquiry }: Waiter): boolean {
-    return !receipt || (inquiry?.history === this.results.place.history && inquiry.finding?.outcome === committed);
+    return !receipt || (this.#isCurrent(inquiry) && inquiry.finding?.outcome === committed);
+  }
+
+  /** Another node may have been restored with its primary, and follow another past under the same name. */
+  #isCurrent(inquiry: Inquiry | undefined): inquiry is Inquiry {
+    return inquiry?.history === this.results.place.history && inquiry.session === this.connection.session;
   }
 
   #inquire(waiter: Waiter): void {
@@ -147,7 +152,7 @@ export class Waits {
     if (!receipt || !session?.served || this.#isKnown(waiter)) return;
     const pastFailover = freshness.covers(plus(called, formerPrimaryMs)) && freshness.covers(interrupted);
     const stage = pastFailover ? final : freshness.covers(called) ? fresh : early;
-    if (inquiry?.session === session && inquiry.history === place.history && inquiry.stage >= stage) return;
+    if (this.#isCurrent(inquiry) && inquiry.stage >= stage) return;
     waiter.inquiry = { id: ++this.#lastID, session, history: place.history, stage };
     if (session.findsReceipts) session.send(findReceipt(this.#lastID, receipt, place));
     else waiter.inquiry.finding = { outcome: unknown };

@@ -138,6 +138,43 @@ for (const seed of [1, 2, 3, 4]) {
   });
 }
 
+for (const event of ["a broken connection", "a new history"]) {
+  test(`after ${event}, the last request is made again, and counts only with a new heartbeat`, async (t) => {
+    const world = fakeWorld(t);
+    const client = world.client();
+    const outcomes: string[] = [];
+    client.waitFor(`0/1.1.${"0".repeat(36)}`).then(
+      () => outcomes.push("done"),
+      (error) => outcomes.push(error.outcome),
+    );
+    const connect = async () => {
+      await world.pass(500);
+      return Object.assign(world.sockets.at(-1)!, { standing: readyFlag | receiptsFlag }).accept();
+    };
+    let node = await connect();
+    for (let second = 0; second < 3; second++) {
+      await world.pass(second ? 1000 : 0);
+      node.step();
+    }
+    if (event === "a new history") {
+      await world.pass(100);
+      node.restore();
+      node.lagMs = 50;
+      node.step();
+      node.find(node.inquiries.at(-1)!.id, absent);
+      await world.pass(10);
+      node.lagMs = 0;
+    } else {
+      node.onclose();
+      node = await connect();
+    }
+    node.step();
+    node.find(node.inquiries.at(-1)!.id, committed, 1);
+    await world.pass(10);
+    assert.deepEqual(outcomes, ["done"]);
+  });
+}
+
 test("what is neither a receipt nor a position is refused at once", async (t) => {
   const world = fakeWorld(t);
   for (const bad of ["0/1.5", "<html>", undefined, { receipt: "0/1" }]) {

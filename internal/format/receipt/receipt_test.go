@@ -1,6 +1,17 @@
 package receipt
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/doctest"
+)
+
+func TestTheManualHasTheStatement(t *testing.T) {
+	if got := strings.TrimSpace(doctest.Open(t, "docs/reference/protocol.md").Take("pg_logical_emit_message")); got != SQL {
+		t.Errorf("it has %s", got)
+	}
+}
 
 func TestParse(t *testing.T) {
 	const id = "0f8fad5b-d9cb-469f-a165-70867728950e"
