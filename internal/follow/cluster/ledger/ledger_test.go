@@ -17,10 +17,25 @@ func idOf(n int) (id receipt.ID) {
 	return id
 }
 
-// A write is one that an application was given a receipt for. Its commit is zero if it was lost.
+// A write is one that an application was given a receipt for.
 type write struct {
 	receipt.Receipt
-	commit lsn.Position
+	truth receipt.Finding
+}
+
+// addWrites makes some that end with an entry, or are lost just before it.
+func addWrites(random *rand.Rand, writes []write, e *entry.Entry) []write {
+	for range random.IntN(4) {
+		r := receipt.Receipt{ID: idOf(len(writes)), After: e.Position - lsn.Position(1+random.IntN(10)), UnixMillis: e.CommitMicros / 1000}
+		truth := receipt.Finding{Outcome: receipt.Absent}
+		if random.IntN(5) > 0 {
+			if truth = (receipt.Finding{Outcome: receipt.Committed, Position: e.Position}); !e.ReceiptsMissing {
+				e.Receipts = append(e.Receipts, r.ID)
+			}
+		}
+		writes = append(writes, write{r, truth})
+	}
+	return writes
 }
 
 func TestItIsNeverWrongAndKnowsAllThatIsRecent(t *testing.T) {
@@ -37,15 +52,7 @@ func TestItIsNeverWrongAndKnowsAllThatIsRecent(t *testing.T) {
 			if l == nil || random.IntN(150) == 0 {
 				l, gap = New(position, limits), e.Position
 			}
-			for range random.IntN(4) {
-				w := write{Receipt: receipt.Receipt{ID: idOf(len(writes)), After: position + lsn.Position(random.IntN(10)), UnixMillis: micros / 1000}}
-				if random.IntN(5) > 0 {
-					if w.commit = e.Position; !e.ReceiptsMissing {
-						e.Receipts = append(e.Receipts, w.ID)
-					}
-				}
-				writes = append(writes, w)
-			}
+			writes = addWrites(random, writes, e)
 			if position = e.Position; e.ReceiptsMissing {
 				gap = position
 			}
@@ -53,15 +60,11 @@ func TestItIsNeverWrongAndKnowsAllThatIsRecent(t *testing.T) {
 				t.Fatalf("seed %d: it holds %d receipts, with a bound of %d", seed, l.Len(), limits.MaxReceipts)
 			}
 			for i, w := range writes {
-				want := receipt.Finding{Outcome: receipt.Absent}
-				if w.commit != 0 {
-					want = receipt.Finding{Outcome: receipt.Committed, Position: w.commit}
-				}
 				age := time.Duration(micros/1000-w.UnixMillis) * time.Millisecond
 				mustKnow := w.After >= gap && age <= limits.Retain && len(writes)-i < limits.MaxReceipts/2
 				got := l.Find(w.Receipt, position)
-				if got != want && (mustKnow || got.Outcome != receipt.Unknown) || got.Outcome == receipt.Committed && age > 2*limits.Retain {
-					t.Fatalf("seed %d: write %d of %d is %+v after %s, want %+v", seed, i, len(writes), got, age, want)
+				if got != w.truth && (mustKnow || got.Outcome != receipt.Unknown) || got.Outcome == receipt.Committed && age > 2*limits.Retain {
+					t.Fatalf("seed %d: write %d of %d is %+v after %s, want %+v", seed, i, len(writes), got, age, w.truth)
 				}
 			}
 		}
