@@ -30,7 +30,7 @@ the domains of `information_schema`, a renamed system view, and text search obje
 
 ## The generated test
 
-It draws migrations from `testdata/migrations.txt`, many with their undoing. After each transaction a new login asks PostgreSQL 30 queries. Any that was served and whose answer ever differed must be in doubt at the next look,
+It draws migrations from `testdata/migrations.txt`, many with their undoing. After each transaction a new login asks PostgreSQL 46 queries. Any that was served and whose answer ever differed must be in doubt at the next look,
 a bystander must not be, and the catalog must equal a whole description. Some looks are a new reader's, or follow a failover. It holds no commit between its moments, and compares no delivered rows.
 
 Its two usual seeds fail if updates are not counted, if dead rows are ignored, or if names are not described again. Twelve more seeds of 40 looks found nothing on PostgreSQL 18.

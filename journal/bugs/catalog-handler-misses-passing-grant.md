@@ -8,4 +8,4 @@
 
 **Test.** A case of `TestAQueryIsDoubtedWhateverCatalogItsAnswerChangedIn`.
 
-**Left.** Dead rows are searched only under names that exist, so by our reading a handler can still miss a table that came and went.
+**Later.** A handler also missed [a table that came and went](catalog-handler-misses-passing-table.md).

@@ -136,5 +136,17 @@ func (c *Catalog) StoresGenerated(t *Table, column int) bool {
 	return rows != nil && rows.Formulas[column] != 0
 }
 
+// OtherKind is the kind of Versions that indexes and sequences have, unless a table or a view has their name.
+const OtherKind = "other"
+
+// HasIndexOrSequence reports whether any schema may have one of a name that no table or view has. Relations lacks those indexes.
+func (c *Catalog) HasIndexOrSequence(name string) bool {
+	if c.consultRelation("", name); c.Stamp == nil {
+		return false
+	}
+	_, has := c.Stamp.Versions[OtherKind+" "+name]
+	return has
+}
+
 // OnPostgreSQL reports whether the catalog was read from outside. The stand-in logs its own.
 func (c *Catalog) OnPostgreSQL() bool { return c.Stamp != nil }

@@ -81,9 +81,7 @@ func (w *watch) bury(ctx context.Context, found *finding) (buried, error) {
 	}
 	if found.earlier != nil && floor != 0 {
 		for id, r := range found.earlier.Relations {
-			own := share{kindRelation, id}
-			_, hasNamesake := found.versions[kindRelation+" "+r.Name]
-			if hasNamesake && found.earlier.Shares[own] != 0 && found.shares[own] == 0 {
+			if own := (share{kindRelation, id}); found.earlier.Shares[own] != 0 && found.shares[own] == 0 {
 				places = append(places, fmt.Sprint("relation ", r.SchemaID, " ", r.Name))
 			}
 		}

@@ -2,6 +2,8 @@ package fence
 
 import (
 	"fmt"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -14,7 +16,12 @@ func BenchmarkRound(b *testing.B) {
 		for i := range tables {
 			r.exec(fmt.Sprintf("CREATE TABLE t%d (id int PRIMARY KEY, a text, b int); CREATE POLICY p ON t%[1]d USING (b > 0)", i))
 		}
-		r.exec("VACUUM ANALYZE")
+		for i := range tables / 2 { // Each has ten words of its own.
+			r.exec(strings.ReplaceAll(`CREATE FUNCTION f#() RETURNS int LANGUAGE plpgsql AS
+				'DECLARE a# int; b# int; c# int; d# int; e# int; g# int; h# int; i# int; j# int; k# int; BEGIN RETURN 1; END'`, "#", strconv.Itoa(i)))
+		}
+		r.letGo()
+		r.exec("VACUUM (ANALYZE, INDEX_CLEANUP on)")
 		r.findings()
 		for _, kind := range [][2]string{
 			{"quiet", ""}, {"temporary", "CREATE TEMP TABLE scratch (); DROP TABLE scratch"},

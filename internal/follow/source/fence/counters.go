@@ -36,6 +36,7 @@ var (
 	edited                       = regexp.MustCompile(`EDITED\{(\w+)\}`)
 	unnamed                      = regexp.MustCompile(`UNNAMED\{(\w+)\}`)
 	each                         = regexp.MustCompile(`EACH\{(\w+)\}`)
+	sought                       = regexp.MustCompile(`SOUGHT\{(\w+): (\w+)\.(\w+): ([^}]+)\}`)
 	counted                      = regexp.MustCompile(`(SCANS|DEAD_ROWS)\{([\w ]+): ([^}]+)\}`)
 )
 
@@ -60,6 +61,8 @@ const byIndex = `SET enable_seqscan = off; SET enable_bitmapscan = off; SET enab
 //
 // UNNAMED{table} tests whether a row of pg_class is one that no query can read or be misled by: PostgreSQL's own, a temporary one or the setup's.
 //
+// SOUGHT{index: catalog.column: query} is sql/sought.sql for the names that the query gives.
+//
 // EACH{part} is what eachCatalog gives.
 //
 // VERSIONED{column} is sql/versioned.sql, with that system column as each row's version.
@@ -68,6 +71,10 @@ func statement(name string) string { return expandAll(readFile(name)) }
 func expandAll(text string) string {
 	text = versioned.ReplaceAllStringFunc(expand(text), func(use string) string {
 		return strings.ReplaceAll(expand(readFile("versioned")), "xmin", versioned.FindStringSubmatch(use)[1])
+	})
+	text = sought.ReplaceAllStringFunc(text, func(use string) string {
+		parts := sought.FindStringSubmatch(use)
+		return strings.NewReplacer("INDEX", parts[1], "CATALOG", parts[2], "COLUMN", parts[3], "NAMES", parts[4]).Replace(readFile("sought"))
 	})
 	constants := strings.NewReplacer("ORDERING", "403, 405", "ANY_ORDER", catalog.AnyOrder)
 	return counted.ReplaceAllStringFunc(constants.Replace(text), func(use string) string {

@@ -26,6 +26,9 @@ var (
 //go:embed testdata/migrations.txt
 var migrationForms string
 
+//go:embed testdata/passing.txt
+var passingForms string
+
 // There are few names, so that namesakes are common.
 var (
 	migrationWords = strings.NewReplacer("$R", "$S.$N", "$F", "$S.{a|b}", "$S", "{early|late}", "$N", "{a|b|c|d|e|f}", "$M", "$N", "$C", "{x|y|z}",
@@ -42,6 +45,8 @@ const (
 		CREATE FUNCTION late.a(int) RETURNS int IMMUTABLE RETURN $1 - 1; CREATE POLICY a ON late.a USING (late.a(x) > 0);
 		ALTER TABLE late.a ENABLE ROW LEVEL SECURITY;
 		CREATE TABLE late.c (x int PRIMARY KEY, y text) PARTITION BY LIST (x); CREATE TABLE early.d PARTITION OF late.c FOR VALUES IN (1);
+		CREATE DOMAIN late.word text; SET LOCAL check_function_bodies = off;
+		CREATE FUNCTION public.declares() RETURNS int STABLE LANGUAGE plpgsql AS 'DECLARE r a; BEGIN RETURN 1; END';
 		CREATE FUNCTION public.answer(asked text) RETURNS text LANGUAGE plpgsql AS $$
 		BEGIN
 			EXECUTE format('SELECT concat(array_agg(to_jsonb(q) ORDER BY to_jsonb(q))) FROM (%s) q', asked) INTO asked;
@@ -61,6 +66,12 @@ const (
 	bystander = "SELECT id FROM public.teams"
 )
 
+// absences are for handlers. Each has a name that stands for nothing, except while a passing form runs.
+var absences = []string{
+	"SELECT count(*) FROM g", "SELECT count(*) FROM g.a", `SELECT count(*) FROM late."G g"`, "SELECT G(1)", "SELECT g.a(1)", "SELECT NULL::g", "SELECT NULL::_g",
+	"SELECT 'x' COLLATE g", "SELECT ### 1", "SELECT count(q.g) FROM late.a q", "SELECT count(g) FROM late.a", "SELECT count(*) FROM x",
+}
+
 // migrator runs random migrations, and notes the queries whose answers PostgreSQL changes.
 type migrator struct {
 	*rig
@@ -73,14 +84,24 @@ type migrator struct {
 
 func newMigrator(t *testing.T, seed uint64) *migrator {
 	m := &migrator{rig: newRig(t, pgtest.Start(t, "autovacuum=off"), true), random: rand.New(rand.NewPCG(seed, 0))}
-	m.forms = slices.DeleteFunc(strings.Split(migrationForms, "\n"), func(line string) bool { return line == "" || line[0] == '#' })
+	m.forms = formsIn(migrationForms + passingForms)
 	for name := range strings.SplitSeq("abcdef", "") {
 		for _, shape := range []string{"SELECT x FROM %s", "SELECT * FROM %s", "SELECT count(*) FROM late.%s", "SELECT * FROM %s(1)", "SELECT 'x'::%s"} {
 			m.queries = append(m.queries, fmt.Sprintf(shape, name))
 		}
 	}
 	m.exec(generatedSchema)
+	m.queries = append(m.queries, "SELECT upper('x')", "SELECT x(q) FROM late.a q", "SELECT public.declares()", "SELECT word('x'::text)")
+	for i, sql := range absences {
+		m.exec(fmt.Sprintf(`CREATE FUNCTION public.handles%d() RETURNS text LANGUAGE plpgsql STABLE AS $$
+			BEGIN RETURN (%s); EXCEPTION WHEN OTHERS THEN RETURN SQLSTATE; END $$`, i, sql))
+		m.queries = append(m.queries, fmt.Sprintf("SELECT public.handles%d()", i))
+	}
 	return m
+}
+
+func formsIn(text string) []string {
+	return slices.DeleteFunc(strings.Split(text, "\n"), func(line string) bool { return line == "" || line[0] == '#' })
 }
 
 func (m *migrator) draw(form string) string {
@@ -146,15 +167,15 @@ func (m *migrator) keepsLive(before *catalog.Catalog, sql string) bool {
 	return err == nil && !after.Doubt.Join(after.WithAncestors(namesDoubt(marked), nil)).Touches(reads)
 }
 
-func (m *migrator) checkOneLook() {
-	m.migrate(m.forms[:buildingForms], func() {})
+// checkOneLook runs some of the forms before it, and counts the queries that were served and whose answers those changed.
+func (m *migrator) checkOneLook(forms []string, migrations int) (changed int) {
 	m.exec(fillTables)
 	m.history = append(m.history, "-- rows, and a look")
 	m.findings()
 	before, first := m.account.catalog, m.answers()
 	differences := map[string]string{}
-	for range 1 + m.random.IntN(3) {
-		m.migrate(m.forms, func() {
+	for range migrations {
+		m.migrate(forms, func() {
 			for i, answer := range m.answers() {
 				if answer != first[i] {
 					differences[m.queries[i]] = first[i] + " to " + answer
@@ -167,11 +188,17 @@ func (m *migrator) checkOneLook() {
 		m.history = append(m.history, "-- by a new reader")
 		m.start(before)
 	case 2:
+		if len(forms) == 1 { // That would doubt everyone, and so prove nothing of the form.
+			break
+		}
 		m.history, m.wide = append(m.history, "-- after a failover"), true
 		m.failOver(before, 0)
 	}
 	m.tick()
 	for sql, difference := range differences {
+		if _, err := planner.Live(before, "authenticated", sql); err == nil {
+			changed++
+		}
 		if m.keepsLive(before, sql) {
 			m.t.Errorf("%s is trusted, though its answer went from %s", sql, difference)
 		}
@@ -185,6 +212,7 @@ func (m *migrator) checkOneLook() {
 		m.letGo()
 		m.exec("VACUUM (INDEX_CLEANUP on)")
 	}
+	return changed
 }
 
 func TestAfterAnyMigrationsEachChangedAnswerIsDoubtedAndTheCatalogIsTrue(t *testing.T) {
@@ -194,10 +222,27 @@ func TestAfterAnyMigrationsEachChangedAnswerIsDoubtedAndTheCatalogIsTrue(t *test
 			t.Parallel()
 			m := newMigrator(t, seed)
 			for range *migrationLooks {
-				if m.checkOneLook(); t.Failed() {
+				m.migrate(m.forms[:buildingForms], func() {})
+				if m.checkOneLook(m.forms, 1+m.random.IntN(3)); t.Failed() {
 					t.Fatalf("that was after\n%s", strings.Join(m.history, "\n"))
 				}
 			}
 		})
+	}
+}
+
+// No dead row of an earlier form is left to raise the doubt.
+func TestAnObjectThatCameAndWentIsFoundThoughNothingOfItsKindHasItsName(t *testing.T) {
+	t.Parallel()
+	m := newMigrator(t, *migrationSeed)
+	for _, form := range formsIn(passingForms) {
+		m.letGo()
+		m.exec("VACUUM (INDEX_CLEANUP on) pg_class, pg_type, pg_proc, pg_operator, pg_collation, pg_namespace")
+		if m.wide = false; m.checkOneLook([]string{form}, 1) == 0 {
+			t.Error("no answer changed")
+		}
+		if t.Failed() {
+			t.Fatal("that was after", form)
+		}
 	}
 }

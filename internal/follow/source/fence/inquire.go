@@ -67,6 +67,7 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 		return nil, err
 	}
 	found = &finding{before: new(*f.account.catalog), earlier: f.inventory, floor: f.floor, changes: changes{}, passing: changes{}, unticked: a.unticked}
+	found.words = f.words()
 	if found.session, err = awaitTold(ctx, conn); err != nil {
 		return nil, err
 	}
@@ -133,7 +134,7 @@ func (f *Fence) findPassing(ctx context.Context, a *alarm, found *finding) (err 
 	if counted.Buried, err = f.watch.bury(ctx, found); err != nil {
 		return err
 	}
-	deadRows, err := f.watch.deadRows(ctx, &counted, found.changes, a.tables, stirred)
+	deadRows, err := f.watch.deadRows(ctx, &counted, found.changes, a.tables, stirred, found.words)
 	if err != nil {
 		return err
 	}

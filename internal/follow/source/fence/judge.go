@@ -33,6 +33,8 @@ type finding struct {
 	known, dropped map[string]string
 	// floor is a transaction ID from which on all changes since the last look were made, or zero.
 	floor uint32
+	// words are those of the bodies in before.
+	words []string
 	// steady has the names of kindName that went straight from one description to the next, and unrenamed some schemas that had no other name.
 	steady    map[string]bool
 	unrenamed []uint32

@@ -9,24 +9,26 @@ import (
 
 // The kinds of thing that the rows of systemCatalogs bear on.
 const (
-	kindRelation    = "relation"    // a table or a view
-	kindDetail      = "detail"      // of a table, such as an index
-	kindOther       = "other"       // an index or a sequence that has no readable namesake, or a search configuration or dictionary that is refused
-	kindName        = "name"        // a function, type, operator, collation or schema
-	kindCast        = "cast"        // by a type's name
-	kindOrder       = "order"       // by a type's name
-	kindBuiltin     = "builtin"     // any collation, type or cast that the server came with, or the number of its routines
-	kindEdited      = "edited"      // any function or operator that the server came with, which counts by its name too
-	kindRole        = "role"        // with its memberships
-	kindAnyRole     = "anyrole"     // one that cannot be named
-	kindRoleName    = "rolename"    // which role has it
-	kindOwner       = "owner"       // of the database
-	kindSettings    = "settings"    // of a role, or without a name of everyone
-	kindRow         = "row"         // one without an OID, by its place in an index, a slash and the rest of its key
-	kindSetup       = "setup"       // what describes the database, and the operator's options
-	kindExtension   = "extension"   // any, with its members, or a language or a template
-	kindPublication = "publication" // any
-	kindUnclaimed   = "unclaimed"   // any other row, by its catalog's name
+	kindRelation        = "relation"        // a table or a view
+	kindDetail          = "detail"          // of a table, such as an index
+	kindOther           = catalog.OtherKind // an index or a sequence that has no readable namesake, or a search configuration or dictionary that is refused
+	kindName            = "name"            // a function, type, operator, collation or schema
+	kindMissing         = "missing"         // as kindName, but none of its sort has that name now
+	kindMissingRelation = "missingrelation" // any relation, while no table or view has that name
+	kindCast            = "cast"            // by a type's name
+	kindOrder           = "order"           // by a type's name
+	kindBuiltin         = "builtin"         // any collation, type or cast that the server came with, or the number of its routines
+	kindEdited          = "edited"          // any function or operator that the server came with, which counts by its name too
+	kindRole            = "role"            // with its memberships
+	kindAnyRole         = "anyrole"         // one that cannot be named
+	kindRoleName        = "rolename"        // which role has it
+	kindOwner           = "owner"           // of the database
+	kindSettings        = "settings"        // of a role, or without a name of everyone
+	kindRow             = "row"             // one without an OID, by its place in an index, a slash and the rest of its key
+	kindSetup           = "setup"           // what describes the database, and the operator's options
+	kindExtension       = "extension"       // any, with its members, or a language or a template
+	kindPublication     = "publication"     // any
+	kindUnclaimed       = "unclaimed"       // any other row, by its catalog's name
 )
 
 // rule says whom the changes of one kind bear on. What it leaves out is as wide as can be, so a kind without a rule
@@ -41,18 +43,20 @@ type rule struct {
 }
 
 var rules = map[string]rule{
-	kindRelation: {(*finding).relationsDoubt, namesDoubt, true},
-	kindName:     {(*finding).otherNamesDoubt, namesDoubt, true},
-	kindOrder:    {widest: namesDoubt, scoped: true},
-	kindCast:     {narrow: (*finding).castsDoubt, scoped: true},
-	kindRole:     {widest: rolesDoubt, scoped: true},
-	kindAnyRole:  {widest: anyRoleDoubt},
-	kindOwner:    {(*finding).ownerDoubt, anyRoleDoubt, true},
-	kindSettings: {(*finding).presetsDoubt, settingsDoubt, true},
+	kindRelation:        {(*finding).relationsDoubt, namesDoubt, true},
+	kindName:            {(*finding).otherNamesDoubt, namesDoubt, true},
+	kindMissing:         {widest: missingDoubt, scoped: true},
+	kindMissingRelation: {widest: namesDoubt, scoped: true},
+	kindOther:           {(*finding).othersDoubt, noDoubt, true},
+	kindOrder:           {widest: namesDoubt, scoped: true},
+	kindCast:            {narrow: (*finding).castsDoubt, scoped: true},
+	kindRole:            {widest: rolesDoubt, scoped: true},
+	kindAnyRole:         {widest: anyRoleDoubt},
+	kindOwner:           {(*finding).ownerDoubt, anyRoleDoubt, true},
+	kindSettings:        {(*finding).presetsDoubt, settingsDoubt, true},
 
 	// PostgreSQL answers alike in every state of these, so only the descriptions count.
 	kindDetail:    {widest: noDoubt, scoped: true},
-	kindOther:     {widest: noDoubt, scoped: true},
 	kindExtension: {widest: noDoubt},
 	kindSetup:     {widest: noDoubt},
 	// A table whose changes may be missing from the log is marked, which holds up its readers.

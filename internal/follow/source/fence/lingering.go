@@ -140,7 +140,7 @@ func (f *Fence) needed() lsn.Position { return f.held[len(f.held)-1].Position }
 
 func (f *Fence) uncommittedDoubt(ctx context.Context, t *tick, suspects []uint32) (*catalog.Doubt, error) {
 	began := time.Now()
-	found, err := f.watch.uncommitted(ctx, f.account.catalog.Stamp, t, suspects)
+	found, err := f.watch.uncommitted(ctx, f.account.catalog.Stamp, f.words(), t, suspects)
 	if err != nil {
 		return nil, err
 	}
@@ -186,7 +186,7 @@ func (f *Fence) searchLog(ctx context.Context, from, to lsn.Position, ids []uint
 }
 
 // uncommitted finds what some of a tick's running transactions may have changed by then, if they are still open afterwards.
-func (w *watch) uncommitted(ctx context.Context, stamp *catalog.Stamp, t *tick, suspects []uint32) (changes, error) {
+func (w *watch) uncommitted(ctx context.Context, stamp *catalog.Stamp, words []string, t *tick, suspects []uint32) (changes, error) {
 	if _, err := w.conn.Exec(ctx, beginLook+";"+anyPlan); err != nil {
 		return nil, err
 	}
@@ -210,7 +210,7 @@ func (w *watch) uncommitted(ctx context.Context, stamp *catalog.Stamp, t *tick, 
 	if _, err := w.conn.Exec(ctx, indexPlans); err != nil {
 		return nil, err
 	}
-	added, err := w.deadRows(ctx, stamp, found, tables, catalogs)
+	added, err := w.deadRows(ctx, stamp, found, tables, catalogs, words)
 	if err != nil {
 		return nil, err
 	}

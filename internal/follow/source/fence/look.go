@@ -137,13 +137,13 @@ func (w *watch) noteClasses(ctx context.Context, a *alarm) error {
 
 // deadRows finds, by catalog, what may have come and gone since a stamp, given how the versions differ from it. It is called
 // inside the transaction that read those, so whatever that cannot see is a dead row.
-func (w *watch) deadRows(ctx context.Context, stamp *catalog.Stamp, changed changes, tables []uint32, stirred []string) (map[string]changes, error) {
+func (w *watch) deadRows(ctx context.Context, stamp *catalog.Stamp, changed changes, tables []uint32, stirred, words []string) (map[string]changes, error) {
 	// A known dead row counts only if it is still kept after the scan.
 	var byCatalog map[string]changes
 	for known, settled := buried(stamp.Buried), false; !settled; {
 		var err error
 		counted := known.places()
-		if byCatalog, err = w.scanDeadRows(ctx, tables, stirred, counted); err != nil {
+		if byCatalog, err = w.scanDeadRows(ctx, tables, stirred, counted, words); err != nil {
 			return nil, err
 		}
 		if known, err = known.kept(ctx, w.conn, 0); err != nil {
@@ -164,11 +164,11 @@ func (w *watch) deadRows(ctx context.Context, stamp *catalog.Stamp, changed chan
 }
 
 // scanDeadRows runs sql/deadrows.sql. A scan also counts the dead rows that nobody needs, and clears them for the next.
-func (w *watch) scanDeadRows(ctx context.Context, tables []uint32, stirred, known []string) (byCatalog map[string]changes, err error) {
+func (w *watch) scanDeadRows(ctx context.Context, tables []uint32, stirred, known, words []string) (byCatalog map[string]changes, err error) {
 	for range 2 {
 		byCatalog = map[string]changes{}
 		var in, kind, name string
-		rows, _ := w.conn.Query(ctx, deadRowsSQL, tables, stirred, append([]string{}, known...))
+		rows, _ := w.conn.Query(ctx, deadRowsSQL, tables, stirred, append([]string{}, known...), words)
 		_, err := pgx.ForEachRow(rows, []any{&in, &kind, &name}, func() error {
 			if byCatalog[in] == nil {
 				byCatalog[in] = changes{}

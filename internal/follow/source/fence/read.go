@@ -131,7 +131,7 @@ func (f *Fence) awaitRelease(ctx context.Context, a *alarm, catalog string, r *r
 		}
 		r.renewed = late
 		stamp, _ := f.account.catalog.Stamp.On(f.watch.server, f.config.Head)
-		found, err := f.watch.deadRows(ctx, stamp, nil, nil, []string{catalog})
+		found, err := f.watch.deadRows(ctx, stamp, nil, nil, []string{catalog}, f.words())
 		if err != nil {
 			return err
 		}
@@ -161,7 +161,7 @@ func (f *Fence) clearAfresh(ctx context.Context, catalogs []string) error {
 		_, err = conn.Exec(ctx, probesSQL, []uint32{})
 	}
 	if err == nil {
-		_, err = conn.Exec(ctx, deadRowsSQL, []uint32{}, catalogs, []string{})
+		_, err = conn.Exec(ctx, deadRowsSQL, []uint32{}, catalogs, []string{}, f.words())
 	}
 	return err
 }

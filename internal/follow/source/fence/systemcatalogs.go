@@ -116,8 +116,10 @@ var bearingCatalogs = []*systemCatalog{
 		// A schema that had another name for a while may have put all that is in it on a search path.
 		also: []string{`SELECT kind, name, relation, -id::int8, x.xmin FROM pg_namespace x JOIN ` + schemaContents + `
 			ON x.oid = schema WHERE nspname <> 'fanlight' AND NOT starts_with(nspname, 'pg_')`},
-		probe:   probe{read: []string{"nspname < 'pg_'", "nspname >= 'pg`'", "nspname = 'pg_catalog'"}},
-		lasting: "whatever was in it has left a dead row of its own",
+		probe: probe{
+			counted: []reading{{where: "nspname < 'pg_'"}, {where: "nspname >= 'pg`'"}, {where: "nspname = 'pg_catalog'"}},
+			index:   "pg_namespace_nspname_index",
+		},
 	},
 	{
 		name: "pg_type",

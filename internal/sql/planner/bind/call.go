@@ -115,8 +115,10 @@ func (s *scope) invoke(in invocation) (*query, operand) {
 	if err != nil {
 		// f(row) is also row.f.
 		if len(in.args) == 1 && in.schema == "" && in.labels[0] == "" && findColumn(in.args[0].shape, in.name) != nil {
+			s.missingAccessor(in.args[0], in.name)
 			return nil, s.fieldOf(in.args[0], in.name)
 		}
+		s.missingRoutine(in.schema, in.name, s.rules.Functions)
 		s.failChoice(err, "function "+dotted(in.schema, in.name)+s.spellAll(found.Args))
 	}
 	s.refuseOffPathFunction(in)
@@ -186,6 +188,7 @@ func (s *scope) computedField(name string, like operand, row func() operand, wri
 	in := invocation{name: name, args: []operand{like}, labels: []string{""}}
 	chosen, err := s.candidatesFor(in).Function(s.rules)
 	if err != nil {
+		s.missing("", name)
 		fail(sqlerr.UndefinedColumn, "column %s does not exist", written)
 	}
 	refuseIf(chosen.Of.kind != resolve.Function, "the "+chosen.Of.kind+" "+name+" as a column")

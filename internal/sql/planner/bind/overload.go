@@ -187,6 +187,7 @@ func (s *scope) candidatesIn(schemas []string, in invocation) *candidates {
 func (s *scope) chooseFunction(in invocation) *choice {
 	chosen, err := s.candidatesFor(in).Function(s.rules)
 	if err != nil {
+		s.missingRoutine(in.schema, in.name, s.rules.Functions)
 		s.failChoice(err, "function "+dotted(in.schema, in.name)+s.spellAll(s.identities(in.args)))
 	}
 	s.refuseOffPathFunction(in)
@@ -232,6 +233,7 @@ func (s *scope) chooseOperator(name string, args ...resolve.Type) *choice {
 			refuseIf(err != nil || len(use.bindings.Casts) > 0, "the operator "+s.spellOperator(name, args)+", which a later cast has made ambiguous,")
 		}
 		if err != nil {
+			s.missingRoutine(s.qualifier, name, s.rules.Operators)
 			s.failChoice(err, "operator "+s.spellOperator(dotted(s.qualifier, name), args))
 		}
 		if use.onSessionPath != nil {

@@ -57,6 +57,7 @@ func isSystem(schema string) bool { return slices.Contains(systemSchemas, schema
 // existingSchemas is schemas for a function, an operator or a type, whose schema must exist.
 func (s *scope) existingSchemas(given string) []string {
 	if given != "" && !isSystem(given) && s.catalog.Schema(given) == nil {
+		s.missing("", given)
 		fail(invalidSchemaName, "schema %q does not exist", given)
 	}
 	return s.schemas(given)

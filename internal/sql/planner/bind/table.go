@@ -39,6 +39,7 @@ func (s *scope) lookup(name *pg.RangeVar) (*catalog.Table, *catalog.View) {
 			refuse("the system relation %s.%s", schema, name.GetRelname())
 		}
 	}
+	s.missingRelation(name.GetSchemaname(), name.GetRelname())
 	fail(sqlerr.UndefinedTable, "relation %q does not exist", dotted(name.GetSchemaname(), name.GetRelname()))
 	return nil, nil
 }

@@ -40,6 +40,7 @@ func (s *scope) collationNamed(given, name string) *catalog.Collation {
 		}
 	}
 	if !slices.Contains(schemas, systemSchema) || s.catalog.LacksBuiltinCollation(name) {
+		s.missing(given, name)
 		fail(sqlerr.UndefinedObject, "collation %q does not exist", dotted(given, name))
 	}
 	// The built-in ones are not listed, since their names say what they are.
@@ -77,6 +78,7 @@ func (s *scope) elementType(name *pg.TypeName) (value.Type, *catalog.Domain) {
 	id := s.findType(given, bare)
 	switch element, _ := id.Element(); {
 	case id == "":
+		s.missing(given, bare)
 		fail(sqlerr.UndefinedObject, "type %q does not exist", dotted(given, bare))
 	case id == "regclass" && s.mode > Live: // See namingRelation.
 		return textType, nil
