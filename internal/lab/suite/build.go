@@ -97,12 +97,15 @@ func (how build) compile(ctx context.Context, binaries []*binary, dir string) er
 		if !slices.Contains(namesakes[name], b.pkg) {
 			namesakes[name] = append(namesakes[name], b.pkg)
 		}
-		into := filepath.Join(dir, fmt.Sprintf("tests-%t-%s-%d", how.race, how.tags, slices.Index(namesakes[name], b.pkg)))
+		into := filepath.Join(dir, fmt.Sprintf("tests-%t-%t-%s-%d", how.race, how.checkPointers, how.tags, slices.Index(namesakes[name], b.pkg)))
 		byDir[into] = append(byDir[into], "./"+b.pkg)
 		b.path = filepath.Join(into, name+".test")
 	}
 	for into, packages := range byDir {
 		args := []string{"test", "-c", "-vet=off", "-ldflags=-s -w", fmt.Sprint("-race=", how.race), "-tags=" + how.tags, "-o", into + "/"}
+		if how.checkPointers {
+			args = append(args, "-gcflags="+module+"...=-d=checkptr")
+		}
 		if _, err := output(exec.CommandContext(ctx, "go", append(args, packages...)...)); err != nil {
 			return err
 		}

@@ -1,14 +1,14 @@
 package main
 
-import (
-	"os"
-	"regexp"
-)
+import "regexp"
 
 // build is a way to compile tests.
 type build struct {
 	race bool
-	tags string
+	// checkPointers adds the checks of unsafe pointers that otherwise come with the race detector.
+	// Pebble's maps fail them unless that is on too, so it suits no test with cold rows.
+	checkPointers bool
+	tags          string
 }
 
 // pass is a set of tests, with a way to build and run them.
@@ -36,11 +36,20 @@ func (s selection) has(pkg, test string) bool {
 	return s.packages.MatchString(pkg) && s.tests.MatchString(test)
 }
 
+// These compute at length on one goroutine, and the race detector makes them six times as slow. The short tests
+// of both packages, which use the same harnesses, stay under it.
+var (
+	longWindows = pick("internal/live/window", "^Test(Random(Queries|QueriesUnderEveryPlan|Totals|TestsKeysAndGroups|FamiliesOverLongRanges|Graphs)|"+
+		"ShortCutsGiveThePlainAnswer|HiddenRowsDoNotMoveALimit|SketchesSpareRowsAndChangeNoAnswer|AChangeToATreeCostsWhatItChanges|CaughtErrorsFollowTheRows)$")
+	longPlans = pick("internal/sql/planner", "^Test(UnseenRowsLeaveNoTrace|WhatIsWithheldDecidesNoRowsOrErrors|AnswersDependOnlyOnWhatPlanningLookedUp|"+
+		"RowsThatAFunctionHidesGiveAProbeNoKeys|NoPlanFailsOnARowThatAViewHides|NoResultDependsOnAUniqueIndex|SetFunctionsAndViewsGiveAProbeNoHiddenKeys)$")
+)
+
 var suites = map[string][]*pass{
 	"quick": {{
 		name: "quick", build: build{tags: "invariants"},
 		tests:  []selection{all(".*")},
-		except: []selection{all("e2e.*|clients.*|peers|internal/follow/source(/fence|/setup)?")},
+		except: []selection{all("e2e.*|clients.*|peers|internal/follow/source(/fence|/setup)?"), longPlans},
 		flags: map[string][]string{
 			"internal/live/window":  {"-seeds=2"},
 			"internal/live/engine":  {"-seeds=2"},
@@ -53,10 +62,15 @@ var suites = map[string][]*pass{
 	}},
 	"full": {{
 		name: "race", build: build{race: true, tags: "invariants"},
-		tests: []selection{all(".*")},
+		tests:  []selection{all(".*")},
+		except: []selection{longWindows, longPlans},
+		flags:  map[string][]string{"internal/live/window": {"-seeds=2"}},
+	}, {
+		name: "long", build: build{checkPointers: true, tags: "invariants"},
+		tests: []selection{longWindows, longPlans},
 		flags: map[string][]string{"internal/live/window": {"-seeds=2"}},
 	}, {
-		// Windows start no goroutines, and the race detector makes their seeds six times as slow.
+		// Windows start no goroutines, so their other seeds need no race detector.
 		name: "seeds", build: build{tags: "invariants"},
 		tests: []selection{all("internal/live/window")},
 	}, {
@@ -115,12 +129,4 @@ func anyHas(selections []selection, pkg, test string) bool {
 		}
 	}
 	return false
-}
-
-func (p *pass) env() []string {
-	if p.postgres == "" {
-		return nil
-	}
-	dir := os.Getenv(p.postgres)
-	return []string{"FANLIGHT_TEST_POSTGRES_BIN=" + dir, "PATH=" + dir + string(os.PathListSeparator) + os.Getenv("PATH")}
 }

@@ -85,9 +85,10 @@ func TestAScriptRunsOnItsCoresAndCountsOnce(t *testing.T) {
 	}
 
 	script := filepath.Join(t.TempDir(), "script")
-	testkit.Check(t, os.WriteFile(script, []byte("#!/bin/sh\necho a complaint; exit 1\n"), 0o700))
+	testkit.Check(t, os.WriteFile(script, []byte("#!/bin/sh\necho a complaint about $FANLIGHT_TEST_POSTGRES_BIN; exit 1\n"), 0o700))
+	t.Setenv(scriptPostgres, "/debian")
 	got, printed := runJobs(t, scriptJob(script, nil), scriptJob("true", nil))
-	if got != (counts{passed: 1, failed: 1}) || !strings.Contains(printed, "a complaint") {
+	if got != (counts{passed: 1, failed: 1}) || !strings.Contains(printed, "a complaint about /debian") {
 		t.Errorf("got %+v, and:\n%s", got, printed)
 	}
 }
