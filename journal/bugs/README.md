@@ -178,6 +178,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [edge-7](edge-7.md): A client never resumed over a slow uplink
 - [edge-8](edge-8.md): edge-8: Kysely's dates selected the wrong day, and `bytea` was no Buffer
 - [edge-9](edge-9.md): edge-9: `keepPrevious` showed the former user's rows
+- [expired-token-erases-saved-rows](expired-token-erases-saved-rows.md): An expired token erased the saved rows, and a hanging request hid them
 - [extension-off-path](extension-off-path.md): `citext` compared by case on Supabase
 - [extras-key](extras-key.md): Two hooks got the keys of one `findMany`
 - [failed-sync](failed-sync.md): After a failed sync, the stand-in confirmed commits that a power cut lost
@@ -527,6 +528,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [retry-in-outage](retry-in-outage.md): One hook's retry took the error from the others in an outage
 - [role-claim](role-claim.md): Policies read no role in a token that names none
 - [same-node-name](same-node-name.md): A node with the reader's name waited without a word
+- [saved-rows-of-another-database](saved-rows-of-another-database.md): Saved rows showed under another cluster
 - [scalar-name](scalar-name.md): A scalar subquery with * had no name
 - [screen](screen.md): Seventeen faults of the demo and the dashboard
 - [seeds-array-cast-fails-setup](seeds-array-cast-fails-setup.md): An implicit cast from `integer[]` fails the setup

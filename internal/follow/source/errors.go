@@ -37,7 +37,7 @@ func explain(doing string, err error) error {
 	if errors.Is(err, decode.ErrDiverged) {
 		return fmt.Errorf("%w: %w", ErrHistory, err)
 	}
-	if err = dburl.ExplainLogin(err); errors.Is(err, dburl.ErrPooler) || errors.Is(err, setup.ErrOldRelease) || errors.Is(err, ErrOldSetup) {
+	if err = dburl.ExplainLogin(err); errors.Is(err, dburl.ErrPooler) || errors.Is(err, setup.ErrRelease) || errors.Is(err, ErrOldSetup) {
 		return fmt.Errorf("%w: %w", ErrUnprepared, err)
 	}
 	// Under sslmode=prefer the driver tries a standby that it has passed over again without TLS, which pg_hba.conf may refuse.

@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -70,7 +71,12 @@ func newOracle(t *testing.T, url string) *oracle {
 }
 
 func anyReleaseOracle(t *testing.T, url string) *oracle {
-	o := &oracle{T: t, style: value.Plain, conn: pgtest.Connect(t, url).PgConn(), random: rand.New(rand.NewPCG(*seed, 0)), samples: loadSamples(t), reported: map[string]int{}}
+	o := &oracle{T: t, conn: pgtest.Connect(t, url).PgConn(), random: rand.New(rand.NewPCG(*seed, 0)), samples: loadSamples(t), reported: map[string]int{}}
+	var server catalog.Catalog
+	if _, err := fmt.Sscanf(o.conn.ParameterStatus("server_version"), "%d.%d", &server.Release, &server.Minor); err != nil {
+		t.Fatal(err)
+	}
+	o.style = &value.Style{Release: server.Release, Unfixed: server.Unfixed(^value.Aspects(0))}
 	o.ask("SET statement_timeout = '2s'")
 	t.Cleanup(func() { t.Logf("seed %d: %d compared, %d refused", *seed, o.compared, o.refused) })
 	return o

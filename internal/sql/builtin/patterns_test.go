@@ -24,9 +24,9 @@ import (
 func eachProvider(t *testing.T, test func(t *testing.T, conn *pgx.Conn, name string, c catalog.Collation)) {
 	conn := pgtest.Connect(t, pgtest.Start(t).URL())
 	var cat catalog.Catalog
-	testkit.Check(t, conn.QueryRow(t.Context(), `SELECT current_setting('server_version_num')::int / 10000,
+	testkit.Check(t, conn.QueryRow(t.Context(), `SELECT current_setting('server_version_num')::int / 10000, current_setting('server_version_num')::int % 10000,
 		coalesce(max(collversion) FILTER (WHERE collname = 'und-x-icu'), ''), coalesce(max(collversion) FILTER (WHERE collname = 'en_US.utf8'), '')
-		FROM pg_collation`).Scan(&cat.Release, &cat.ICU, &cat.Glibc))
+		FROM pg_collation`).Scan(&cat.Release, &cat.Minor, &cat.ICU, &cat.Glibc))
 	for name, c := range map[string]catalog.Collation{
 		"C": {Provider: "libc", Locale: "C"}, "C.utf8": {Provider: "libc", Locale: "C.utf8"}, "en_US.utf8": {Provider: "libc", Locale: "en_US.utf8"},
 		"und-x-icu": {Provider: "icu", Locale: "und"},

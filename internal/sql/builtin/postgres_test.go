@@ -223,6 +223,9 @@ func compareFunctions(o *oracle) {
 				}
 			}
 			f, err := Function(s.name, types)
+			if err == nil {
+				f, err = f.In(o.styles)
+			}
 			if err != nil || f.Volatile {
 				continue
 			}

@@ -71,12 +71,12 @@ func defineRegexps(r *registry) {
 			r.patternRows("regexp_split_to_table"+args+more+") text", regexFunc{flagsAt: 2, eval: regexCall.split})
 			r.patternRows("regexp_matches"+args+more+") text[]", regexFunc{flagsAt: 2, allowGlobal: true, eval: regexCall.eachMatch})
 		}
-		r.def("similar_to_escape(text"+more+") text", func(a []value.Value) (value.Value, error) {
+		r.styled("similar_to_escape(text"+more+") text", always(value.SimilarSets), func(s *value.Style, a []value.Value) (value.Value, error) {
 			escape, err := escapeCharacter(optional(a, 1, value.Text(`\`)).Str())
 			if err != nil {
 				return value.Null, err
 			}
-			pattern, err := regex.FromSimilar(a[0].Str(), escape)
+			pattern, err := regex.FromSimilar(s, a[0].Str(), escape)
 			return value.Text(pattern), err
 		})
 	}

@@ -13,18 +13,19 @@ import (
 )
 
 // wordAspects are what finding and folding words depends on.
-const wordAspects = value.Words | value.Release16 | value.Release18
+const wordAspects = value.Words | value.Release16 | value.Release18 | value.LongestWords
 
 // wordRules has all of a style that those aspects cover.
 type wordRules struct {
 	alphabet value.Alphabet
 	folding  value.Folding
 	release  int
+	longest  int
 	english  bool
 }
 
 func wordRulesOf(s *value.Style, english bool) wordRules {
-	return wordRules{s.Alphabet, s.WordCase, s.Release, english}
+	return wordRules{s.Alphabet, s.WordCase, s.Release, s.LongestWord(), english}
 }
 
 var (

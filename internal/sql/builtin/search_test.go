@@ -33,8 +33,7 @@ func TestSearchAndPathsAgainstPostgres(t *testing.T) {
 			t.Parallel()
 			pgtest.Exec(t, url, searchSetup)
 			o := anyReleaseOracle(t, url)
-			o.style = style
-			style.Release, _ = strconv.Atoi(o.conn.ParameterStatus("server_version")[:2])
+			style.Release, style.Unfixed, o.style = o.style.Release, o.style.Unfixed, style
 			if compare(o); o.refused > o.compared/4 {
 				t.Errorf("%d were refused, and only %d compared", o.refused, o.compared)
 			}
@@ -42,27 +41,32 @@ func TestSearchAndPathsAgainstPostgres(t *testing.T) {
 	}
 }
 
-// compareCall reads each argument from its text, as a literal is.
 func (o *oracle) compareCall(declaration string, texts ...string) {
+	got, sql := callIn(o.T, o.style, declaration, texts)
+	o.expect(declaration, sql, got)
+}
+
+// callIn reads each argument from its text, as a literal is. It also gives the call as a query.
+func callIn(test *testing.T, style *value.Style, declaration string, texts []string) (answer, string) {
 	s := parseSignature(declaration)
 	f, err := Function(s.name, s.args)
 	if err == nil {
-		f, err = f.In(func(value.Aspects) *value.Style { return o.style })
+		f, err = f.In(func(value.Aspects) *value.Style { return style })
 	}
 	if err != nil {
-		o.Fatal(err)
+		test.Fatal(err)
 	}
 	args, sql := make([]value.Value, len(texts)), make([]string, len(texts))
 	for i, t := range s.args {
 		if sql[i] = quote(texts[i]) + "::" + sqlName(t); err == nil {
-			args[i], err = o.style.Parse(t, texts[i])
+			args[i], err = style.Parse(t, texts[i])
 		}
 	}
 	var v value.Value
 	if err == nil {
 		v, err = call(f, args...)
 	}
-	o.expect(declaration, "SELECT "+callSQL(s.name, sql), answerOf(f.Result, v, err))
+	return answerOf(f.Result, v, err), "SELECT " + callSQL(s.name, sql)
 }
 
 // pieces joins up to a number of them. In each, ␣ is a space.

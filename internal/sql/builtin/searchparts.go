@@ -34,7 +34,7 @@ func defineSearchParts(r *registry) {
 		}
 		return value.Array(words)
 	})
-	r.def("array_to_tsvector(text[]) tsvector", func(a []value.Value) (value.Value, error) { return vectorOfWords(a[0]) })
+	r.styled("array_to_tsvector(text[]) tsvector", always(value.LongestWords), vectorOfWords)
 
 	for name, op := range map[string]lexeme.Op{"&&": lexeme.And, "||": lexeme.Or, "<->": lexeme.Phrase, "tsquery_phrase": lexeme.Phrase} {
 		r.def(name+"(tsquery, tsquery) tsquery", func(a []value.Value) (value.Value, error) { return joinQueries(a[0], op, 1, a[1]) })
@@ -101,7 +101,8 @@ func withWeights(vector, letters value.Value) (value.Value, error) {
 	}))
 }
 
-func vectorOfWords(array value.Value) (value.Value, error) {
+func vectorOfWords(s *value.Style, args []value.Value) (value.Value, error) {
+	array := args[0]
 	if array.Size() > maxParsedBytes {
 		return value.Null, lexeme.ErrLongVector
 	}
@@ -114,8 +115,8 @@ func vectorOfWords(array value.Value) (value.Value, error) {
 		}
 		entries = append(entries, lexeme.Entry{Word: word.Str()})
 	}
-	if slices.ContainsFunc(entries, func(e lexeme.Entry) bool { return len(e.Word) > lexeme.MaxWordBytes }) {
-		return value.Null, sqlerr.Unsupported("array_to_tsvector with a word of more than %d bytes", lexeme.MaxWordBytes)
+	if slices.ContainsFunc(entries, func(e lexeme.Entry) bool { return len(e.Word) > s.LongestWord() }) {
+		return value.Null, sqlerr.Unsupported("array_to_tsvector with a word of more than %d bytes", s.LongestWord())
 	}
 	return textOrError(lexeme.Gather(entries).Text())
 }

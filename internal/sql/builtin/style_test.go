@@ -49,7 +49,7 @@ func TestStylesAgainstPostgres(t *testing.T) {
 			if _, err := o.conn.Exec(t.Context(), "SET TimeZone = "+quote(c.zone)+";"+c.set).ReadAll(); err != nil {
 				t.Fatal(err)
 			}
-			o.style = s
+			s.Unfixed, o.style = o.style.Unfixed, s
 			compareStyledCasts(o)
 			compareStyledFunctions(o)
 			compareMomentInput(o)

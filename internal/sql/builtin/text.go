@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"math"
 	"strings"
 	"unicode/utf8"
 
@@ -76,12 +77,7 @@ func defineTextParts(r *registry) {
 	r.total("left(text, int4) text", func(a []value.Value) value.Value {
 		return value.Text(a[0].Str()[:offsetFromEitherEnd(a[0].Str(), int(a[1].Int()))])
 	})
-	r.total("right(text, int4) text", func(a []value.Value) value.Value {
-		if a[1].Int() == 0 {
-			return value.Text("")
-		}
-		return value.Text(a[0].Str()[offsetFromEitherEnd(a[0].Str(), int(-int32(a[1].Int()))):])
-	})
+	r.styled("right(text, int4) text", always(value.LeastLength), right).Infallible = true
 	for _, name := range []string{"strpos", "position"} {
 		r.total(name+"(text, text) int4", func(a []value.Value) value.Value {
 			return integer(position(a[0].Str(), a[1].Str()))
@@ -128,6 +124,17 @@ func offsetFromEitherEnd(s string, n int) int {
 		n += utf8.RuneCountInString(s)
 	}
 	return value.RuneOffset(s, n)
+}
+
+func right(s *value.Style, args []value.Value) (value.Value, error) {
+	switch text, length := args[0].Str(), args[1].Int(); {
+	case length == math.MinInt32 && s.Unfixed&value.LeastLength != 0:
+		return value.Text(text), nil
+	case length == 0 || length == math.MinInt32:
+		return value.Text(""), nil
+	default:
+		return value.Text(text[offsetFromEitherEnd(text, int(-length)):]), nil
+	}
 }
 
 // join puts a separator between the texts of values. NULLs are left out unless a text stands for them.

@@ -55,6 +55,8 @@ type Catalog struct {
 	// Release is PostgreSQL's major version. It is zero on the stand-in, whose stored text is as it was
 	// typed, and which has the functions of citext wherever they are asked for.
 	Release int `json:"release,omitempty"`
+	// Minor is the number of its minor release. Answers depend on it only through Unfixed.
+	Minor int `json:"minor,omitempty" doubt:"nobody"`
 	// CITextSchema is where citext is installed.
 	CITextSchema string `json:"citext_schema,omitempty" doubt:"citext"`
 	// CType is the database's LC_CTYPE, which text search and trigrams follow under any provider.

@@ -30,7 +30,7 @@ func Changes(before, after *Catalog) (all *Doubt) {
 			all = all.Join(fieldChanges(field, a.FieldByIndex(field.Index), b.FieldByIndex(field.Index)))
 		}
 	}
-	return all
+	return all.Join(changedFixes(before, after))
 }
 
 func fieldChanges(field reflect.StructField, before, after reflect.Value) *Doubt {

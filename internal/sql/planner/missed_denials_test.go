@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
 	"github.com/fanlight/fanlight/internal/lab/sqltest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
@@ -103,14 +104,23 @@ func TestADeniedBodyFailsThoughNothingReadsItsValue(t *testing.T) {
 		"SELECT peek() FROM t WHERE id > 5")
 }
 
-// PostgreSQL estimates nothing of what it drops.
+// PostgreSQL estimates nothing of what it drops. Before 17 it drops these only afterwards, and so fails on a value that no row needs.
 func TestADeniedBodyFailsNoViewOrTableThatIsDropped(t *testing.T) {
-	failAlike(t, deniedSchema+`;
+	const schema = deniedSchema + `;
 		CREATE VIEW filtered AS SELECT id FROM t WHERE id + 0 > 0 OR n = peek();
 		CREATE TABLE guarded (id int PRIMARY KEY, n int); INSERT INTO guarded VALUES (1, 1);
 		ALTER TABLE guarded ENABLE ROW LEVEL SECURITY; CREATE POLICY readers ON guarded USING (id + 0 > 0 OR n = peek());
-		GRANT SELECT ON filtered, guarded TO authenticated`,
-		"SELECT id FROM filtered WHERE false", "SELECT id FROM guarded WHERE false", "SELECT t.id FROM t LEFT JOIN guarded USING (id)")
+		GRANT SELECT ON filtered, guarded TO authenticated`
+	db, dropped := sqltest.Open(t, schema), []string{"SELECT id FROM filtered WHERE false", "SELECT id FROM guarded WHERE false"}
+	for _, sql := range dropped {
+		if rows, err := db.Query("authenticated", "{}", sql); err != nil || len(rows) > 0 {
+			t.Errorf("%s gives %d rows (%v)", sql, len(rows), err)
+		}
+	}
+	if pgtest.Release(t) < 17 {
+		dropped = nil
+	}
+	failAlike(t, schema, append(dropped, "SELECT t.id FROM t LEFT JOIN guarded USING (id)")...)
 }
 
 // PostgreSQL gives 42501 for v, since it runs the function to estimate the filter. It does not for w.

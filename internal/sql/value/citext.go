@@ -15,6 +15,8 @@ const (
 	ASCIIFolding
 	FullFolding
 	TurkishFolding
+	// LoneSigmaFolding is FullFolding where LoneSigmas is unfixed.
+	LoneSigmaFolding
 )
 
 // foldingBits hold one of those. The higher bits hold a Unicode.
@@ -32,7 +34,7 @@ func (f Folding) split() (Folding, Unicode) { return f % (1 << foldingBits), Uni
 
 func (f Folding) String() string {
 	rules, u := f.split()
-	name := [...]string{"simple", "ASCII", "full", "Turkish"}[rules]
+	name := [...]string{"simple", "ASCII", "full", "Turkish", "full with lone sigmas"}[rules]
 	if u != 0 {
 		name += fmt.Sprint(" Unicode ", u)
 	}
@@ -63,9 +65,9 @@ func (f Folding) lower(s string) string {
 	switch f {
 	case ASCIIFolding:
 		return strings.Map(lowerASCII, s)
-	case FullFolding:
+	case FullFolding, LoneSigmaFolding:
 		if strings.ContainsAny(s, "İΣ") { // Only these have special cases.
-			return FullLower(s)
+			return f.FullLower(s)
 		}
 	case TurkishFolding:
 		return strings.ToLowerSpecial(unicode.TurkishCase, s)

@@ -109,10 +109,10 @@ func (s *Style) parseScalar(t Type, text string) (Value, error) {
 		_, printed, err := ParsePath(text)
 		return Text(printed), err
 	case BaseTSVector:
-		printed, err := lexeme.ParseVector(text)
+		printed, err := lexeme.ParseVector(text, s.LongestWord())
 		return Text(printed), err
 	case BaseTSQuery:
-		return TSQuery(lexeme.Syntax{}.Parse(text))
+		return TSQuery(lexeme.Syntax{LongestWord: s.LongestWord()}.Parse(text))
 	default:
 		return Text(text), nil
 	}

@@ -9,12 +9,14 @@ import (
 	"golang.org/x/text/language"
 )
 
-// FullLower is lower case with Unicode's special cases.
-func FullLower(s string) string { return cases.Lower(language.Und).String(LowerSigmas(s)) }
+// FullLower is lower case with Unicode's special cases, under FullFolding or LoneSigmaFolding.
+func (f Folding) FullLower(s string) string {
+	return cases.Lower(language.Und).String(f.LowerSigmas(s))
+}
 
 // LowerSigmas puts only the sigmas in lower case, where the last of a word has a form of its own. Package
 // cases looks only so far for the letters around one, and counts some that PostgreSQL and ICU skip.
-func LowerSigmas(s string) string {
+func (f Folding) LowerSigmas(s string) string {
 	var out strings.Builder
 	for done := 0; ; {
 		i := strings.Index(s[done:], "Σ")
@@ -22,9 +24,10 @@ func LowerSigmas(s string) string {
 			return out.String() + s[done:]
 		}
 		out.WriteString(s[done : done+i])
-		before, _ := utf8.DecodeLastRuneInString(strings.TrimRightFunc(s[:done+i], ignoresCase))
+		before, size := utf8.DecodeLastRuneInString(strings.TrimRightFunc(s[:done+i], ignoresCase))
+		inWord := hasCase(before) || f == LoneSigmaFolding && size == 0 && done+i > 0
 		done += i + len("Σ")
-		if after, _ := utf8.DecodeRuneInString(strings.TrimLeftFunc(s[done:], ignoresCase)); hasCase(before) && !hasCase(after) {
+		if after, _ := utf8.DecodeRuneInString(strings.TrimLeftFunc(s[done:], ignoresCase)); inWord && !hasCase(after) {
 			out.WriteRune('ς')
 		} else {
 			out.WriteRune('σ')

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+
+	"github.com/fanlight/fanlight/internal/sql/value/lexeme"
 )
 
 // Style holds the settings that say how values are read, written and placed in time. It never
@@ -11,6 +13,8 @@ import (
 type Style struct {
 	// Release is PostgreSQL's major version, or zero for the latest.
 	Release int
+	// Unfixed lists the aspects that only a later minor release than the server's has changed.
+	Unfixed Aspects
 
 	Zone  Zone
 	Zones *Zones
@@ -50,6 +54,14 @@ var Plain = &Style{}
 
 // Since reports whether values behave as they have since a release of PostgreSQL.
 func (s *Style) Since(release int) bool { return s.Release == 0 || s.Release >= release }
+
+// LongestWord is the size in bytes of the longest word that text search takes.
+func (s *Style) LongestWord() int {
+	if s.Unfixed&LongestWords != 0 {
+		return lexeme.MaxWordBytes - 1
+	}
+	return lexeme.MaxWordBytes
+}
 
 // Alphabet says which characters are letters.
 type Alphabet uint8
@@ -120,6 +132,11 @@ const (
 	Release16
 	Release17
 	Release18
+	// These stand for what a minor release has changed.
+	SimilarSets  // An escaped character did not count as the first of a set in SIMILAR TO.
+	LoneSigmas   // Under PG_UNICODE_FAST, a sigma ended a word if only marks came before it.
+	LongestWords // Words of text search were one byte shorter.
+	LeastLength  // right gave the whole text for the least integer.
 )
 
 var aspectSettings = [...]string{
@@ -162,6 +179,8 @@ func Reading(t Type) (a Aspects) {
 		return a | Release16
 	case BaseCIText:
 		return a | CITextCase
+	case BaseTSVector, BaseTSQuery:
+		return a | LongestWords
 	}
 	if name := t.Understood(); name == LTreeType || name == LQueryType {
 		return a | Release16
@@ -227,6 +246,9 @@ func (s *Style) Differences(in Aspects) string {
 	for i, release := range []Aspects{Release16, Release17, Release18} {
 		note(release, !s.Since(16+i), "before release %d", 16+i)
 	}
+	note(SimilarSets, s.Unfixed&SimilarSets != 0, "sets that start after escapes")
+	note(LongestWords, s.Unfixed&LongestWords != 0, "words of up to %d bytes", s.LongestWord())
+	note(LeastLength, s.Unfixed&LeastLength != 0, "all for the least length")
 	for _, locale := range []Aspects{MoneyLocale, NumberLocale, TimeLocale} {
 		note(locale, s.Foreign&locale != 0, "own %s", locale.Setting())
 	}

@@ -16,6 +16,9 @@ func noteLibraries(cat *catalog.Catalog) {
 			continue
 		}
 		rows.Libraries = fmt.Sprintln(cat.Glibc, cat.ICU, cat.Edited)
+		for _, fix := range cat.FixesFor(expressions) {
+			rows.Libraries += fix + "\n"
+		}
 		for _, s := range cat.Signatures {
 			if s.Altered {
 				rows.Libraries += fmt.Sprintln("altered", s.Name)

@@ -12,12 +12,21 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
+// otherMinor gives one on the server's own side of the fixes of November 2026, or on the other.
+func otherMinor(c *catalog.Catalog, alike bool) int {
+	if fixed := catalog.November2026[c.Release]; c.Minor >= fixed != alike {
+		return fixed - 2
+	}
+	return 99
+}
+
 // Each case makes the stored catalog one from before a change on the server.
 func TestComputedColumnsAreComparedAgainUnderOtherLibraries(t *testing.T) {
 	r := parallelRig(t)
 	// The index has nodes compute the column in any version.
 	r.exec(`CREATE FUNCTION same(int) RETURNS int IMMUTABLE RETURN $1; ALTER FUNCTION same OWNER TO clerk; CREATE INDEX ON teams (same(id));
-		ALTER TABLE teams ADD at timestamptz, ADD day date GENERATED ALWAYS AS ((at AT TIME ZONE 'Asia/Dubai')::date) STORED`)
+		ALTER TABLE teams ADD at timestamptz, ADD day date GENERATED ALWAYS AS ((at AT TIME ZONE 'Asia/Dubai')::date) STORED,
+		ADD tail text GENERATED ALWAYS AS (right(id::text, 1)) STORED`)
 	r.findings()
 	now := r.account.catalog
 	for _, c := range []struct {
@@ -29,6 +38,8 @@ func TestComputedColumnsAreComparedAgainUnderOtherLibraries(t *testing.T) {
 		{"nothing", func(*catalog.Catalog) {}, true, false, nil},
 		{"glibc", func(c *catalog.Catalog) { c.Glibc = "2.17" }, true, true, nil},
 		{"ICU", func(c *catalog.Catalog) { c.ICU = "58.0" }, true, true, nil},
+		{"a minor release that changes nothing", func(c *catalog.Catalog) { c.Minor = otherMinor(c, true) }, true, false, nil},
+		{"one that changes right", func(c *catalog.Catalog) { c.Minor = otherMinor(c, false) }, true, true, nil},
 		{"another zone", func(c *catalog.Catalog) { c.Zones += "asia/tokyo 0\n" }, false, false, []string{"asia/tokyo"}},
 		{"its zone", func(c *catalog.Catalog) { c.Zones += "asia/dubai 0\n" }, false, true, []string{"asia/dubai"}},
 		{"its zone, with a restart", func(c *catalog.Catalog) { c.Zones += "asia/dubai 0\n" }, true, true, nil},

@@ -62,7 +62,11 @@ func describeScript(ctx context.Context, conn *pgx.Conn) (string, error) {
 	if IsStandIn(conn.PgConn()) {
 		return readDocument, nil
 	}
-	if err := checkServer(ctx, conn, recentServer); err != nil {
+	r, err := readRelease(ctx, conn)
+	if err != nil {
+		return "", err
+	}
+	if err := r.checkKnown(); err != nil {
 		return "", err
 	}
 	return begin() + strings.ReplaceAll(concatenate("unprepared")+description()+

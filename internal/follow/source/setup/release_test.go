@@ -3,17 +3,55 @@ package setup
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
 	"testing"
+
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 func TestOldReleasesAreToldWhatToUpgradeTo(t *testing.T) {
 	for major, least := range map[int]int{15: 14, 16: 10, 17: 6} {
-		if err := checkRelease(major, least-1); !errors.Is(err, ErrOldRelease) || !strings.Contains(err.Error(), fmt.Sprintf("to %d.%d or later", major, least)) {
+		if err := (release{major, least - 1}).check(); !errors.Is(err, ErrRelease) || !strings.Contains(err.Error(), fmt.Sprintf("to %d.%d or later", major, least)) {
 			t.Errorf("%d.%d gave %v", major, least-1, err)
 		}
-		if err := errors.Join(checkRelease(major, least), checkRelease(18, 0)); err != nil {
+		if err := errors.Join(release{major, least}.check(), release{18, 0}.check()); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+func TestOnlyKnownMajorReleasesAreAccepted(t *testing.T) {
+	for major, want := range map[int]string{14: "too old", 19: "too new"} {
+		if err := (release{major, 20}).check(); !errors.Is(err, ErrRelease) || !strings.Contains(err.Error(), want) {
+			t.Errorf("%d gave %v", major, err)
+		}
+	}
+}
+
+func TestTheSetupWarnsBelowTheReleasesThatMendASlotsSnapshot(t *testing.T) {
+	defer slog.SetDefault(slog.Default())
+	server, major := pgtest.Start(t), pgtest.Release(t)
+	mended := map[int]int{15: 20, 16: 16, 17: 12, 18: 7}[major]
+	for minor, warns := range map[int]bool{mended - 1: true, mended: false} {
+		var log strings.Builder
+		slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
+		server.RestartAs(t, major, minor)
+		testkit.Check(t, Check(t.Context(), server.URL()))
+		if strings.Contains(log.String(), fmt.Sprintf("upgrade the server to %d.%d", major, mended)) != warns {
+			t.Errorf("on %d.%d the setup says %q", major, minor, &log)
+		}
+	}
+}
+
+func TestTheSetupNamesAServerThatForbidsItsPlugin(t *testing.T) {
+	server := pgtest.Start(t)
+	if _, err := pgtest.Connect(t, server.URL()).Exec(t.Context(), "ALTER SYSTEM SET output_plugin_libraries = test_decoding"); sqlState(err) == stateNoObject {
+		t.Skip("this release allows every plugin")
+	}
+	server.Restart(t)
+	if err := Check(t.Context(), server.URL()); err == nil || !strings.Contains(err.Error(), "leaves out pgoutput") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -78,14 +78,8 @@ func connect(ctx context.Context, ownerURL string) (*pgx.Conn, dburl.Address, er
 // requirement is a SQL condition on the server, with what to do if it is false.
 type requirement struct{ condition, remedy string }
 
-var recentServer = requirement{"int4in(textout(current_setting('server_version_num'))) >= 150000",
-	"the server is too old: Fanlight needs PostgreSQL 15 or later"}
-
 // requirements are those of Install.
 var requirements = []requirement{
-	recentServer,
-	{"int4in(textout(current_setting('server_version_num'))) < 190000",
-		"the server is too new: Fanlight knows PostgreSQL 15 to 18"},
 	{"has_database_privilege(current_database(), 'CREATE')",
 		"the login may not create a schema or a publication: use the database's owner"},
 	{"(SELECT bool_and(has_function_privilege(oid, 'EXECUTE')) FROM pg_proc WHERE proname = 'pg_logical_emit_message')",
@@ -96,6 +90,8 @@ var requirements = []requirement{
 		"server_encoding is not UTF8: use a database with ENCODING 'UTF8'"},
 	{"current_setting('wal_level') = 'logical'",
 		"wal_level is not logical: run ALTER SYSTEM SET wal_level = logical, and restart the server"},
+	{`NOT EXISTS (SELECT FROM pg_settings WHERE name = 'output_plugin_libraries' AND setting !~* '\mpgoutput\M')`,
+		"output_plugin_libraries leaves out pgoutput: add it, and reload the server"},
 	{`int4in(textout(current_setting('max_replication_slots'))) > (SELECT count(*) FROM pg_replication_slots
 	    WHERE database IS DISTINCT FROM current_database() OR slot_name NOT LIKE 'fanlight\_%')`,
 		"max_replication_slots leaves no slot free: raise it, and restart the server"},
@@ -118,7 +114,15 @@ func Check(ctx context.Context, ownerURL string) error {
 }
 
 func checkSuitable(ctx context.Context, conn *pgx.Conn) error {
-	return errors.Join(CheckRelease(ctx, conn), checkServer(ctx, conn, requirements...), checkReplication(ctx, conn))
+	r, err := readRelease(ctx, conn)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(r.check(), checkServer(ctx, conn), checkReplication(ctx, conn)); err != nil {
+		return err
+	}
+	r.warnOfSnapshot()
+	return nil
 }
 
 // checkReplication tries a login, because managed services allow replication in ways of their own.
@@ -143,7 +147,7 @@ func sqlState(err error) string {
 }
 
 // checkServer names every requirement that the server does not meet.
-func checkServer(ctx context.Context, conn *pgx.Conn, requirements ...requirement) error {
+func checkServer(ctx context.Context, conn *pgx.Conn) error {
 	var problems []error
 	for _, requirement := range requirements {
 		var met bool

@@ -92,3 +92,22 @@ func TestWhatRestsOnAnAlteredFunctionOfAnExtensionIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// Since the minor releases of November 2026, making JSON needs EXECUTE on a type's cast. Earlier ones never ask for it.
+func TestJSONThroughARestrictedCastIsRefused(t *testing.T) {
+	t.Parallel()
+	url := pgtest.Start(t).URL()
+	pgtest.Exec(t, url, `CREATE EXTENSION hstore; CREATE TYPE mood AS ENUM ('sad');
+		CREATE FUNCTION told(mood) RETURNS json LANGUAGE sql IMMUTABLE RETURN '1'::json; CREATE CAST (mood AS json) WITH FUNCTION told;
+		CREATE TABLE t (h hstore, m mood); GRANT SELECT ON t TO authenticated; REVOKE EXECUTE ON FUNCTION hstore_to_json, told FROM PUBLIC`)
+	cat, err := setup.Describe(t.Context(), url)
+	testkit.Check(t, err)
+	for _, call := range []string{"to_json(@)", "to_jsonb(@)", "to_json(ARRAY[@])", "row_to_json(ROW(@))", "jsonb_build_object('k', @)", "json_agg(@)", "jsonb_object_agg('k', @)"} {
+		for _, column := range []string{"h", "m"} {
+			sql := "SELECT " + strings.ReplaceAll(call, "@", column) + " FROM t"
+			if _, err := planner.Live(cat, "authenticated", sql); err == nil || !strings.Contains(err.Error(), "not supported") {
+				t.Errorf("%s gives %v", sql, err)
+			}
+		}
+	}
+}

@@ -54,7 +54,7 @@ func FoldingOf(c catalog.Collation) value.Folding {
 	case languageOf(locale) == "tr" || languageOf(locale) == "az":
 		return value.TurkishFolding.Under(unicodeOf(c))
 	case c.Provider == "icu" || locale == "PG_UNICODE_FAST":
-		return value.FullFolding.Under(unicodeOf(c))
+		return fullFolding(c.Version).Under(unicodeOf(c))
 	case locale == "C" || locale == "POSIX":
 		return value.ASCIIFolding
 	default:
@@ -69,7 +69,7 @@ func languageOf(locale string) string {
 // Lower puts text in lower case.
 func (l Letters) Lower(s string) string {
 	if l.rules() == Full && !IsASCII(s) {
-		return l.unicode().Convert(unicode.LowerCase, s, value.FullLower)
+		return l.unicode().Convert(unicode.LowerCase, s, fullFolding(string(l)).FullLower)
 	}
 	return l.convert(s, unicode.LowerCase)
 }

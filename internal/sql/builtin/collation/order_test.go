@@ -184,8 +184,8 @@ func TestCaseFollowsTheLibrarysUnicode(t *testing.T) {
 func libraries(t *testing.T) (*pgx.Conn, map[string]catalog.Collation) {
 	conn := pgtest.Connect(t, pgtest.Start(t).URL())
 	var cat catalog.Catalog
-	testkit.Check(t, conn.QueryRow(t.Context(), `SELECT current_setting('server_version_num')::int / 10000, coalesce(max(collversion), '')
-		FROM pg_collation WHERE collname = 'und-x-icu'`).Scan(&cat.Release, &cat.ICU))
+	testkit.Check(t, conn.QueryRow(t.Context(), `SELECT current_setting('server_version_num')::int / 10000, current_setting('server_version_num')::int % 10000,
+		coalesce(max(collversion), '') FROM pg_collation WHERE collname = 'und-x-icu'`).Scan(&cat.Release, &cat.Minor, &cat.ICU))
 	collations := map[string]catalog.Collation{}
 	if cat.Release >= 17 {
 		collations["pg_c_utf8"] = Versioned(catalog.Collation{Provider: "builtin", Locale: "C.UTF-8"}, &cat)
@@ -289,7 +289,7 @@ func TestAFinalSigmaIsFoundAtAnyPlace(t *testing.T) {
 func TestASigmaIsFinalAsInPostgres(t *testing.T) {
 	conn, collations := libraries(t)
 	for name, c := range collations {
-		for _, s := range []string{"ΟΔΟΣ.ΑΘΗΝΑ", "ΑΣ'Α", "ʰΣ", "ΑʰΣ", "ΑΣʰ", "Α.Σ", "ΣΣ ΣΣΣ", "ΑΣ" + strings.Repeat(".", 40) + "Α"} {
+		for _, s := range []string{"ΟΔΟΣ.ΑΘΗΝΑ", "Σ", ".Σ", "'.Σ Α", " .Σ", ".ΣΑ", "ΑΣ'Α", "ʰΣ", "ΑʰΣ", "ΑΣʰ", "Α.Σ", "ΣΣ ΣΣΣ", "ΑΣ" + strings.Repeat(".", 40) + "Α"} {
 			var lower, title string
 			if err := conn.QueryRow(t.Context(), `SELECT lower(s), initcap(s) FROM (SELECT $1::text COLLATE "`+name+`") x (s)`, s).Scan(&lower, &title); err != nil {
 				t.Fatal(err)

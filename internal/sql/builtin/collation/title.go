@@ -6,8 +6,6 @@ import (
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/language"
-
-	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // fullTitle is the title case of ICU and PG_UNICODE_FAST. Package cases finds other words: it would write "2Nd".
@@ -15,7 +13,7 @@ func (l Letters) fullTitle(s string) string {
 	var out strings.Builder
 	title := cases.Title(language.Und)
 	if strings.Contains(s, "Σ") { // Its form depends on letters beyond its word.
-		s = l.unicode().Convert(unicode.LowerCase, s, value.LowerSigmas)
+		s = l.unicode().Convert(unicode.LowerCase, s, fullFolding(string(l)).LowerSigmas)
 	}
 	for text, alike := []rune(s), []rune(strings.Map(l.alike, s)); len(text) > 0; {
 		start, end := l.firstWord(text, alike)

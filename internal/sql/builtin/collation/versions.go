@@ -16,11 +16,24 @@ func Versioned(c catalog.Collation, in *catalog.Catalog) catalog.Collation {
 	case "icu":
 		c.Version = in.ICU
 	case "builtin":
-		c.Version = fmt.Sprint(in.Release, ".0")
+		if c.Version = fmt.Sprint(in.Release, ".0"); c.Locale == "PG_UNICODE_FAST" && in.Unfixed(value.LoneSigmas) != 0 {
+			c.Version += loneSigmas
+		}
 	default:
 		c.Version = in.Glibc
 	}
 	return c
+}
+
+// loneSigmas ends the version of a collation that lacks the fix of value.LoneSigmas, and marks its Letters.
+const loneSigmas = "!"
+
+// fullFolding gives that of a version or of Letters, under the Full rules.
+func fullFolding(marked string) value.Folding {
+	if strings.Contains(marked, loneSigmas) {
+		return value.LoneSigmaFolding
+	}
+	return value.FullFolding
 }
 
 // parseVersion gives zeros for what is no version.
@@ -71,7 +84,9 @@ const colonEndsWords, atIsLetter, plainWords = ":", "@", "_"
 
 // wordMarks gives those of a collation with the Full rules. Swedish and Finnish have words with a colon.
 func wordMarks(c catalog.Collation) Letters {
-	if c.Provider != "icu" {
+	if strings.HasSuffix(c.Version, loneSigmas) {
+		return plainWords + loneSigmas
+	} else if c.Provider != "icu" {
 		return plainWords
 	}
 	marks := icuReleaseOf(c.Version).words
@@ -85,7 +100,7 @@ const digits = "0123456789"
 
 // rules is l without the marks and the version of Unicode that may follow.
 func (l Letters) rules() Letters {
-	return Letters(strings.TrimRight(string(l), digits+colonEndsWords+atIsLetter+plainWords+unknownRelease+ownRules))
+	return Letters(strings.TrimRight(string(l), digits+colonEndsWords+atIsLetter+plainWords+loneSigmas+unknownRelease+ownRules))
 }
 
 func (l Letters) unicode() value.Unicode {

@@ -34,7 +34,7 @@ func (c Configuration) each(text string, steps *int, yield func(t token, word st
 		return 0, err
 	}
 	t := tokenizer{text: text, style: c.Style, steps: *steps, emit: func(t token) {
-		if len(t.text) > lexeme.MaxWordBytes {
+		if len(t.text) > c.Style.LongestWord() {
 			return
 		}
 		word := ""
@@ -44,7 +44,7 @@ func (c Configuration) each(text string, steps *int, yield func(t token, word st
 		if t.kind == plain && c.English {
 			word = english(word, len(t.text), c.Style)
 		}
-		if len(word) > lexeme.MaxWordBytes {
+		if len(word) > c.Style.LongestWord() {
 			err = sqlerr.Unsupported("a word that is too long only in lower case")
 		}
 		yield(t, word, min(places, lexeme.MaxPlace))

@@ -72,7 +72,7 @@ func (b *Binder) style(aspects value.Aspects) *value.Style {
 	if s := b.settings.styles[aspects]; s != nil {
 		return s
 	}
-	s := &value.Style{Release: b.catalog.Release}
+	s := &value.Style{Release: b.catalog.Release, Unfixed: b.catalog.Unfixed(aspects)}
 	if b.catalog.Release != 0 { // The stand-in's own keys fold as stored citext does.
 		s.Folding = collation.FoldingOf(collation.Versioned(b.catalog.Collation, b.catalog))
 	}

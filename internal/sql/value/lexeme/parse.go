@@ -1,6 +1,7 @@
 package lexeme
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 
@@ -22,6 +23,8 @@ type Syntax struct {
 	Expand func(operand Query) (*Query, error)
 	// IsSpace and InWord judge characters beyond ASCII.
 	IsSpace, InWord func(rune) bool
+	// LongestWord replaces MaxWordBytes, if it is set.
+	LongestWord int
 }
 
 type queryParser struct {
@@ -136,7 +139,7 @@ func (p *queryParser) marked(word string) Query {
 
 func (p *queryParser) expand(operand Query) *Query {
 	if p.syntax.Expand == nil || p.err != nil {
-		p.checkLength(operand.Word)
+		p.checkLength(operand.Word, cmp.Or(p.syntax.LongestWord, MaxWordBytes))
 		return &operand
 	}
 	q, err := p.syntax.Expand(operand)

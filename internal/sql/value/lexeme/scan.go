@@ -24,8 +24,8 @@ func (s *scanner) fail(err error) {
 
 func (s *scanner) malformed() { s.fail(sqlerr.New(sqlerr.SyntaxError, "syntax error in %s", s.kind)) }
 
-func (s *scanner) checkLength(word string) {
-	if len(word) > MaxWordBytes {
+func (s *scanner) checkLength(word string, longest int) {
+	if len(word) > longest {
 		s.fail(sqlerr.New(sqlerr.ProgramLimitExceeded, "word is too long in %s", s.kind))
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 // PostgreSQL's bounds on a vector.
 const (
-	MaxWordBytes = 2046
+	MaxWordBytes = 2047
 	MaxPlace     = 1<<14 - 1
 	MaxPositions = 256
 
@@ -164,7 +164,7 @@ func joinEqual(entries []Entry) Vector {
 }
 
 // ParseVector is the input function of tsvector.
-func ParseVector(text string) (string, error) {
+func ParseVector(text string, longestWord int) (string, error) {
 	if len(text) > maxVectorBytes {
 		return "", ErrLongVector
 	}
@@ -175,7 +175,7 @@ func ParseVector(text string) (string, error) {
 		for more := s.take(':'); more; more = s.take(',') {
 			e.Positions = append(e.Positions, s.position())
 		}
-		s.checkLength(e.Word)
+		s.checkLength(e.Word, longestWord)
 		entries = append(entries, e)
 	}
 	if s.err != nil {
