@@ -117,10 +117,10 @@ func (s *stepRun) resolve(existing, proposed value.Row) error {
 		return s.insert(proposed)
 	}
 	both := value.Concat(existing, proposed)
-	if ok, err := s.holds(s.Conflict.Where, both); !ok {
+	if err := s.pass(s.Conflict.Existing, both); err != nil { // The user's condition must see no hidden row.
 		return err
 	}
-	if err := s.pass(s.Conflict.Existing, both); err != nil {
+	if ok, err := s.holds(s.Conflict.Where, both); !ok {
 		return err
 	}
 	updated, err := s.newRow(s.Conflict.Row, both)
