@@ -20,7 +20,7 @@ and 18.0 to November 2026. Two of the changes below were in no note of November,
 | A leaky function over a `CASE` operand is no longer moved below a policy. | November | Nothing: no condition that can fail sees a hidden row, whatever `LEAKPROOF` says. |
 | `output_plugin_libraries` can forbid `pgoutput`. | August | The setup names it, if its login may read the setting. |
 | A new slot's snapshot could set wrong hint bits. | November | The setup warns. |
-| The function 4551 is new, and serves only `pg_upgrade`. | November | It may be missing or present, since that depends on which release ran `initdb`. |
+| The function 4551 is new, and serves only `pg_upgrade`. | November | Lists it for every release, so a call is refused. It may be missing, since that depends on which release ran `initdb`. |
 | Wrong plans: pruning, join removal, `Memoize`, index scans. An overflow in comparing an `ltree` with one 14,654 labels deeper. | 2026 | Gives the mended answer. The old ones depend on the plan, and the last is no order. |
 
 **Options.**

@@ -19,6 +19,10 @@ import (
 // diff. See journal/resolving-names.md.
 var record = flag.Bool("record", false, "rewrite builtin.txt for the release of PostgreSQL that the tests use")
 
+// addedByMinor is a function that a database has only if a minor release from November 2026 on ran its initdb. It is
+// listed for all, so that a call is refused on each.
+const addedByMinor = "binary_upgrade_set_next_attribute_versions"
+
 func TestReleaseListsWhatPostgreSQLHas(t *testing.T) {
 	conn := pgtest.Connect(t, pgtest.Start(t).NewDatabase(t)).PgConn()
 	script, err := os.ReadFile("testdata/builtin.sql")
@@ -33,6 +37,11 @@ func TestReleaseListsWhatPostgreSQLHas(t *testing.T) {
 	var actual []string
 	for _, row := range results[len(results)-1].Rows {
 		actual = append(actual, string(row[0]))
+	}
+	for _, line := range listed[major] {
+		if strings.Contains(line, " "+addedByMinor+" ") && !slices.Contains(actual, line) {
+			actual = append(actual, line)
+		}
 	}
 	if slices.Sort(actual); *record {
 		listed[major] = actual

@@ -22,7 +22,7 @@ import (
 var record = flag.Bool("record", false, "add to builtins.txt the release of PostgreSQL that the tests use")
 
 // lastRecorded has the newest minor release of each that builtins.txt was compared with.
-var lastRecorded = map[int]int{15: 20, 16: 14, 17: 10, 18: 6}
+var lastRecorded = map[int]int{15: 20, 16: 14, 17: 10, 18: 7}
 
 func TestEveryBuiltInIsListed(t *testing.T) {
 	t.Parallel()
