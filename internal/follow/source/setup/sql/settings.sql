@@ -178,6 +178,6 @@ BEGIN
       'fixed_settings', (SELECT jsonb_object_agg(name, true) FROM unnest(fixed) name),
       'glibc', glibc,
       'icu', icu,
-      'minor', int4in(textout(current_setting('server_version_num'))) % 10000,
+      'minor', int4mod(int4in(textout(current_setting('server_version_num'))), 10000),
       'styled_types', (SELECT jsonb_object_agg(name, holds) FROM fanlight.styled_types)));
 END $$;
