@@ -38,7 +38,8 @@ func TestTheSetupWarnsBelowTheReleasesThatMendASlotsSnapshot(t *testing.T) {
 		var log strings.Builder
 		slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
 		server.RestartAs(t, major, minor)
-		testkit.Check(t, Check(t.Context(), server.URL()))
+		_, err := Install(t.Context(), server.URL(), Options{})
+		testkit.Check(t, err)
 		if strings.Contains(log.String(), fmt.Sprintf("upgrade the server to %d.%d", major, mended)) != warns {
 			t.Errorf("on %d.%d the setup says %q", major, minor, &log)
 		}

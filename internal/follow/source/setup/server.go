@@ -114,15 +114,7 @@ func Check(ctx context.Context, ownerURL string) error {
 }
 
 func checkSuitable(ctx context.Context, conn *pgx.Conn) error {
-	r, err := readRelease(ctx, conn)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(r.check(), checkServer(ctx, conn), checkReplication(ctx, conn)); err != nil {
-		return err
-	}
-	r.warnOfSnapshot()
-	return nil
+	return errors.Join(CheckRelease(ctx, conn), checkServer(ctx, conn), checkReplication(ctx, conn))
 }
 
 // checkReplication tries a login, because managed services allow replication in ways of their own.

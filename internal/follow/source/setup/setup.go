@@ -73,6 +73,9 @@ func Install(ctx context.Context, ownerURL string, options Options) (engineURL s
 	if err := reportLeftOut(ctx, conn); err != nil {
 		return "", fmt.Errorf("listing the tables that are left out: %w", err)
 	}
+	if err := reportSnapshotRace(ctx, conn); err != nil {
+		return "", err
+	}
 	if err := reportFailover(ctx, conn); err != nil {
 		return "", fmt.Errorf("looking for standbys: %w", err)
 	}
