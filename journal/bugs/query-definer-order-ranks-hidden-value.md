@@ -18,7 +18,7 @@ The first version stopped at an `upper` or a cast around such a function.
 This serves `jsonb_to_recordset` and `split_part` of an element again. Of a whole list, the function of a list of that one row is only a guess, so its hash goes ahead of the columns'. That is right for `translate`, `replace` or `right`.
 A function with an argument of the user's is not restated, since they could test each row with it. The cost is two more calls for each row.
 
-**Open.** A hash of hidden values still decides behind a cut by position, such as `substr`, and where a function mixes several values. It does in a `WITH` query that is read twice, unless all readers show the same columns. So does a hash of the key, where nothing is shown of the row before a lateral subquery.
+**What that left open.** A hash of hidden values still decides behind a cut by position, such as `substr`, and where a function mixes several values. It does in a `WITH` query that is read twice, unless all readers show the same columns. So does a hash of the key, where nothing is shown of the row before a lateral subquery.
 One who knows the body can test guesses against the order, and serial keys are easy to guess. `TestHiddenValuesDecideNoOrderOfATextThatIsTakenApart` shows it.
 
 | option | why not |
@@ -26,3 +26,5 @@ One who knows the body can test guesses against the order, and serial keys are e
 | Refuse where the tracing stops | That refuses `left(string_agg(name, ', '), 100)` too. |
 | A hash with a secret | All nodes would have to share one for good, and the catalog has none. The order would still tell when a hidden value changes. |
 | Sort the set function's rows by what is shown | That loses an order which is defined, as in `ARRAY[first] \|\| array_agg(…)`, and does nothing for a pick by position. |
+
+**Ended** by [a keyed hash](../hidden-orders.md), which replaced the code and the tests that are named above. `TestNoOrderFollowsWhatIsHidden` covers it now.

@@ -8,6 +8,8 @@
 
 **Fix, in part.** It now does for any plain join on a key that is not shown: `TestAJoinRanksNoHiddenReferenceToARowThatIsShownInPart`. An unordered page of such a view holds the rows that tie in its first column.
 
-**Open.** A link in a subquery or a lateral limit, a table two joins away, a recursion's counter, and tables that only their policies hide. `TestASubqueryRanksNoHiddenReference` shows the first.
+**What that left open.** A link in a subquery or a lateral limit, a table two joins away, a recursion's counter, and tables that only their policies hide. `TestASubqueryRanksNoHiddenReference` shows the first.
 The last was tried, and [refused everyday pages](refix-view-pages-refused-again.md). For a subquery it was not built, since a page would compute it for every row, and PostgreSQL's own order tells as much there.
 A hash of the key with a secret that all nodes share could be indexed, and would mend all of these.
+
+**Ended** by [a keyed hash](../hidden-orders.md), which replaced the code and the tests that are named above. `TestNoOrderFollowsWhatIsHidden` covers it now.

@@ -6,6 +6,8 @@
 
 **Cause.** The granted table's key is secret there, since its order would rank the hidden column that it is joined with. Rows then tie by the computed column, which no index gives.
 
-**Open.** To follow the key again would bring that leak back. No other fix was tried. A hash of the key with a secret that all nodes share could be indexed.
+**What that left open.** To follow the key again would bring that leak back. No other fix was tried. A hash of the key with a secret that all nodes share could be indexed.
 
 **Test.** `TestAPageOfAComputedColumnBesideAnUngrantedTableStopsEarly`.
+
+**Ended** by [a keyed hash](../hidden-orders.md), which replaced the code and the tests that are named above. `TestAnUnorderedPageOfHiddenRowsStopsEarly` covers it now.

@@ -14,6 +14,7 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/primary/primarytest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 const schema = `
@@ -299,5 +300,24 @@ func TestAFailureOfThePrimarysOwnIsNoOpinion(t *testing.T) {
 	}
 	if q := questions[1]; q.unanswered || q.answer.code != "22012" {
 		t.Errorf("the query's own error gives %+v", q)
+	}
+}
+
+func TestNodesOnPostgreSQLMayHaveAnotherOrderSecret(t *testing.T) {
+	db := primarytest.Start(t).URL()
+	pgtest.Exec(t, db, schema+"; CREATE VIEW bodies AS SELECT body FROM docs; GRANT SELECT ON bodies TO authenticated")
+	s, err := apply(startAuditor(t, db).tables, nil)
+	testkit.Check(t, err)
+	standIn := s.at(t.Context(), s.base)
+	postgres := standIn
+	postgres.catalog = new(*standIn.catalog)
+	postgres.catalog.Stamp = &catalog.Stamp{}
+	allows := func(at moment, sql string) bool {
+		want := new(plans).evaluate(t.Context(), at, &Record{User: User{Role: "authenticated", Claims: "{}"}}, &Track{SQL: sql})
+		return want.allows(t.Context(), answer{rows: []Row{Row(appendRow(nil, parseRows("other")[0]))}})
+	}
+	const open = "SELECT string_agg(body, '') FROM bodies"
+	if !allows(postgres, open) || allows(standIn, open) || allows(postgres, "SELECT string_agg(body, '' ORDER BY body) FROM bodies") {
+		t.Error("only an answer that turns on a secret which the audit lacks may differ")
 	}
 }

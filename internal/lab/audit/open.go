@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/parse"
 	"github.com/fanlight/fanlight/internal/sql/planner"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -25,7 +26,29 @@ const shuffles = 24
 
 // allows reports whether a client may hold got in place of the executor's answer.
 func (e *evaluation) allows(ctx context.Context, got answer) bool {
+	return e.allowsTies(ctx, got) || got.code == e.code && e.turnsOnSecret(ctx)
+}
+
+func (e *evaluation) allowsTies(ctx context.Context, got answer) bool {
 	return e.equal(got) || e.allowsAs(ctx, got, func(row Row) Row { return row })
+}
+
+// turnsOnSecret reports whether nodes may rightly have another answer, since hidden rows tie inside the query.
+// On PostgreSQL the audit is a reader of its own, and does not have their secret.
+func (e *evaluation) turnsOnSecret(ctx context.Context) bool {
+	if e.query == nil || !e.query.HashesTies || !e.at.catalog.OnPostgreSQL() {
+		return false
+	}
+	for range shuffles {
+		other := &evaluation{at: e.at, record: e.record, track: e.track}
+		cat := new(*e.at.catalog.AssumingDefaults())
+		cat.OrderSecret = catalog.NewOrderSecret()
+		query, err := planner.Live(cat, e.record.Role, e.track.SQL)
+		if !e.allowsTies(ctx, other.run(ctx, query, err).answer) {
+			return true
+		}
+	}
+	return false
 }
 
 // allowsAs compares rows in the form that form gives them. Rows that tie under the query's ORDER BY
@@ -73,7 +96,7 @@ func (e *evaluation) resembles(ctx context.Context, got answer) bool {
 		return false
 	}
 	for range shuffles {
-		if shuffled := e.variant(ctx, shuffleInnerTies); shuffled.code == "" && !e.allows(ctx, shuffled.answer) {
+		if shuffled := e.variant(ctx, shuffleInnerTies); shuffled.code == "" && !e.allowsTies(ctx, shuffled.answer) {
 			return true
 		}
 	}

@@ -6,6 +6,7 @@
 package primary
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -57,7 +58,8 @@ func Open(dir vfs.Dir, options Options) (*DB, error) {
 		return nil, err
 	}
 	if s.Tables.Head() == 0 {
-		cat, zero := ddl.Initial(), value.Int(0)
+		cat, zero := new(*ddl.Initial()), value.Int(0)
+		cat.OrderSecret = cmp.Or(options.OrderSecret, catalog.NewOrderSecret())
 		control := value.NewRow(value.Int(1), zero, zero, zero, value.Text(""))
 		first := []entry.Op{{Kind: entry.SetCatalog, Catalog: cat}, {Kind: entry.Insert, Table: cat.TableNamed("fanlight", "control").ID, New: control}}
 		if _, err := s.Commit(first, nil, nil); err != nil {
@@ -82,6 +84,10 @@ func upgrade(s *storage.Storage) error {
 		for _, refusal := range refusals {
 			slog.Warn("refusing " + refusal)
 		}
+	}
+	if cat.OrderSecret == "" {
+		cat = new(*cat)
+		cat.OrderSecret = catalog.NewOrderSecret()
 	}
 	if cat = ddl.WithSystemTables(cat); cat == s.Catalog() {
 		return nil

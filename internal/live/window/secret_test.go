@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-// Where the user may not read the key, rows are ordered by columns that updates change.
+// Where the user may not read the key, rows are ordered by a hash of it, or by columns that updates change.
 func TestRowsWithASecretKeyStayInOrder(t *testing.T) {
 	for _, key := range []string{"ADD PRIMARY KEY (voter)", "REPLICA IDENTITY FULL"} {
 		h := newHarness(t, `CREATE TABLE ballots (voter int, choice text, ward int, weight int)`, `ALTER TABLE ballots `+key,
@@ -35,9 +35,10 @@ func TestRowsWithASecretKeyStayInOrder(t *testing.T) {
 			h.commit([]string{
 				fmt.Sprintf(`UPDATE ballots SET choice = chr(%d) WHERE voter = %d`, 97+r.IntN(6), voter),
 				fmt.Sprintf(`UPDATE ballots SET ward = %d, weight = %d WHERE voter %% 9 = %d`, r.IntN(3), r.IntN(4), voter%9),
+				fmt.Sprintf(`UPDATE ballots SET voter = %d WHERE voter = %d`, 100+step, voter),
 				fmt.Sprintf(`DELETE FROM ballots WHERE voter = %d`, voter),
 				fmt.Sprintf(`INSERT INTO ballots VALUES (%d, 'a', %d, 0)`, -step, r.IntN(3)),
-			}[r.IntN(4)])
+			}[r.IntN(5)])
 		}
 		h.closeAll()
 	}

@@ -81,6 +81,9 @@ type Catalog struct {
 	// Edited has, in order, the old and new names of the built-in functions, operators, types and casts that a
 	// superuser has renamed, moved, redefined or deleted. A cast is named like "int4::bool".
 	Edited []string `json:"edited,omitempty"`
+	// OrderSecret keys the hashes by which hidden rows tie. The reader draws one for each history, and the stand-in
+	// for each directory. Only nodes may ever see it.
+	OrderSecret string `json:"order_secret,omitempty" doubt:"order secret"`
 	// Stamp is set on PostgreSQL.
 	Stamp *Stamp `json:"stamp,omitempty" doubt:"nobody"`
 	// Doubt is set by the reader of the log, never by the database.

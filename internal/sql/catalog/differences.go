@@ -14,6 +14,7 @@ import (
 //	doubt:"roles"     its names are those of roles
 //	doubt:"settings"  its names are those of settings
 //	doubt:"citext"    it bears only on that name
+//	doubt:"order secret"  it bears only on the plans that NoteOrderSecret
 //	doubt:"zones"     it bears only on those who use the rules of time zones
 
 // Differences gives all that can make an answer differ between two catalogs, or nil if nothing can.
@@ -39,8 +40,8 @@ func fieldChanges(field reflect.StructField, before, after reflect.Value) *Doubt
 		d.Reason = tag
 	}
 	switch {
-	case tag == citext && !same(before, after):
-		d.Names = []string{citext}
+	case (tag == citext || tag == orderSecret) && !same(before, after):
+		d.Names = []string{tag}
 	case tag == "zones" && !same(before, after):
 		return DoubtOfZones()
 	case !hasNames(field):

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"strings"
 	"sync"
 
 	"github.com/fanlight/fanlight/internal/sql/access"
@@ -19,6 +20,15 @@ func (n *Scan) Derive(exprs []Expr) {
 		formulas[i] = f
 	}
 	n.derivations, n.Derived = exprs, access.Derive(len(n.Table.Columns), formulas)
+}
+
+// TieHash starts the names of the hashes by which hidden rows tie.
+const TieHash = "tie hash" + NameTag
+
+// IsTieHash reports whether e is one.
+func IsTieHash(e Expr) bool {
+	call, ok := e.(*Call)
+	return ok && strings.HasPrefix(call.Func.Name, TieHash)
 }
 
 // RowOf gives a row of the table as the scan has it: with its derived columns, and without any that the table has gained since.
@@ -49,6 +59,9 @@ func (e *checkedCell) Eval(env *Env) (value.Value, error) {
 func checkCells(e Expr) Expr {
 	if column, ok := e.(*Column); ok {
 		return &checkedCell{column.Index}
+	}
+	if IsTieHash(e) { // It takes any value, and must give what the limit above computes again.
+		return e
 	}
 	return Rewrite(e, checkCells)
 }

@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -15,6 +16,9 @@ func Format(e Expr, args []value.Value) string {
 	p.expr(e)
 	return string(p.text)
 }
+
+// NameTag starts a part of a function's name that only tells it from its namesakes. People are not shown that.
+const NameTag = "\x00"
 
 // Described is an expression of another package. Format shows it like a call.
 type Described interface {
@@ -186,6 +190,7 @@ func (p *printer) overload(name string, args []value.Type) {
 	if p.exact {
 		p.text = strconv.AppendQuote(p.text, name)
 	} else {
+		name, _, _ = strings.Cut(name, NameTag)
 		p.print(name)
 	}
 	p.types(args)

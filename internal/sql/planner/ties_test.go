@@ -75,11 +75,11 @@ func TestAFunctionsRowsKeepTheirOrderBesideAHiddenKey(t *testing.T) {
 		CREATE FUNCTION first_stop(wanted int) RETURNS text DEFINED 'SELECT s FROM routes, unnest(stops) s WHERE id = wanted'`,
 		"DEFINED", "LANGUAGE sql STABLE SECURITY DEFINER AS"))
 	wantRows(t, db, map[string]string{
-		"SELECT unnest(stops) FROM mine":                                                         "('c'), ('a'), ('b'), ('z'), ('y')",
-		"SELECT s FROM mine LEFT JOIN unnest(stops) s ON true LIMIT 2":                           "('c'), ('a')",
-		"SELECT string_agg(upper(s), '') FROM mine, unnest(stops) s GROUP BY name ORDER BY name": "('CAB'), ('ZY')",
-		"SELECT s FROM mine, unnest(stops) s WHERE name = 'north' ORDER BY row_number() OVER ()": "('c'), ('a'), ('b')",
-		"SELECT ARRAY(SELECT stops_of(2))::text, first_stop(2)":                                  "('{c,a,b}', 'c')",
+		"SELECT ARRAY(SELECT unnest(stops) FROM mine) IN ('{c,a,b,z,y}', '{z,y,c,a,b}')":                   "(true)",
+		"SELECT ARRAY(SELECT s FROM mine LEFT JOIN unnest(stops) s ON true LIMIT 2) IN ('{c,a}', '{z,y}')": "(true)",
+		"SELECT string_agg(upper(s), '') FROM mine, unnest(stops) s GROUP BY name ORDER BY name":           "('CAB'), ('ZY')",
+		"SELECT s FROM mine, unnest(stops) s WHERE name = 'north' ORDER BY row_number() OVER ()":           "('c'), ('a'), ('b')",
+		"SELECT ARRAY(SELECT stops_of(2))::text, first_stop(2)":                                            "('{c,a,b}', 'c')",
 	})
 }
 
@@ -217,7 +217,7 @@ func TestUnionsListsAndFunctionsKeepTheirOrderInsideEachOther(t *testing.T) {
 		"SELECT n FROM t, LATERAL (VALUES ((SELECT b)), (a)) u (n) WHERE a = 1":                          "9,1",
 		"SELECT b FROM t WHERE a = 1 UNION ALL VALUES (3), (1), (2)":                                     "9,3,1,2",
 		"SELECT 8 UNION ALL (SELECT 6 UNION ALL SELECT unnest(l) FROM t WHERE a = 1) UNION ALL SELECT 0": "8,6,7,3,5,0",
-		"SELECT n FROM t, unnest(l) n UNION ALL SELECT 0 LIMIT 4":                                        "6,4,7,3",
+		"SELECT n FROM t, unnest(l) n UNION ALL SELECT 0 LIMIT 4":                                        "7,3,5,6",
 	} {
 		wantRows(t, db, map[string]string{
 			sql: "(" + strings.ReplaceAll(rows, ",", "), (") + ")",

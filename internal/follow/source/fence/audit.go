@@ -34,7 +34,7 @@ func (f *Fence) auditIfDue(ctx context.Context) error {
 		}
 		described, err := describeAll(ctx, conn, func(context.Context, *pgx.Conn) (string, error) { return before.Zones, nil }, false)
 		if err == nil && len(described.Stamp.Unread) == 0 {
-			described.MixedZones = before.MixedZones
+			described.MixedZones, described.OrderSecret = before.MixedZones, before.OrderSecret
 			f.audited.Store(&audit{before, described})
 		}
 		return err

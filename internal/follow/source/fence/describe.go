@@ -76,7 +76,7 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 		if err = addEditedSearches(ctx, conn, settings); err != nil {
 			return err
 		}
-		if cat, err = read.assemble(&catalog.Catalog{}, stamp, settings); err == nil {
+		if cat, err = read.assemble(&catalog.Catalog{OrderSecret: catalog.NewOrderSecret()}, stamp, settings); err == nil {
 			cat.Zones, err = survey(ctx, conn)
 		}
 		return err

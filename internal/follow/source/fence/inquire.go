@@ -113,7 +113,7 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 	// Each session has its own time for one reload. A new one has the server's, which is the earliest.
 	stamp := found.before.Stamp
 	found.reloaded = f.watch.server.Restarted(stamp.Server) || f.watch.loadedMicros > stamp.LoadedMicros || a.reloaded && !first
-	found.foreign = f.watch.server != stamp.Server || stamp.Edition != edition
+	found.foreign = f.watch.server != stamp.Server || stamp.Edition != edition || found.before.OrderSecret == ""
 	found.zones, found.contradicted = f.surveyor.last.Load().patches, a.audit.contradicts(found)
 	return found, nil
 }
@@ -248,7 +248,7 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	if found.reloaded {
 		stamp.LoadedMicros = f.watch.loadedMicros
 	}
-	cat.Zones = found.zones
+	cat.Zones, cat.OrderSecret = found.zones, cmp.Or(cat.OrderSecret, catalog.NewOrderSecret())
 	cat.MixedZones = mixedZones(found.before, cat, f.account.survey)
 	noteLibraries(cat)
 	if stamp.Buried, err = f.watch.bury(ctx, found); err != nil {

@@ -110,6 +110,9 @@ func (r *rig) truth() *catalog.Catalog {
 	check(r.t, err)
 	cat, err := describeAll(r.t.Context(), conn, surveyOnce, true)
 	check(r.t, err)
+	if r.Fence != nil && r.account != nil {
+		cat.OrderSecret = r.account.catalog.OrderSecret
+	}
 	return cat
 }
 

@@ -33,3 +33,23 @@ func TestAnUpgradeDisturbsNoRoleThatHasASetting(t *testing.T) {
 	r.start(stored)
 	testkit.KnownBug(t, "operator-upgrade-resets-for-roles", r.nothingFound())
 }
+
+func TestAHistoryGetsOneOrderSecretAndKeepsIt(t *testing.T) {
+	r := parallelRig(t)
+	r.findings()
+	stored := r.account.catalog.Clone()
+	stored.OrderSecret = ""
+	r.start(stored)
+	if got := r.findings(); got != "order secret" {
+		t.Errorf("found %q in an earlier release's catalog", got)
+	}
+	r.beat(1)
+	secret := r.account.logged.OrderSecret
+	r.exec("CREATE TABLE later (id int PRIMARY KEY)")
+	r.findings()
+	r.beat(1)
+	r.start(r.account.logged.Clone())
+	if r.findings(); secret == "" || r.account.catalog.OrderSecret != secret {
+		t.Errorf("the secret %q became %q", secret, r.account.catalog.OrderSecret)
+	}
+}

@@ -45,6 +45,8 @@ type Options struct {
 	CheckpointBytes int64
 	// OnCommit, if set, is called with each new commit once it is visible, in order.
 	OnCommit func(*entry.Entry)
+	// OrderSecret, if set, is that of a new database, so that a test can be repeated.
+	OrderSecret string
 }
 
 // Storage is one database directory. Its methods are safe for concurrent use.

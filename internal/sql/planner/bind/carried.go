@@ -16,58 +16,56 @@ func (s *scope) carriedOrder(left, right source) []logical.Sort {
 	}
 	turns := ordinals(left.rel)
 	if reads := s.reuse(1, &logical.Subquery{Rel: right.rel}).Reads; reads.Meets(logical.SetOf(left.rel.Exposed())) {
-		descending, row := logical.Descends(left.order), logical.SetOf(left.rel.Exposed())
-		for _, e := range left.entries {
-			for _, key := range s.turnKeys(e, reads) {
-				turns = append(turns, logical.Sort{Expr: key, Descending: descending, NullsFirst: descending, Among: &row})
-			}
-		}
+		turns = logical.BreakTies(slices.Concat(left.order, turns), s.turnKeys(left, reads), logical.Descends(left.order))[len(left.order):]
 	}
 	return slices.Concat(left.order, turns, right.order)
 }
 
-// callOrder gives the order in which a function's rows come for each of some rows in turn. Where those
-// have a secret key, it goes by what they give first, if that is known.
-func callOrder(rows logical.Rel, order []logical.Sort, function *query, gives ...expr) []logical.Sort {
+// callOrder gives the order in which a function's rows come for each of some rows in turn.
+func (s *scope) callOrder(rows logical.Rel, order []logical.Sort, function *query) []logical.Sort {
 	if function == nil || len(function.Order) == 0 {
 		return order
 	}
-	key := keyOf(rows, logical.SummarizeRel(function.Rel).Reads)
-	row := logical.SetOf(rows.Exposed())
-	among := &row
-	if len(gives) > 0 && logical.Summarize(key...).Reads.HasSecret() {
-		key, among = append(gives, key...), nil
-	}
-	turns := logical.Each(key, func(e expr) logical.Sort {
-		v, isVar := e.(*logical.Var)
-		down := logical.Descends(order) && (!isVar || !v.Ordinal)
-		return logical.Sort{Expr: e, Descending: down, NullsFirst: down, Among: among}
-	})
-	turns = slices.DeleteFunc(turns, func(turn logical.Sort) bool { return slices.Contains(logical.Keys(order), turn.Expr) })
-	return slices.Concat(order, turns, function.Order)
+	key := s.keyOf(rows, logical.SummarizeRel(function.Rel).Reads)
+	return slices.Concat(logical.BreakTies(order, key, logical.Descends(order)), function.Order)
 }
 
-// keyOf tells apart the rows of r: by the keys of its tables, or else by the columns that a function reads.
-func keyOf(r logical.Rel, read logical.Set) (key []expr) {
+// keyOf tells apart the rows of r: by the ties of its tables, or else by the columns that a function reads.
+func (s *scope) keyOf(r logical.Rel, read logical.Set) (key []expr) {
 	switch r := r.(type) {
 	case *logical.Scan:
-		if len(r.Table.Key) > 0 {
-			return logical.Each(r.Table.Key, func(i int) expr { return r.Vars[i] })
-		}
+		return r.Ties()
 	case *logical.Select:
-		return slices.Concat(logical.Each(r.Items, func(item logical.Item) []expr { return keyOf(item.Rel, read) })...)
+		return slices.Concat(logical.Each(r.Items, func(item logical.Item) []expr { return r.TiesOf(item, s.keyOf(item.Rel, read)) })...)
 	case *logical.Compute:
-		return keyOf(r.Input, read)
+		return s.keyOf(r.Input, read)
 	case *logical.Limit:
-		return keyOf(r.Input, read)
+		return s.keyOf(r.Input, read)
 	case *logical.Window:
-		return keyOf(r.Input, read)
+		return s.keyOf(r.Input, read)
 	case *logical.Group:
-		return logical.Each(r.Keys, func(d logical.Def) expr { return d.Var })
+		return r.Ties()
+	case *logical.Recursive:
+		return r.Ties()
 	case *logical.Expand:
 		return []expr{r.Vars[len(r.Vars)-1]}
+	case *logical.Union:
+		if last := r.Branches[len(r.Branches)-1].Rel; slices.Equal(last.Exposed(), r.Vars) && handsOn(r) {
+			return s.keyOf(last, read)
+		}
 	}
-	return logical.Exprs(slices.DeleteFunc(slices.Clone(r.Exposed()), func(v *logical.Var) bool { return !read[v] }))
+	columns := slices.DeleteFunc(slices.Clone(r.Exposed()), func(v *logical.Var) bool { return !read[v] })
+	if _, isList := r.(*logical.Values); isList && len(logical.SummarizeRel(r).Reads) == 0 {
+		return logical.Exprs(columns)
+	}
+	return s.unranked(columns)
+}
+
+// handsOn reports whether all rows of a union are those of one relation, as with the unions that raise an error ahead of it.
+func handsOn(r *logical.Union) bool {
+	return !slices.ContainsFunc(r.Branches, func(b logical.Branch) bool {
+		return !slices.Equal(b.Exprs, logical.Exprs(r.Vars)) && slices.ContainsFunc(b.Exprs, func(e expr) bool { return e != logical.Null })
+	})
 }
 
 // applyWindows adds the window functions, and gives the order in which their rows come. A window
@@ -123,7 +121,6 @@ func (b *Binder) orderSides(q *query, sides []*query) {
 	if q.Order = b.inTurn(union, sides, false); q.Order != nil {
 		q.turns = turns{key: q.Order[0], count: max(sides[0].turns.count, 1) + 1}
 	}
-	b.numberSides(union)
 }
 
 // inTurn gives the order in which a union has the rows of each part in turn, and in that part's order.
@@ -140,7 +137,7 @@ func (b *Binder) inTurn(union *logical.Union, parts []*query, written bool) []lo
 			keys[i], turn = []expr{&plan.Const{Value: value.Int(int64(turn))}}, turn+1
 		}
 		for _, key := range own {
-			column := logical.Sort{Descending: key.Descending, NullsFirst: key.NullsFirst, Among: key.Among}
+			column := logical.Sort{Descending: key.Descending, NullsFirst: key.NullsFirst}
 			for len(keys[i]) < len(order) && order[len(keys[i])] != column {
 				keys[i] = append(keys[i], logical.Null)
 			}
@@ -163,7 +160,6 @@ func (b *Binder) inTurn(union *logical.Union, parts []*query, written bool) []lo
 			if j == len(keys[i]) {
 				keys[i] = append(keys[i], logical.Null)
 			}
-			v.Secret = v.Secret || order[j].Among != nil && logical.Summarize(keys[i][j]).Reads.HasSecret()
 			b.standFor(v, keys[i][j])
 			union.Branches[i].Exprs = append(union.Branches[i].Exprs, keys[i][j])
 		}
@@ -173,19 +169,28 @@ func (b *Binder) inTurn(union *logical.Union, parts []*query, written bool) []lo
 
 // ordinals is the order of the rows of the built-in functions that r starts with.
 func ordinals(r logical.Rel) (order []logical.Sort) {
-	for _, item := range logical.Join(r).Items {
+	joined := logical.Join(r)
+	for _, item := range joined.Items {
 		rows, ok := item.Rel.(*logical.Expand)
 		if !ok {
 			break
 		}
-		order = append(order, logical.Sort{Expr: rows.Vars[len(rows.Vars)-1]})
+		order = logical.BreakTies(order, joined.TiesOf(item, []expr{rows.Vars[len(rows.Vars)-1]}), false)
 	}
 	return order
 }
 
-// turnKeys tell apart the rows of an entry: by its key if the user may read that, or else by the
+// turnKeys tell apart the rows on the left of a lateral join.
+func (s *scope) turnKeys(left source, reads logical.Set) []expr {
+	if s.encloses() {
+		return s.keyOf(left.rel, reads)
+	}
+	return slices.Concat(logical.Each(left.entries, func(e *entry) []expr { return s.entryKeys(e, reads) })...)
+}
+
+// entryKeys tell apart the rows of an entry: by its key if the user may read that, or else by the
 // columns that the lateral side reads.
-func (s *scope) turnKeys(e *entry, reads logical.Set) (keys []expr) {
+func (s *scope) entryKeys(e *entry, reads logical.Set) (keys []expr) {
 	if t := e.table; t != nil && len(t.Key) > 0 && !slices.ContainsFunc(t.Key, func(i int) bool {
 		return e.row[i] == nil || !s.reader.MayColumn("SELECT", &t.Object, t.Columns[i])
 	}) {

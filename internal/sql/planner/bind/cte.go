@@ -87,14 +87,12 @@ func (s *scope) define(c *cte, recursive bool) func() *query {
 	}
 	hint := definition.GetCtematerialized()
 	materialized := hint == pg.CTEMaterialize_CTEMaterializeAlways || s.volatileCalls > calls
-	choosers := s.choosersOf(first)
 	return func() *query {
 		q := first
 		s.constants = append(s.constants, constants...)
 		if first = nil; q == nil {
 			refuseIf(volatile, "reading a volatile WITH query twice")
 			q, materialized = s.withQuery(definition, recursive, s.query), materialized || hint != pg.CTEMaterialize_CTEMaterializeNever
-			s.pair(choosers, q)
 		} else {
 			s.denial.add(c.denied)
 		}
@@ -137,9 +135,6 @@ func (s *scope) readCTE(c *cte, reference *pg.RangeVar) *query {
 		}))
 	}
 	q := c.read()
-	if columns := q.Rel.Exposed(); len(columns) > 0 {
-		s.copies[columns[0]] = append(s.copies[columns[0]], copyOf{c, columns})
-	}
 	renameColumns(c.definition.GetCtename(), q.columns, c.definition.GetAliascolnames())
 	return q
 }

@@ -273,7 +273,6 @@ func (b *Binder) nullable(side source) logical.Rel {
 
 // fullJoin is the left join, and the rows on the right that have no match.
 func (s *scope) fullJoin(left, right logical.Rel, on expr, visible namespace) logical.Rel {
-	s.repeats = true
 	matched := logical.Branch{Rel: leftJoin(left, right, on)}
 	unmatched := logical.Branch{Rel: logical.Filter(right, logical.Not(exists(logical.Filter(left, on))))}
 	s.reuse(1, &logical.Subquery{Rel: unmatched.Rel})
@@ -294,6 +293,5 @@ func (s *scope) fullJoin(left, right logical.Rel, on expr, visible namespace) lo
 		e.row = logical.Each(e.row, func(v *logical.Var) *logical.Var { return renamed[v] })
 	}
 	union.Branches = []logical.Branch{matched, unmatched}
-	s.addDigest(union)
 	return union
 }

@@ -33,7 +33,7 @@ func (s *selection) group() {
 			c.expands = false
 		}
 	}
-	g := &grouping{selection: s, node: &logical.Group{Input: s.rel}, own: logical.SetOf(s.rel.Exposed()), sets: sets, vars: map[*column]*logical.Var{}}
+	g := &grouping{selection: s, node: s.newGroup(s.rel), own: logical.SetOf(s.rel.Exposed()), sets: sets, vars: map[*column]*logical.Var{}}
 	if s.standIns != nil {
 		g.actuals, g.written = s.standIns.actuals, s.standIns.written
 	}

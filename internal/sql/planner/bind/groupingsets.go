@@ -83,7 +83,7 @@ func (g *grouping) union() logical.Rel {
 	}
 	g.reuse(len(g.sets), &logical.Subquery{Rel: g.node})
 	for _, set := range g.sets {
-		group := &logical.Group{Input: g.node.Input, Aggregates: g.node.Aggregates}
+		group := &logical.Group{Input: g.node.Input, Aggregates: g.node.Aggregates, Veil: g.node.Veil}
 		exprs := logical.Exprs(g.node.Exposed())
 		for i, key := range g.keys {
 			if key.in(set) {

@@ -68,9 +68,7 @@ func (in *interpreter) allParts() *query {
 	for _, part := range in.parts {
 		union.Branches = append(union.Branches, logical.Branch{Rel: part.Rel, Exprs: exprsOf(part.columns)})
 	}
-	if q.Order = in.inTurn(union, in.parts, len(in.parts) > 0); len(in.parts) > 0 {
-		in.numberSides(union)
-	}
+	q.Order = in.inTurn(union, in.parts, len(in.parts) > 0)
 	return q
 }
 

@@ -36,6 +36,8 @@ type context struct {
 	unfiltered bool
 	// inPolicy marks the functions that a policy calls, and all that they use.
 	inPolicy bool
+	// enclosure is the one that the text is in, if any.
+	enclosure *enclosure
 	// routine is the function whose body this is.
 	routine *routine
 	// expanding lists the tables whose policies enclose this text. The last is reentered if it
@@ -157,7 +159,7 @@ func (s *scope) boundBy(bindings *catalog.Bindings) *scope {
 
 // storedText is the scope of a policy, view, default or constraint.
 func (s *scope) storedText() *scope {
-	return &scope{Binder: s.Binder, context: context{user: s.user, reader: s.reader, path: s.path, stored: true, expanding: s.expanding, unfiltered: s.unfiltered, inPolicy: s.inPolicy}}
+	return &scope{Binder: s.Binder, context: context{user: s.user, reader: s.reader, path: s.path, stored: true, expanding: s.expanding, unfiltered: s.unfiltered, inPolicy: s.inPolicy, enclosure: s.enclosure}}
 }
 
 func (n namespace) and(other namespace) namespace {

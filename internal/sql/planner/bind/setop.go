@@ -105,7 +105,6 @@ func (s *scope) valuesList(lists []*pg.Node) *query {
 	q := s.values(s.valuesRows(lists, func(s *scope, _ int, node *pg.Node) operand { return s.item(node).operand }))
 	if len(lists) > 1 {
 		s.computeAll(q.columns)
-		s.numberParts(q.Rel)
 	}
 	for _, c := range q.columns {
 		c.volatile = s.volatileCalls > calls

@@ -237,7 +237,7 @@ func (s *scope) firstRow(q *query) []operand {
 	}
 	refuseIf(logical.SummarizeRel(r).Volatile, "a volatile query")
 	if _, simple := conditionOf(r); !simple {
-		r = &logical.Limit{Input: r, Order: q.Order, Count: logical.One, Listed: q.listed()}
+		r = &logical.Limit{Input: r, Order: q.Order, Count: logical.One}
 	}
 	s.reuse(max(len(q.columns)-1, 0), &logical.Subquery{Rel: r})
 	return logical.Each(q.columns, func(c *column) operand { return scalar(r, c.operand) })

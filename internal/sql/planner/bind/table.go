@@ -103,11 +103,17 @@ func (s *scope) rowsOf(t *catalog.Table, descendants bool) (logical.Rel, []*logi
 	if scanned := s.asOneScan(t, descendants); scanned != nil {
 		scan := s.newScan(scanned)
 		s.markSecrets(t, scan.Vars)
+		s.hideKey(t, scan, scan.Vars)
 		s.secure(scan, t, scan.Vars, "SELECT")
 		return scan, scan.Vars
 	}
-	union := &logical.Union{Vars: s.newScan(t).Vars}
+	union := &logical.Union{Vars: s.newScan(t).Vars, OneTable: true}
 	s.markSecrets(t, union.Vars)
+	for _, v := range union.Vars {
+		if s.encloses() {
+			v.Hidden = &logical.Hidden{Veil: s.enclosure.veil(t.ID).Veil}
+		}
+	}
 	listed := map[*catalog.Table]bool{}
 	for family := []*catalog.Table{t}; len(family) > 0; family = family[1:] {
 		member := family[0]
@@ -126,6 +132,7 @@ func (s *scope) rowsOf(t *catalog.Table, descendants bool) (logical.Rel, []*logi
 		// A dropped column has no match, and is never read.
 		row := logical.Each(t.Columns, func(c *catalog.Column) *logical.Var { return scan.Vars[max(member.ColumnIndex(c.Name), 0)] })
 		s.markSecrets(t, row)
+		s.hideKey(t, scan, row)
 		s.secure(scan, t, row, "SELECT")
 		union.Branches = append(union.Branches, logical.Branch{Rel: scan, Exprs: logical.Exprs(row)})
 	}
@@ -333,11 +340,8 @@ func (s *scope) view(v *catalog.View) *query {
 	if body.reader = s.user; !v.SecurityInvoker {
 		body.reader = s.owner(&v.Object, "view")
 	}
+	enclosure := s.encloseView(body, v)
 	q := inside(s.Binder, "view "+v.Name, func() *query {
-		if body.reader.Name != s.options.Role {
-			s.ownersViews++
-			defer func() { s.ownersViews-- }()
-		}
 		return body.checked(body.prunable(s.viewQuery(v)), volatileColumn)
 	})
 	if v.SecurityBarrier {
@@ -353,14 +357,18 @@ func (s *scope) view(v *catalog.View) *query {
 	// A * in the view's text does not take in columns that were added to its table later.
 	q.columns = q.columns[:min(len(v.Columns), len(q.columns))]
 	denial := s.denial
-	s.disclose(q, readable)
+	var shown []expr
 	for i, c := range q.columns {
 		granted := s.reader.MayColumn("SELECT", &v.Object, v.Columns[i])
+		if granted {
+			shown = append(shown, c.expr)
+		}
 		q.columns[i] = &column{name: v.Columns[i].Name, operand: s.masked(granted, c.operand), onUse: func() {
 			c.demand()
 			denial.require(granted, "view", v.Name)
 		}}
 	}
+	enclosure.close(q.Rel, shown)
 	return q
 }
 

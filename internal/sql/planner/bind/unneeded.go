@@ -24,7 +24,7 @@ func (s *scope) checkCallsArguments(q *query, r logical.Rel) {
 			s.checkCallsArguments(q, r.Items[0].Rel)
 		}
 	case *logical.Window:
-		input, args = r.Input, windowArguments(r)
+		input, args = r.Input, slices.Concat(logical.Each(r.Calls, func(c plan.WindowCall) []expr { return c.Args })...)
 	case *logical.Group:
 		input = r.Input
 		for _, a := range r.Aggregates {

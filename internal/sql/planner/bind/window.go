@@ -109,7 +109,7 @@ func (s *scope) windowOver(by []expr, order []logical.Sort, isTotal bool) *logic
 		return slices.EqualFunc(w.By, by, s.budget.Equal) && s.sameOrder(w.Order, order) && (len(c.order) == 0 || isTotal == (len(w.Totals) > 0))
 	})
 	if i < 0 {
-		i, c.windows = len(c.windows), append(c.windows, &logical.Window{By: by, Order: order, Ties: &logical.Ties{}})
+		i, c.windows = len(c.windows), append(c.windows, &logical.Window{By: by, Order: order})
 	}
 	return c.windows[i]
 }

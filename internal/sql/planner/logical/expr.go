@@ -19,20 +19,15 @@ type Var struct {
 	Name string
 	// Ordinal marks the number of a row of a function or a list, or of a union's side. It breaks ties upward, whatever the order.
 	Ordinal bool
-	// Leads marks a column that a union or a list has only to keep its order beside a hidden key.
-	Leads bool
-	// Sides is set on the first of those, which numbers the sides or rows from 0 to below it.
-	Sides int
-	// Secret marks a column that the statement's user may not read, so that no order may rank it.
+	// Secret marks a table's column that the statement's user may not read.
 	Secret bool
-	// Ungranted marks a table's column that they have no grant on.
+	// Ungranted marks one that a subscriber has no grant on.
 	Ungranted bool
-	// Shown marks one that a view or a function is known to show them.
-	Shown bool
+	// Hidden is set if the Var comes from a view or a function that reads with other rights than theirs, and Shown if that shows it as it is.
+	Hidden *Hidden
+	Shown  bool
 	// Withheld marks a column that a view or a function reads for a subscriber with other rights than theirs.
 	Withheld bool
-	// CutBy is set on an aggregate in a view or a function, if the user gets an unknown part of it. It names what takes that part.
-	CutBy string
 }
 
 // Literal is a constant that the user wrote. Unlike a plan.Const, it becomes an argument, so that

@@ -9,6 +9,8 @@ type Recursive struct {
 	Previous   []*Var
 	Seed, Step Branch
 	Distinct   bool
+	// Veil is set if the columns may be hidden from the user.
+	Veil *Veil
 }
 
 // Exposed implements Rel.

@@ -82,19 +82,19 @@ func Rebuild(r Rel, rel func(Rel) Rel, expr func(Expr) Expr) Rel {
 	case *Compute:
 		return &Compute{Input: rel(r.Input), Defs: Each(r.Defs, def), Barrier: r.Barrier, View: r.View, Guard: expr(r.Guard)}
 	case *Group:
-		return &Group{Input: rel(r.Input), Keys: Each(r.Keys, def), Ties: r.Ties, Aggregates: Each(r.Aggregates, func(a Aggregate) Aggregate {
+		return &Group{Input: rel(r.Input), Keys: Each(r.Keys, def), Veil: r.Veil, Aggregates: Each(r.Aggregates, func(a Aggregate) Aggregate {
 			a.Args, a.Filter, a.Order = exprs(a.Args), expr(a.Filter), Each(a.Order, sort)
 			return a
 		})}
 	case *Window:
 		calls := Each(r.Calls, func(c plan.WindowCall) plan.WindowCall { c.Args = exprs(c.Args); return c })
-		return &Window{Input: rel(r.Input), By: exprs(r.By), Order: Each(r.Order, sort), Calls: calls, Vars: r.Vars, Peers: r.Peers, AllPeers: r.AllPeers, Totals: r.Totals, Ties: r.Ties}
+		return &Window{Input: rel(r.Input), By: exprs(r.By), Order: Each(r.Order, sort), Calls: calls, Vars: r.Vars, Peers: r.Peers, AllPeers: r.AllPeers, Totals: r.Totals}
 	case *Limit:
-		return &Limit{Input: rel(r.Input), Order: Each(r.Order, sort), Count: expr(r.Count), Offset: expr(r.Offset), Spare: r.Spare, Listed: r.Listed, Ties: r.Ties}
+		return &Limit{Input: rel(r.Input), Order: Each(r.Order, sort), Count: expr(r.Count), Offset: expr(r.Offset), Spare: r.Spare, AnyTie: r.AnyTie}
 	case *Union:
-		return &Union{Vars: r.Vars, Branches: Each(r.Branches, branch)}
+		return &Union{Vars: r.Vars, Branches: Each(r.Branches, branch), OneTable: r.OneTable}
 	case *Recursive:
-		return &Recursive{Vars: r.Vars, Previous: r.Previous, Seed: branch(r.Seed), Step: branch(r.Step), Distinct: r.Distinct}
+		return &Recursive{Vars: r.Vars, Previous: r.Previous, Seed: branch(r.Seed), Step: branch(r.Step), Distinct: r.Distinct, Veil: r.Veil}
 	default:
 		return r
 	}

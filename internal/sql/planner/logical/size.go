@@ -42,7 +42,7 @@ func onlyOverflows(function string) bool {
 func withoutOverflows(r Rel) Rel {
 	switch r := r.(type) {
 	case *Group:
-		return &Group{Input: r.Input, Keys: r.Keys, Aggregates: Each(r.Aggregates, func(a Aggregate) Aggregate {
+		return &Group{Input: r.Input, Keys: r.Keys, Veil: r.Veil, Aggregates: Each(r.Aggregates, func(a Aggregate) Aggregate {
 			a.Func = new(*a.Func)
 			a.Func.Infallible = a.Func.Infallible || onlyOverflows(a.Func.Name)
 			return a

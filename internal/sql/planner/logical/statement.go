@@ -14,8 +14,6 @@ type Query struct {
 	Order   []Sort
 	// Sorted is the number of leading keys of Order that the query's own ORDER BY asked for.
 	Sorted int
-	// Disclosed is set on a statement's result. It has what Disclose gave for its views and functions.
-	Disclosed []Expr
 	// HasViewBarriers is false if no Compute in it has View set.
 	HasViewBarriers bool
 }

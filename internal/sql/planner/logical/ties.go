@@ -1,145 +1,192 @@
 package logical
 
-import "slices"
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
 
-// Ties has an operator choose the same rows wherever it is computed. The binder fills it in last, when it knows all readers.
-type Ties struct {
-	// Taken has the columns that any of them reads.
-	Taken Set
-	// By, if set, breaks ties ahead of the rows' identity.
-	By []Expr
-	// Veiled is set if the order of any copy keeps rows together by a Secret, so that each must act as if its own did.
-	Veiled bool
+	"github.com/fanlight/fanlight/internal/sql/builtin"
+	"github.com/fanlight/fanlight/internal/sql/plan"
+	"github.com/fanlight/fanlight/internal/sql/value"
+)
+
+// Rows tie by their keys. An order by a key that the user may not read would rank it, so a keyed hash of it goes first.
+//
+// The ties of a relation never depend on what is read from it. Two readers of the same rows would otherwise
+// meet them in different orders, and their lists and limits would not pair.
+
+// Veil hashes the keys of one table, or of all groups, inside one view or function.
+type Veil struct{ liftable, lasting *builtin.Func }
+
+const liftedName = "no tie hash"
+
+// NewVeil makes one whose order tells nothing to whoever lacks the secret, and is unrelated to that under any other salt.
+func NewVeil(secret, salt string) *Veil {
+	return &Veil{liftable: keyedHash(secret, "key", salt), lasting: keyedHash(secret, "values", salt)}
 }
 
-// Veils gives Veiled. The Ties may be nil.
-func (t *Ties) Veils() bool { return t != nil && t.Veiled }
+func keyedHash(parts ...string) *builtin.Func {
+	seed := sha256.Sum256(fmt.Appendf(nil, "%q", parts))
+	// Plans and indexes are told apart by the names of their functions. The tag gives nothing of the key.
+	key, tag := seed[:16], seed[16:]
+	return &builtin.Func{Name: fmt.Sprintf("%s%x", plan.TieHash, tag), Infallible: true, Eval: func(args []value.Value) (value.Value, error) {
+		var scratch [128]byte
+		sum := sha256.Sum256(append(append(scratch[:0], key...), value.NewRow(args...)...))
+		return value.Int(int64(binary.LittleEndian.Uint64(sum[:]))), nil
+	}}
+}
 
-// Keys gives By. The Ties may be nil.
-func (t *Ties) Keys() []Expr {
-	if t == nil {
+// Lift is for keys that turn out to be shown. It also voids the hashes that Over has made, so it must come before lowering.
+func (v *Veil) Lift() {
+	*v.liftable = builtin.Func{Name: liftedName, Infallible: true, Eval: func([]value.Value) (value.Value, error) { return value.Null, nil }}
+}
+
+// Hides reports whether there is a veil, and it has not been lifted.
+func (v *Veil) Hides() bool { return v != nil && v.liftable.Name != liftedName }
+
+// Over gives the ties for a key. The Veil may be nil.
+func (v *Veil) Over(key []Expr) []Expr {
+	if !v.Hides() {
+		return key
+	}
+	return hashed(v.liftable, key)
+}
+
+// OverOther is Over for values that stay hidden even if the veil is lifted.
+func (v *Veil) OverOther(values []Expr) []Expr { return hashed(v.lasting, values) }
+
+// hashed keeps the values too, for the rare hashes that collide.
+func hashed(hash *builtin.Func, values []Expr) []Expr {
+	if len(values) == 0 {
 		return nil
 	}
-	return t.By
+	return append([]Expr{&plan.Call{Func: hash, Args: slices.Clone(values)}}, values...)
 }
 
-// LacksKey reports whether the rows of r come from a table that has no key.
-func LacksKey(r Rel) bool { return anyScan(r, func(s *Scan) bool { return len(s.Table.Key) == 0 }) }
-
-// HidesKey reports whether it may take a Secret to tell the rows of r apart.
-func HidesKey(r Rel) (found bool) {
-	switch r := r.(type) {
-	case *Scan:
-		return slices.ContainsFunc(r.Table.Key, func(i int) bool { return r.Vars[i].Secret }) || len(r.Table.Key) == 0 && SetOf(r.Vars).HasSecret()
-	case *Group:
-		found = SetOf(defined(r.Keys)).HasSecret()
-	case *Recursive:
-		found = SetOf(r.Vars).HasSecret()
-	case *Expand, *Values, *Union:
-		found = slices.ContainsFunc(r.Exposed(), func(v *Var) bool { return v.Ordinal && v.Secret })
-	}
-	parts{rel: func(input Rel) { found = found || HidesKey(input) }, expr: func(Expr) {}}.visit(r)
-	return found
-}
-
-// RanksSecret reports whether an order keeps rows together by a Secret.
-func RanksSecret(order []Sort) bool {
-	return slices.ContainsFunc(order, func(key Sort) bool { return key.Among != nil && Summarize(key.Expr).Reads.HasSecret() })
-}
-
-// TotalsOf gives the columns that a window adds to all the rows of r alike.
-func TotalsOf(r Rel) []*Var {
-	if items := Join(r).Items; len(items) == 1 && !items[0].Outer {
-		switch r := items[0].Rel.(type) {
-		case *Window:
-			if len(r.By) == 0 && len(r.Totals) == len(r.Calls) {
-				return r.Vars
-			}
-		case *Compute:
-			return TotalsOf(r.Input)
-		case *Limit:
-			return TotalsOf(r.Input)
-		}
+// Hashed gives the values of which e is a Veil's hash, or nil.
+func Hashed(e Expr) []Expr {
+	if plan.IsTieHash(e) {
+		return e.(*plan.Call).Args
 	}
 	return nil
 }
 
-// HasUngranted reports whether the rows of r come from a table with a column that the user has no grant on.
-func HasUngranted(r Rel) bool {
-	return anyScan(r, func(s *Scan) bool { return slices.ContainsFunc(s.Vars, func(v *Var) bool { return v.Ungranted }) })
+// IsLifted reports whether e was the hash of a Veil that has since been lifted.
+func IsLifted(e Expr) bool {
+	call, ok := e.(*plan.Call)
+	return ok && call.Func.Name == liftedName
 }
 
-func anyScan(r Rel, test func(*Scan) bool) (found bool) {
-	if scan, ok := r.(*Scan); ok {
-		return test(scan)
+// Hidden is the origin of a Var inside a view or a function that reads with other rights than the subscriber's.
+type Hidden struct {
+	Veil *Veil
+	// Key has the Vars of its table's key, if it is a column of a table that has one.
+	Key []*Var
+}
+
+// Key gives the columns that tell the scan's rows apart. In a table without a key, those are all that are stored.
+func (r *Scan) Key() (key []*Var) {
+	if len(r.Table.Key) > 0 {
+		return Each(r.Table.Key, func(i int) *Var { return r.Vars[i] })
 	}
-	parts{rel: func(input Rel) { found = found || anyScan(input, test) }, expr: func(Expr) {}}.visit(r)
-	return found
+	return r.stored()
 }
 
-// InTurnOfRows lists the columns of r in the order in which they break ties. The number of a function's row, a list's row or
-// a union's side comes before all that is computed from that, so that its order holds.
-func InTurnOfRows(r Rel) (columns []*Var) {
-	switch r := throughCopies(r).(type) {
-	case *Expand:
-		last := len(r.Vars) - 1
-		return slices.Concat(r.Vars[last:], r.Vars[:last])
-	case *Select, *Compute, *Window, *Limit:
-		parts{rel: func(input Rel) { columns = append(columns, InTurnOfRows(input)...) }, expr: func(Expr) {}}.visit(r)
-		return append(columns, ownVars(r)...)
-	case *Union, *Values:
-		leading := slices.DeleteFunc(slices.Clone(r.Exposed()), func(v *Var) bool { return !v.Leads })
-		return append(leading, slices.DeleteFunc(slices.Clone(r.Exposed()), func(v *Var) bool { return v.Leads })...)
-	default:
-		return r.Exposed()
+func (r *Scan) stored() (columns []*Var) {
+	for i, c := range r.Table.Columns {
+		if !c.Dropped && c.Generated == "" {
+			columns = append(columns, r.Vars[i])
+		}
 	}
+	return columns
 }
 
-// throughCopies looks through a union whose branches are one relation under different guards.
-func throughCopies(r Rel) Rel {
-	union, ok := r.(*Union)
-	if !ok || slices.ContainsFunc(union.Branches, func(b Branch) bool {
-		return !slices.Equal(b.Exprs, Exprs(union.Vars)) || !slices.Equal(b.Rel.Exposed(), union.Vars)
-	}) {
-		return r
+func isUngranted(v *Var) bool { return v.Ungranted }
+
+// Ties gives what orders the scan's rows when nothing else does. A user who reads with their own rights cannot tell apart
+// the rows that agree in all granted columns, so there those go before a key that is not granted, and no hash is needed.
+func (r *Scan) Ties() []Expr {
+	key := r.Key()
+	switch {
+	case len(key) > 0 && key[0].Hidden != nil:
+		return key[0].Hidden.Veil.Over(Exprs(key))
+	case slices.ContainsFunc(key, isUngranted):
+		granted := slices.DeleteFunc(r.stored(), isUngranted)
+		key = slices.Concat(granted, slices.DeleteFunc(key, func(v *Var) bool { return slices.Contains(granted, v) }))
 	}
-	return union.Branches[0].Rel
+	return Exprs(key)
 }
 
-// Numbering gives the numbers that hold the order of the functions, lists and unions in r, and the columns
-// that keep together the rows which those give for one row.
-func Numbering(r Rel) (numbers, sources Set) {
-	numbers, sources = Set{}, Set{}
-	var visit func(r Rel)
-	visit = func(r Rel) {
-		switch r := throughCopies(r).(type) {
-		case *Expand:
-			numbers[r.Vars[len(r.Vars)-1]], sources = true, sources.With(r.Args...)
-		case *Select, *Compute, *Window, *Limit:
-			parts{rel: visit, expr: func(Expr) {}}.visit(r)
-		case *Union, *Values:
-			for _, v := range r.Exposed() {
-				if v.Leads && v.Ordinal {
-					numbers[v] = true
-				} else if v.Leads {
-					sources[v] = true
-				}
+// Ties gives what orders the groups. Under a Veil, those that each come from one row of a table are in that table's order.
+func (r *Group) Ties() (ties []Expr) {
+	keys := defined(r.Keys)
+	if r.Veil == nil {
+		return Exprs(keys)
+	}
+	var others, implied []Expr
+	all := SetOf(keys)
+	for _, v := range keys {
+		switch h := v.Hidden; {
+		case h == nil || len(h.Key) == 0 || !SetOf(h.Key).Within(all):
+			others = append(others, v)
+		case v == h.Key[0]:
+			ties = append(ties, h.Veil.Over(Exprs(h.Key))...)
+		case !slices.Contains(h.Key, v):
+			implied = append(implied, v)
+		}
+	}
+	return slices.Concat(ties, r.Veil.Over(others), implied)
+}
+
+// Ties gives what orders the rows, which come round by round.
+func (r *Recursive) Ties() []Expr {
+	last := len(r.Vars) - 1
+	return append([]Expr{r.Vars[last]}, r.Veil.Over(Exprs(r.Vars[:last]))...)
+}
+
+// TiesOf gives an item's ties within the join. The numbers of a list that stored text spells out would rank a hidden column
+// that is looked up in it. A list that the caller supplies tells them nothing that single calls would not.
+func (r *Select) TiesOf(item Item, ties []Expr) []Expr {
+	_, isList := item.Rel.(*Values)
+	if _, isFunction := item.Rel.(*Expand); item.Outer || len(ties) == 0 || !isList && !isFunction {
+		return ties
+	}
+	if sum := SummarizeRel(item.Rel); sum.Input || len(sum.Reads) > 0 {
+		return ties
+	}
+	own, linked := Exprs(item.Rel.Exposed()), Set{}
+	for _, e := range r.Where {
+		if test, ok := e.(*plan.Compare); ok && test.Op == plan.Equal && (slices.Contains(own, test.Left) || slices.Contains(own, test.Right)) {
+			linked = linked.With(e)
+		}
+	}
+	for _, other := range r.Items {
+		for _, v := range other.Rel.Exposed() {
+			if other.Rel != item.Rel && !other.Outer && linked[v] && v.Hidden != nil {
+				return v.Hidden.Veil.OverOther(ties)
 			}
 		}
 	}
-	visit(r)
-	return numbers, sources
+	return ties
 }
 
-// Lists gives the aggregates whose results show the order of the rows.
-func (r *Group) Lists() []Aggregate {
-	return slices.DeleteFunc(slices.Clone(r.Aggregates), func(a Aggregate) bool { return !a.Sequenced || a.Distinct })
+// HidesBranch reports whether the branch that a row is in could tell what the user may not read of it.
+func (r *Union) HidesBranch() bool {
+	return r.OneTable && slices.ContainsFunc(r.Vars, func(v *Var) bool { return v.Ungranted || v.Hidden != nil })
 }
 
-// Listed gives what those take from a row.
-func (r *Group) Listed() (inputs []Expr) {
-	for _, a := range r.Lists() {
-		inputs = append(append(inputs, a.Args...), a.Filter)
+// BreakTies appends to an order those of some ties that can still order anything. The rows of a function keep their own direction.
+func BreakTies(order []Sort, ties []Expr, descending bool) []Sort {
+	total, keys := slices.Clip(order), Keys(order)
+	isNew := func(e Expr) bool { return !slices.Contains(keys, e) }
+	for _, e := range ties {
+		if values := Hashed(e); !isNew(e) || values != nil && !slices.ContainsFunc(values, isNew) {
+			continue
+		}
+		v, isVar := e.(*Var)
+		down := descending && (!isVar || !v.Ordinal)
+		total, keys = append(total, Sort{Expr: e, Descending: down, NullsFirst: down}), append(keys, e)
 	}
-	return inputs
+	return total
 }

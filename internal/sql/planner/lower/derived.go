@@ -201,7 +201,7 @@ func (d *deriver) place(e expr) int {
 // order gives as much of the start of an order as the scan can follow.
 func (d *deriver) order(keys []logical.Sort) (order []value.Order) {
 	for i, key := range keys {
-		placed := d.derivable(key.Expr, d.own) || d.isVar(key.Expr) || key.Veil && d.scramblesKey(key.Expr)
+		placed := d.derivable(key.Expr, d.own) || d.isVar(key.Expr) || d.hashesRow(key.Expr)
 		if !placed || d.canFail(key.Expr) && (i == 0 || !d.budget.Equal(keys[i-1].Expr, fails(key.Expr))) {
 			break
 		}
@@ -210,10 +210,10 @@ func (d *deriver) order(keys []logical.Sort) (order []value.Order) {
 	return order
 }
 
-// scramblesKey reports whether e is the hash of a column of the key. Any other hash only breaks ties, and is not worth an index.
-func (d *deriver) scramblesKey(e expr) bool {
-	values := logical.Unscrambled(e)
-	return d.live && len(values) == 1 && slices.ContainsFunc(d.scan.Table.Key, func(i int) bool { return values[0] == expr(d.scan.Vars[i]) })
+// hashesRow reports whether e is the hash by which the scan's rows tie. With an index of that, an unordered page reads only its own rows.
+func (d *deriver) hashesRow(e expr) bool {
+	values := logical.Hashed(e)
+	return d.live && values != nil && !slices.ContainsFunc(values, func(e expr) bool { return !d.isVar(e) })
 }
 
 func (d *deriver) isVar(e expr) bool {

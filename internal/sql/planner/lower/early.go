@@ -76,7 +76,7 @@ func (s *scope) groupEarly(r *logical.Group, aggregates []logical.Aggregate, wan
 		}
 		rows := s.relation(whole, below)
 		if rows.identity = nil; want.identified {
-			rows.identity = identityOfGroups(r)
+			rows.identity = r.Ties()
 		}
 		return rows, true
 	}

@@ -13,13 +13,9 @@ import (
 func (s *scope) join(r *logical.Select, want request) stream {
 	g := s.graph(r, want.where)
 	guess := g.arrange(want)
-	steps := g.rearrange(guess, want)
-
-	// An item that the guess finds one row of adds nothing to the identity.
-	identified, identities := map[*member]bool{}, map[*member][]expr{}
-	for i, st := range guess {
-		identified[st.member] = want.identified && (i == 0 && !st.Outer || g.expands(st) || !s.single(st.Rel, st.inside()))
-	}
+	identified, leader := g.identifying(guess, want)
+	steps := g.rearrange(g.startingFrom(leader, guess, want), want)
+	identities := map[*member][]expr{}
 
 	// needs[i] is what the steps from i on, and the request, read.
 	needs := make([]logical.Set, len(steps)+1)
@@ -47,7 +43,7 @@ func (s *scope) join(r *logical.Select, want request) stream {
 		case i == 0 && !st.Outer:
 			rows = s.relation(st.Rel, request{
 				where: st.where, hints: st.hints, optional: st.optional, need: needs[1], identified: identified[st.member],
-				limited: want.limited, order: want.order, shown: want.shown, tied: want.tied || st.member != guess[0].member, joined: want.joined || len(steps) > 1,
+				limited: want.limited, order: want.order, anyTie: want.anyTie, tied: want.tied || st.member != leader, joined: want.joined || len(steps) > 1,
 			})
 			if !identified[st.member] {
 				rows.identity = nil
@@ -64,7 +60,7 @@ func (s *scope) join(r *logical.Select, want request) stream {
 		}
 		identities[st.member] = rows.identity[known:]
 	}
-	rows.identity = slices.Concat(logical.Each(guess, func(st step) []expr { return identities[st.member] })...)
+	rows.identity = slices.Concat(logical.Each(guess, func(st step) []expr { return g.whole.TiesOf(st.Item, identities[st.member]) })...)
 	applyPostponed(len(g.postponed))
 	late, last := partition(g.last, logical.IsLate)
 	return s.checkLast(s.filter(rows, last), late)
@@ -193,9 +189,6 @@ func (g *graph) best(waiting []*member, placed logical.Set, first bool, want req
 		}
 	}
 	if first && want.limited {
-		if len(want.order) == 0 && logical.HidesKey(best.Rel) {
-			return g.driver(candidates, best, breakTies(nil, want.shown))
-		}
 		return g.driver(candidates, best, want.order)
 	}
 	return best
@@ -230,7 +223,11 @@ func (g *graph) sorts(st step, order []logical.Sort) bool {
 	if len(order) == 0 {
 		return false
 	}
-	key, _ := order[0].Expr.(*logical.Var)
+	first := order[0].Expr
+	if values := logical.Hashed(first); values != nil {
+		first = values[0]
+	}
+	key, _ := first.(*logical.Var)
 	return st.vars[key] || g.derivable(order[0].Expr, st.vars)
 }
 

@@ -25,28 +25,20 @@ func (s *scope) limit(r *logical.Limit, want request) stream {
 		return s.relation(r.Input, request{need: want.need, identified: want.identified})
 	}
 	r = s.limitRanks(r)
-	if ties := r.Ties.Keys(); len(ties) > 0 || r.Ties.Veils() || logical.RanksSecret(r.Order) {
-		limit := *r
-		limit.Order, limit.Ties = breakTies(s.unranked(r.Order, r.Ties, s.shownBy(r, want.need)), ties), nil
-		r = &limit
-	}
+	limit := *r
+	limit.Order, r = withoutLifted(r.Order), &limit
 	r = s.limitGroups(r)
 	if lifted := cmp.Or(s.liftTotals(r), s.liftAbove(r)); lifted != nil {
 		return s.relation(lifted, request{need: want.need, identified: want.identified})
 	}
 	r = s.limitBranches(r)
 	order := s.guarded(r)
-	keys := logical.Keys(order)
-	var shown []expr
-	if r.Count != nil || r.Offset != nil {
-		shown = s.shownBy(r, want.need)
-	}
-	in := s.relation(r.Input, request{need: want.need.With(slices.Concat(keys, shown)...), identified: true, limited: r.Count != nil, order: order, shown: shown})
-	ties := s.tiesOf(in, shown)
-	in = s.provide(in, want.need, extended(keys, ties))
+	in := s.relation(r.Input, request{need: want.need.With(logical.Keys(order)...), identified: true, limited: r.Count != nil, order: order, anyTie: r.AnyTie})
+	order = breakTies(order, in.identity)
+	in = s.provide(in, want.need, logical.Keys(order))
 	f := s.over(nil)
 	in.node = &plan.Limit{
-		Input: in.node, Order: orderOver(in.layout, breakTies(order, ties)),
+		Input: in.node, Order: orderOver(in.layout, order),
 		Count: f.expr(r.Count), Offset: f.expr(r.Offset), Streamed: in.streamed,
 	}
 	in.streamed = false
@@ -115,13 +107,13 @@ func (l *Lowerer) limitBranches(r *logical.Limit) *logical.Limit {
 	}
 	guards, where := l.aboveBranches(union, input.Where)
 	count, limited := rowsUpToEnd(r), *r
-	limited.Input = &logical.Union{Vars: union.Vars, Branches: logical.Each(union.Branches, func(b logical.Branch) logical.Branch {
+	limited.Input = &logical.Union{Vars: union.Vars, OneTable: union.OneTable, Branches: logical.Each(union.Branches, func(b logical.Branch) logical.Branch {
 		b = l.tiedBranch(union, b, where)
 		order := slices.Clone(r.Order)
 		for i, key := range forBranch(union, b, logical.Keys(order)) {
 			order[i].Expr = key
 		}
-		b.Rel = &logical.Limit{Input: logical.Filter(b.Rel, forBranch(union, b, where)...), Order: withoutConstants(order), Count: count}
+		b.Rel = &logical.Limit{Input: logical.Filter(b.Rel, forBranch(union, b, where)...), Order: withoutConstants(order), Count: count, AnyTie: r.AnyTie}
 		return b
 	})}
 	if len(guards) > 0 {
@@ -149,7 +141,7 @@ func extremeRow(r *logical.Group, aggregates []logical.Aggregate) logical.Rel {
 	a := aggregates[0]
 	greatest := a.Func.Name == "max"
 	order := []logical.Sort{{Expr: a.Args[0], Descending: greatest, NullsFirst: greatest}}
-	return &logical.Limit{Input: logical.Filter(r.Input, logical.NotNull(a.Args[0])), Order: order, Count: logical.One}
+	return &logical.Limit{Input: logical.Filter(r.Input, logical.NotNull(a.Args[0])), Order: order, Count: logical.One, AnyTie: true}
 }
 
 func isExtreme(a logical.Aggregate) bool {

@@ -14,10 +14,6 @@ func (l *Lowerer) limitGroups(r *logical.Limit) *logical.Limit {
 	if !ok || !l.live || r.Count == nil || l.summarizeRel(r).Volatile {
 		return r
 	}
-	keys := identityOfGroups(group)
-	if at := slices.IndexFunc(keys, isSecret); at >= 0 {
-		keys = keys[:at]
-	}
 	joined := logical.Join(l.withoutLateChecks(l.reduceOuter(logical.Join(group.Input))))
 	if slices.ContainsFunc(joined.Where, logical.IsLate) {
 		return r
@@ -27,7 +23,7 @@ func (l *Lowerer) limitGroups(r *logical.Limit) *logical.Limit {
 		if !isScan || item.Outer {
 			continue
 		}
-		if order := l.orderOfRows(scan, breakTies(r.Order, keys)); order != nil && l.comesApart(joined, i) {
+		if order := l.orderOfRows(scan, breakTies(r.Order, group.Ties())); order != nil && l.comesApart(joined, i) {
 			limit, grouped := *r, *group
 			limit.Input, grouped.Input = &grouped, l.limitItem(joined, i, &logical.Limit{Order: order, Count: rowsUpToEnd(r)})
 			return &limit

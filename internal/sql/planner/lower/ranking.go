@@ -72,7 +72,7 @@ func (l *Lowerer) limitRanks(r *logical.Limit) *logical.Limit {
 		return r
 	}
 	limit, ranked := *r, *w
-	limit.Input, ranked.Input = &ranked, &logical.Limit{Input: w.Input, Order: order, Count: rowsUpToEnd(r), Listed: w.Ties.Taken, Ties: w.Ties}
+	limit.Input, ranked.Input = &ranked, &logical.Limit{Input: w.Input, Order: order, Count: rowsUpToEnd(r)}
 	return &limit
 }
 

@@ -1,8 +1,6 @@
 package lower
 
 import (
-	"slices"
-
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 )
@@ -21,8 +19,8 @@ func (s *scope) recursive(r *logical.Recursive, want request) stream {
 		s.subplans[own] = sub
 	}
 	rows := stream{node: &plan.Join{Left: unit().node, Right: s.over(nil).pass(sub)}, layout: logical.Exprs(r.Vars)}
-	if last := len(r.Vars) - 1; want.identified {
-		rows.identity = slices.Concat(rows.layout[last:], rows.layout[:last])
+	if want.identified {
+		rows.identity = r.Ties()
 	}
 	return rows
 }

@@ -22,7 +22,7 @@ func (s *scope) scan(r *logical.Scan, want request) stream {
 		node.Filter = f.exprs(want.filter)
 	}
 	if want.identified {
-		rows.identity = identityOf(r)
+		rows.identity = identityOf(r, want)
 		s.unkeyed = s.unkeyed || len(r.Table.Key) == 0 && !s.inPolicy
 	}
 	if bounded(r) {
@@ -35,14 +35,14 @@ func (s *scope) scan(r *logical.Scan, want request) stream {
 	if want.limited && !single {
 		order := want.order
 		if !want.tied {
-			order = breakTies(order, veiled(rows.identity, want.shown))
+			order = breakTies(order, rows.identity)
 		}
 		node.Order = d.order(order)
 		rows.streamed = node.Order != nil
 	}
 
 	if s.live && len(r.Table.Key) > 0 {
-		read := want.need.With(slices.Concat(where, want.filter, want.hints, logical.Keys(want.order), []expr{r.Policy})...)
+		read := want.need.With(slices.Concat(where, want.filter, want.hints, logical.Keys(want.order), rows.identity, []expr{r.Policy})...)
 		for column, v := range r.Vars {
 			if read[v] || slices.Contains(r.Table.Key, column) {
 				node.Reads = append(node.Reads, column)

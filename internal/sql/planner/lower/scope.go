@@ -26,8 +26,8 @@ type Lowerer struct {
 	policies map[*logical.Scan][]choice
 	// derived has the expressions of each scan that probes have been found for.
 	derived map[*logical.Scan][]expr
-	// disclosed has the expressions of secret columns that the user may read.
-	disclosed []condition
+	// hashes is set once a plan has rows tie by a hash.
+	hashes bool
 	// turned has the relations whose walks have been looked at, and turnedScans the scans whose policies have.
 	turned      map[logical.Rel]turned
 	turnedScans map[*logical.Scan]*logical.Scan
@@ -48,7 +48,7 @@ type lowering struct {
 	subplans map[source]subplan
 	// inPolicy is set while a policy is being lowered.
 	inPolicy bool
-	// unkeyed is set once rows must be told apart that have no key, or a secret one. Their ties follow the plan.
+	// unkeyed is set once rows must be told apart that have no key.
 	unkeyed bool
 }
 
@@ -173,6 +173,7 @@ func (f *frame) lower(e expr) plan.Expr {
 	if index, ok := f.columns[e]; ok {
 		return &plan.Column{Index: index}
 	}
+	f.hashes = f.hashes || logical.Hashed(e) != nil
 	sum := f.summarize(e)
 	independent := !sum.Reads.Meets(f.local)
 	if sum.Plain() && independent && (!sum.Loop || len(sum.Reads) == 0) {
@@ -252,7 +253,7 @@ func (l *Lowerer) anyRow(r logical.Rel) logical.Rel {
 	if !l.live {
 		return r
 	}
-	return &logical.Limit{Input: r, Count: logical.One, Spare: true}
+	return &logical.Limit{Input: r, Count: logical.One, Spare: true, AnyTie: true}
 }
 
 // afresh adds an argument that is never the same, if a subplan is volatile and correlated. It is

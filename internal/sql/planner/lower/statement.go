@@ -16,8 +16,8 @@ func (l *Lowerer) Query(q *logical.Query) *plan.Query {
 	l.canPry = sync.OnceValue(func() bool { return l.FailsOnRows(q) })
 	l.audit.needs = l.needsOf(q)
 	l.asksUntil = l.budget.Left - askingSteps
-	l.disclose(q.Disclosed)
 	first := s.plan(q)
+	first.HashesTies = l.hashes
 	if first.Args = s.sessionArgs(); s.inDoubt(q) {
 		first.Alternatives = sync.OnceValue(func() []*plan.Query { return s.alternatives(q, first) })
 	}
@@ -25,20 +25,17 @@ func (l *Lowerer) Query(q *logical.Query) *plan.Query {
 }
 
 func (s *scope) plan(q *logical.Query) *plan.Query {
-	need := s.summarize(slices.Concat(q.Outputs, logical.Keys(q.Order))...).Reads
-	shown := s.visible(q.Rel, need)
-	order := s.unranked(q.Order, nil, shown)
-	exprs := slices.Concat(q.Outputs, logical.Keys(order))
-	rows := s.relation(q.Rel, request{need: need.With(shown...), identified: true})
-	ties := veiled(rows.identity, shown)
-	if exprs = extended(exprs, ties); slices.Contains(positions(rows.layout, exprs), -1) {
+	order := withoutLifted(q.Order)
+	rows := s.relation(q.Rel, request{need: s.summarize(slices.Concat(q.Outputs, logical.Keys(order))...).Reads, identified: true})
+	order = breakTies(order, rows.identity)
+	if exprs := slices.Concat(q.Outputs, logical.Keys(order)); slices.Contains(positions(rows.layout, exprs), -1) {
 		rows = s.project(rows, extended(nil, exprs))
 	}
 	finished := &plan.Query{
 		Root:     plan.NewSubplan(rows.node, len(rows.layout)),
-		Order:    orderOver(rows.layout, breakTies(order, ties)),
+		Order:    orderOver(rows.layout, order),
 		Sorted:   q.Sorted,
-		Identity: positions(rows.layout, rows.identity),
+		Identity: positions(rows.layout, withoutHashes(rows.identity)),
 		Output:   positions(rows.layout, q.Outputs),
 		Tables:   s.tables,
 		Scans:    s.scans,

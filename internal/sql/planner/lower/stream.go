@@ -22,8 +22,8 @@ type request struct {
 	// limited says that a Limit takes the first rows in this order, and could stream them.
 	limited bool
 	order   []logical.Sort
-	// shown is what the limit breaks ties by before a secret key.
-	shown []expr
+	// anyTie says that the limit's ties cannot show, so that a plain key may break them.
+	anyTie bool
 	// joined says that other items are joined to the rows on their way there.
 	joined bool
 	// tied says that the limit does not break ties by these rows first.
@@ -34,7 +34,8 @@ type request struct {
 type stream struct {
 	node plan.Node
 	// layout says what each column holds: a Var, or an expression that need not be computed again.
-	layout   []expr
+	layout []expr
+	// identity tells the rows apart, and orders those that tie. The layout has its Vars, and need not have its hashes.
 	identity []expr
 	// streamed is set if the driving scan has taken up the request's order.
 	streamed bool
@@ -109,19 +110,6 @@ func orderOver(layout []expr, order []logical.Sort) []value.Order {
 	return logical.Each(order, func(key logical.Sort) value.Order {
 		return value.Order{Column: slices.Index(layout, key.Expr), Descending: key.Descending, NullsFirst: key.NullsFirst}
 	})
-}
-
-// breakTies appends the identity to an order. It takes the last key's direction, so that one index
-// serves both. The rows of a function keep their own.
-func breakTies(order []logical.Sort, identity []expr) []logical.Sort {
-	descending := logical.Descends(order)
-	total := slices.Clip(order)
-	for _, e := range extended(logical.Keys(order), identity)[len(order):] {
-		v, isVar := e.(*logical.Var)
-		down := descending && (!isVar || !v.Ordinal)
-		total = append(total, logical.Sort{Expr: e, Descending: down, NullsFirst: down})
-	}
-	return total
 }
 
 func partition[T any](list []T, test func(T) bool) (passed, failed []T) {

@@ -23,11 +23,11 @@ CREATE FUNCTION passages() RETURNS SETOF text LANGUAGE plpgsql STABLE AS $$ DECL
 -- All readers of rows with a hidden key get them in one order.
 CREATE TABLE staff (id int PRIMARY KEY, name text, phone text); INSERT INTO staff VALUES (1, 'ann', '3'), (2, 'bob', '1'), (3, 'cy', '2')
 CREATE VIEW directory AS SELECT name, phone FROM staff; GRANT SELECT ON directory TO authenticated
-? SELECT json_agg(name) AS names, json_agg(phone) AS phones FROM directory
-= names:json, phones:json | ["ann", "bob", "cy"], ["3", "1", "2"]
+? SELECT string_agg(n || p, ' ' ORDER BY n) FROM (SELECT unnest(array_agg(name)) n, unnest(array_agg(phone)) p FROM directory) d
+= string_agg:text | ann3 bob1 cy2
 CREATE FUNCTION lists(OUT names text[], OUT phones text[]) LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$ BEGIN SELECT array_agg(name), array_agg(phone) INTO names, phones FROM staff; END $$
-? SELECT * FROM lists()
-= names:text[], phones:text[] | {ann,bob,cy}, {3,1,2}
+? SELECT string_agg(names[n] || phones[n], ' ' ORDER BY names[n]) FROM lists(), generate_series(1, 3) n
+= string_agg:text | ann3 bob1 cy2
 CREATE FUNCTION anyone() RETURNS text LANGUAGE plpgsql STABLE AS $$ DECLARE who text; number text; BEGIN SELECT name, phone INTO who, number FROM directory; RETURN who || number; END $$
-? SELECT anyone()
-= anyone:text | ann3
+? SELECT anyone() IN ('ann3', 'bob1', 'cy2') AS paired
+= paired:boolean | t

@@ -1,0 +1,53 @@
+# Hidden rows tie by a keyed hash
+
+Topic: SQL and plans
+
+**The problem.** Every result needs one order on all nodes, so rows tie by their keys. Inside a view or a definer's function that key may be hidden,
+and the order then ranks it. Release 0.3.0 had such rows tie by what reaches the user, and traced each result back to find that. Four faults showed that the design could not be finished:
+
+| fault | cause |
+|---|---|
+| A view of `votes` listed ballots by voter. | A granted key counted as known, though a policy hid its rows. |
+| A stranger's own cluster picked the right guess at hidden salaries, 3 times of 3. | Where tracing gave up, a hash without a secret decided. |
+| A definer's `jsonb_to_recordset` gave its last element first. | Shown values went ahead of the element's number, behind a union that tracing did not know. |
+| Two `json_agg` subqueries of one table did not pair. | Each reader had its own order. |
+
+What a function shows of its argument cannot be known in general. And an order that depends on the reader needs all readers of a `WITH` query to be found and made to agree.
+
+**The rule.** The ties of a relation depend on nothing that is read from it (`logical/ties.go`). Inside an *enclosure*, which is the outermost view or function
+that reads with another's rights (`bind/veil.go`), a table's rows tie by 64 bits of SHA-256 over a secret, the enclosure's name, the table and the whole key. A scan can follow that hash as a derived column, which the store indexes.
+The reader draws the secret with a history's first catalog, and the stand-in with its directory. About 1,680 lines of the planner went, and 600 came.
+
+**Choices within it.**
+
+| case | chosen | what lost, and why |
+|---|---|---|
+| The view shows the key | The key itself, if every scan of that table in the enclosure shows all of it. A column that a condition fixes counts as shown. | Always to hash shuffles most views, and costs an index for each. To decide for each scan has two readers of a `WITH` query disagree. |
+| A column grant leaves out the key | The granted columns go first, with no hash. Rows that agree in those cannot be told apart. | A hash moves a row when its key changes, which this case need not tell. |
+| A join | A hash for each table. A hidden table that later ones determine adds none. | One hash across the join lost rows under streamed limits. With the parent's hash first, an author's anonymous reviews stood beside the signed ones. |
+| A list in stored text that a hidden column is looked up in | Its numbers are hashed. | Left as they are, `generate_series(1, 99) JOIN staff ON salary = …` ranks salaries. The generated test then found the same in the order that a set function's rows inherit. |
+| Partitions and heirs | The branch's number goes last. | First, it ranks the partition key. |
+| A policy | The plain key. | A hash would pick another row than PostgreSQL mostly does, and so show other rows. |
+| A scalar definer's function that the user may call | It is an enclosure wherever it is called. Without arguments, it keeps the plain key if a policy of the statement calls it too. | With the outermost salt, `WHERE team = my_team()` found nothing under a policy that says the same. |
+| `EXISTS`, `min` and `max` | The plain key, since no tie shows. | A hash costs an index. |
+| A 0.3.0 reader, which logs no secret | Each process draws its own. A resume on another node is then a reset. | An empty secret lets anyone compute the order of serial keys. To wait for the secret stalls views for a whole rolling upgrade. |
+| The audit on PostgreSQL, which is a reader of its own | It accepts any answer to a query whose own changes under 24 other secrets. | To fetch the nodes' secret needs a way to send it. |
+
+**Figures.** First results on one node over PostgreSQL 18, with 300,000 to 400,000 rows, on four cores of a busy machine. Four users subscribed in turn. The first pays for the index.
+
+| query | 0.3.0: first, later (ms) | now |
+|---|--:|--:|
+| `LIMIT 5` of a view's computed column over a join | 2,299, 2,013 to 2,325 | 326, 5 to 15 |
+| `LIMIT 5` of a view that hides its table's key | 101, 4 to 8 | 289, 4 to 5 |
+| The newest 20 of that view | 4, 4 | 264, 4 to 10 |
+| `LIMIT 5` of a view of a table without a key | 107, 3 to 4 | 202, 4 |
+| `LIMIT 5` of a granted table without a key | 928, 957 to 1,142 | 119, 3 to 4 |
+| The newest 20 of a view that joins `members` on `(data ->> 'org')::int` | 1,235, 961 to 1,061 | 267, 7 to 8 |
+
+The last was thought slow because its cast waits for the join. That guess was wrong. Ties that followed the plan forbade alternative plans, and one of those walks the notes in order.
+
+**Cost.** Unordered lists from views look shuffled, and each paged view of a hidden key has an index of its own. The queries that hash are reset once, when the first secret is logged.
+As on PostgreSQL, a row can move when its hidden key changes, and what a lateral subquery or an outer join gives for one hidden row stays together. Two functions that each take an unordered `LIMIT 1` may take different rows.
+
+**Tests.** `TestNoOrderFollowsWhatIsHidden` stacks generated layers on hidden rows and shows them in ten ways, under ten secrets. It wants the orders to differ, and not to correlate with the hidden one.
+`TestAllReadersOfHiddenRowsMeetThemInOneOrder` wants lists and pages of the same rows to pair. Both take `-order-seed`.
