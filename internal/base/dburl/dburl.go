@@ -54,6 +54,29 @@ func ConnectRaw(ctx context.Context, text string) (*pgconn.PgConn, error) {
 func Parse(text string) (*pgxpool.Config, error) {
 	settings := settingsOf(text)
 	files := filesOf(settings)
+	pooled, err := parseWays(text, settings, files)
+	if err != nil {
+		return nil, err
+	}
+	config := &pooled.ConnConfig.Config
+	ways := waysOf(config)
+	refusePoolers(config)
+	return pooled, errors.Join(refuseUnsupported(ways, settings), limitVersions(ways, settings), files.load(config), redirect(config, settings))
+}
+
+// Password gives the one that a login would use now, or "". It can come from the password file or the service's,
+// so a program that keeps a configuration asks before each login.
+func Password(text string) string {
+	settings := settingsOf(text)
+	pooled, err := parseWays(text, settings, filesOf(settings))
+	if err != nil {
+		return ""
+	}
+	return pooled.ConnConfig.Password
+}
+
+// parseWays has the driver read all but the files. It completes the settings.
+func parseWays(text string, settings map[string]string, files files) (*pgxpool.Config, error) {
 	text = files.withheldFrom(text)
 	for {
 		pooled, err := pgxpool.ParseConfig(text)
@@ -77,8 +100,7 @@ func Parse(text string) (*pgxpool.Config, error) {
 		case files.root != "" && !slices.ContainsFunc(ways, isPlain) && slices.ContainsFunc(ways, isUnverified):
 			text = overriding(text, "sslmode", "verify-ca") // That is what require means beside a root certificate.
 		default:
-			refusePoolers(config)
-			return pooled, errors.Join(refuseUnsupported(ways, settings), limitVersions(ways, settings), files.load(config), redirect(config, settings))
+			return pooled, nil
 		}
 	}
 }
@@ -133,7 +155,7 @@ func isEncrypted(w *way) bool { return w.TLSConfig != nil }
 func isPlain(w *way) bool { return !isEncrypted(w) && !isSocket(w) }
 
 func isUnverified(w *way) bool {
-	return isEncrypted(w) && w.TLSConfig.InsecureSkipVerify && w.TLSConfig.VerifyPeerCertificate == nil
+	return isEncrypted(w) && w.TLSConfig.InsecureSkipVerify && w.TLSConfig.VerifyPeerCertificate == nil && w.TLSConfig.VerifyConnection == nil
 }
 
 func hostAddresses(settings map[string]string) ([]string, error) {

@@ -4,14 +4,18 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -148,6 +152,22 @@ func TestLoginsGoAsWithLibpq(t *testing.T) {
 		wantLogin(t, db+"?service=app", "unknown authority")
 		wantLogin(t, db+"?service=app&sslrootcert="+root, "TLSv1.2")
 		testkit.Check(t, os.RemoveAll(filepath.Join(home, ".postgresql")))
+	})
+	t.Run("roots that are renewed", func(t *testing.T) {
+		for _, mode := range []string{"require", "verify-ca", "verify-full"} {
+			config, err := dburl.Parse(named + "?hostaddr=127.0.0.1&sslmode=" + mode + "&sslrootcert=" + file("renewed", annCert))
+			testkit.Check(t, err)
+			for _, roots := range []string{annCert, serverCert, "", serverCert, annCert} {
+				file("renewed", roots)
+				conn, err := pgx.ConnectConfig(t.Context(), config.ConnConfig)
+				if err == nil {
+					conn.Close(t.Context())
+				}
+				if _, distrusted := errors.AsType[*tls.CertificateVerificationError](err); distrusted == (roots == serverCert) || (err != nil) != distrusted {
+					t.Errorf("under %s, with the server's root (%t), a login gave %v", mode, roots == serverCert, err)
+				}
+			}
+		}
 	})
 	t.Run("a server below the least version", func(t *testing.T) {
 		pgtest.Exec(t, db, "ALTER SYSTEM SET ssl_max_protocol_version = 'TLSv1.2'")

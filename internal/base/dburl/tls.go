@@ -41,12 +41,11 @@ func (f files) withheldFrom(text string) string {
 func (f files) load(config *pgconn.Config) error {
 	ways := slices.DeleteFunc(waysOf(config), func(w *way) bool { return !isEncrypted(w) })
 	if len(ways) > 0 && f.root != "" {
-		roots, err := readRoots(f.root)
-		if err != nil {
-			return fmt.Errorf("sslrootcert: %w", err)
+		if _, err := f.roots(); err != nil {
+			return err
 		}
-		for _, w := range ways {
-			w.TLSConfig.RootCAs = roots
+		for _, w := range slices.DeleteFunc(slices.Clone(ways), isUnverified) {
+			f.verifyServer(w.TLSConfig)
 		}
 	}
 	if len(ways) == 0 || f.cert == "" || config.SSLCertMode == "disable" {
@@ -59,14 +58,36 @@ func (f files) load(config *pgconn.Config) error {
 	return err
 }
 
-func readRoots(name string) (*x509.CertPool, error) {
-	data, err := os.ReadFile(name)
+// verifyServer replaces the driver's check with one that reads the roots at each login, so that they can be renewed.
+func (f files) verifyServer(config *tls.Config) {
+	name := "" // Only verify-full compares it.
+	if !config.InsecureSkipVerify {
+		name = config.ServerName
+	}
+	config.InsecureSkipVerify, config.VerifyPeerCertificate = true, nil
+	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
+		options := x509.VerifyOptions{DNSName: name, Intermediates: x509.NewCertPool()}
+		for _, certificate := range state.PeerCertificates[1:] {
+			options.Intermediates.AddCert(certificate)
+		}
+		if options.Roots, err = f.roots(); err == nil {
+			_, err = state.PeerCertificates[0].Verify(options)
+		}
+		if err != nil {
+			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+		}
+		return nil
+	}
+}
+
+func (f files) roots() (*x509.CertPool, error) {
+	data, err := os.ReadFile(f.root)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("sslrootcert: %w", err)
 	}
 	roots, found := textfile.Certificates(data)
 	if !found {
-		return nil, fmt.Errorf("%s holds no PEM certificate", name)
+		return nil, fmt.Errorf("sslrootcert: %s holds no PEM certificate", f.root)
 	}
 	return roots, nil
 }

@@ -2,7 +2,10 @@ package source
 
 import (
 	"errors"
+	"fmt"
 	"net/url"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
@@ -64,5 +67,27 @@ func TestANodeThatWasGivenTheNextPasswordLogsInWithEither(t *testing.T) {
 	replace("neither")
 	if _, err := open(t, config).Control(t.Context()); !errors.Is(err, ErrUnprepared) || sqlstate.Of(err) != sqlstate.BadPassword {
 		t.Errorf("with two wrong passwords, a login gave %v", err)
+	}
+}
+
+func TestAPasswordsFileIsReadAtEachLogin(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	engine := must(url.Parse(m.engineURL))(t)
+	engine.User = url.User(engine.User.Username())
+	for option, content := range map[string]string{"passfile": "*:*:*:*:%s\n", "service=app&servicefile": "[app]\npassword=%s\n"} {
+		file := filepath.Join(t.TempDir(), "secret")
+		replace := func(password string) {
+			check(t, os.WriteFile(file, fmt.Appendf(nil, content, password), 0o600))
+			m.exec("ALTER ROLE fanlight_postgres PASSWORD '" + password + "'")
+		}
+		replace("first")
+		engine.RawQuery = option + "=" + file
+		conns := open(t, Config{URL: engine.String(), Private: true}).conns
+		replace("second")
+		check(t, conns.Pool.Ping(t.Context()))
+		must(conns.Hosts.LogIn(t.Context(), engine.Host))(t).Close(t.Context())
+		must(conns.Replicate(t.Context()))(t).Close(t.Context())
+		conns.StandDown()
 	}
 }

@@ -144,7 +144,7 @@ func (c *Connections) configureLogins(pooled *pgx.ConnConfig, open prometheus.Ga
 	c.seat = pooled.Copy()
 	c.limitLogins(login, false)
 	c.limitLogins(&c.seat.Config, true)
-	c.passwords.both = [2]string{login.Password, c.config.AlternatePassword}
+	c.passwords.url, c.passwords.first, c.passwords.alternate = c.config.URL, login.Password, c.config.AlternatePassword
 	c.passwords.offer(login)
 	c.passwords.offer(&c.seat.Config)
 }
