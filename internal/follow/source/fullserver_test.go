@@ -2,12 +2,17 @@ package source
 
 import (
 	"net"
+	"net/url"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
@@ -54,4 +59,50 @@ func TestAServerThatIsFullOfLoginsOwnsItsRefusal(t *testing.T) {
 		beginLogin(t, p.host(p.first), "database")
 	}
 	wantEqual(t, "whether a server that can show nothing owns a refusal", owns(p.first), false)
+}
+
+// takeAllPlaces has an application log in wherever it can until the test ends. It returns once the server has refused it.
+func takeAllPlaces(t *testing.T, login string) {
+	var refused atomic.Bool
+	var taker sync.WaitGroup
+	t.Cleanup(taker.Wait)
+	taker.Go(func() {
+		for wait.Sleep(t.Context(), time.Millisecond) == nil {
+			conn, err := pgconn.Connect(t.Context(), login)
+			if err == nil {
+				defer conn.Close(t.Context())
+			} else if sqlstate.Of(err) == "53300" {
+				refused.Store(true)
+			}
+		}
+	})
+	eventually(t, "a full server", refused.Load)
+}
+
+// These are what an operator tries when the application has taken every connection.
+func TestAReaderKeepsItsSessionsOnAFullServer(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t, "max_connections=20").URL(), notes+"; CREATE ROLE web LOGIN PASSWORD 'web'")
+	m.verify()
+	m.beatAndApply() // The fence's first look has closed the pool's sessions.
+	m.keepASession()
+	application := must(url.Parse(m.engineURL))(t)
+	application.User = url.UserPassword("web", "web")
+	eventually(t, "a session beside the lookout", func() bool { return m.source.pool.Stat().IdleConns() > 0 })
+	takeAllPlaces(t, application.String())
+	for _, sql := range []string{
+		"SELECT pg_reload_conf()",
+		"ALTER ROLE web SET search_path = ''",
+		"ALTER DATABASE postgres SET statement_timeout = '1min'",
+		"ALTER SYSTEM SET bytea_output = escape",
+		"SELECT pg_reload_conf()",
+	} {
+		m.exec(sql)
+		m.exec("UPDATE notes SET id = id + 1")
+		m.verify()
+	}
+	eventually(t, "the server's new setting", func() bool {
+		m.beatAndApply()
+		return m.catalog().Settings["bytea_output"].Value == "escape"
+	})
 }

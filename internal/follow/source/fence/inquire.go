@@ -34,7 +34,7 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 	if err != nil {
 		return err
 	}
-	if first || len(found.changes[kindSettings]) > 0 {
+	if first {
 		f.pool.Reset() // A session keeps the settings of its login.
 	}
 	if len(found.changes) > 0 || first && found.unwatched != nil || found.reloaded || len(found.before.Stamp.Unread) > 0 || found.zones != found.before.Zones ||
@@ -228,11 +228,19 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	var settingsErr error
 	var beside sync.WaitGroup
 	wordLists := found.reloaded || found.describesAll()
-	beside.Go(func() { settings, loaded, settingsErr = f.readSettings(ctx, found.reloaded, wordLists) })
+	askSettings := func() { settings, loaded, settingsErr = f.readSettings(ctx, found.reloaded, wordLists) }
+	beside.Go(askSettings)
 	read, err := found.describe(ctx, conn)
 	_, endErr := conn.Exec(ctx, "ROLLBACK")
 	beside.Wait()
+	if err == nil && found.changesLogin(conn.PgConn().ParameterStatus("session_authorization")) {
+		f.pool.Reset() // No open session will do, even if no other can log in.
+		askSettings()
+	}
 	if err = errors.Join(err, endErr, settingsErr); err != nil {
+		return err
+	}
+	if err := loaded.settle(ctx, f.watch); err != nil {
 		return err
 	}
 	stamp := &catalog.Stamp{Versions: found.versions, Known: found.known, Dropped: found.dropped, Server: f.watch.server, LoadedMicros: found.before.Stamp.LoadedMicros}

@@ -82,6 +82,11 @@ func (f *finding) settingsOf(role string) answer {
 	return all
 }
 
+// changesLogin reports whether a new session of a role could have other settings, of those that a plan could read.
+func (f *finding) changesLogin(role string) bool {
+	return slices.ContainsFunc(f.changes[kindSettings], func(whose string) bool { return (whose == "" || whose == role) && f.settingsOf(whose) != unchanged })
+}
+
 // outdatesStamp reports whether a reader with the old stamp would doubt or copy what this look may have spared, or could not trust its inventory.
 func (f *finding) outdatesStamp(after *catalog.Catalog) bool {
 	for id, rows := range after.Stamp.Rows {

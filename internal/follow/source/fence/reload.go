@@ -49,6 +49,21 @@ const unwatchedAfter, blindlyUnwatchedAfter = 2 * idleEvery, time.Second
 type loading struct {
 	at       time.Time
 	editedAt *time.Time
+	// byOld is set if a session from before the reload was asked. That gives the time at which it took the reload up.
+	byOld bool
+}
+
+// settle makes the time of an old session show a second reload, and only that. Each session has its own time for the first.
+func (l *loading) settle(ctx context.Context, w *watch) error {
+	if !l.byOld {
+		return nil
+	}
+	var watched time.Time
+	err := w.conn.QueryRow(ctx, "SELECT pg_conf_load_time()").Scan(&watched)
+	if watched.UnixMicro() != w.loadedMicros || watched.Before(l.at) {
+		l.at = watched
+	}
+	return err
 }
 
 // doubt spares those whom other values would only have failed, unless the reload was unwatched. That is nearly everyone.

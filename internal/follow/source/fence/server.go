@@ -25,7 +25,7 @@ func readRelease(ctx context.Context, db querier) (release int, err error) {
 // readSettings describes those of a login. After a reload, it also gives the time since which they have held.
 func (f *Fence) readSettings(ctx context.Context, reloaded, wordLists bool) (settings fields, loaded loading, err error) {
 	if reloaded {
-		renew(ctx, f.pool) // An open session takes up a reload too, apart from what holds from its login.
+		loaded.byOld = !renew(ctx, f.pool) // An open session takes up a reload too, apart from what holds from its login.
 	}
 	err = WithSpare(ctx, f.pool, func(spare *pgx.Conn) (err error) {
 		if settings, err = describeSettings(ctx, spare); err == nil && wordLists {

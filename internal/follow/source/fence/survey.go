@@ -37,6 +37,8 @@ type surveyor struct {
 type survey struct {
 	patches string
 	reloads int64
+	// byOld is set if no new session could be had, so that each check tries again.
+	byOld bool
 }
 
 func newSurveyor(patches string) *surveyor {
@@ -111,7 +113,7 @@ func (f *Fence) compareBeside(ctx context.Context) {
 func (f *Fence) checkZones(ctx context.Context) error {
 	s, surveyedAt := f.surveyor, &f.config.Lookout.surveyedAt
 	last := s.last.Load()
-	if last.reloads < s.reloads.Load() {
+	if last.reloads < s.reloads.Load() || last.byOld {
 		return f.survey(ctx, zones.Resurvey)
 	}
 	var astray string
@@ -139,14 +141,15 @@ func (f *Fence) checkZones(ctx context.Context) error {
 
 // survey holds a session only for a part at a time.
 func (f *Fence) survey(ctx context.Context, observe func(context.Context, zones.Lender, string) (string, error)) (err error) {
-	next := &survey{patches: f.surveyor.last.Load().patches, reloads: f.surveyor.reloads.Load()}
+	last := f.surveyor.last.Load()
+	next := &survey{patches: last.patches, reloads: f.surveyor.reloads.Load()}
 	lend := func(work func(*pgx.Conn) error) error {
 		return WithSpare(ctx, f.pool, func(conn *pgx.Conn) error {
 			return patiently(ctx, conn, func() error { return work(conn) })
 		})
 	}
-	// A session keeps the zones that it has read. If there can be no new one, the known zones stay.
-	if renew(ctx, f.pool) {
+	// A session keeps the zones that it has read. An open one is still worth asking after a reload, which may have been a restart.
+	if next.byOld = !renew(ctx, f.pool); !next.byOld || next.reloads > last.reloads {
 		next.patches, err = observe(ctx, lend, next.patches)
 	}
 	if err == nil {
