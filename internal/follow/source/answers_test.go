@@ -25,7 +25,7 @@ const annsClaims = `{"sub": "ann", "role": "authenticated"}`
 
 // Each file in testdata/answers has one statement on each line. A line "? query" is planned on the
 // catalog that PostgreSQL logged, and must give PostgreSQL's rows or SQLSTATE. A line
-// "! words ? query" must be refused, with those words in the message. With "!17", that is so only up
+// "! words ? query" must be refused, with those words in the message. With "!17" and the like, that is so only up
 // to version 17, and later ones must answer it.
 func TestAnswersOnPostgres(t *testing.T) {
 	t.Parallel()
@@ -49,8 +49,8 @@ func checkAnswers(t *testing.T, server *pgtest.Server, files string) {
 				case "", "--":
 				case "?":
 					wantEqual(t, rest, outcome(m.answer(rest)), outcome(m.databaseAnswer(rest)))
-				case "!", "!17":
-					if words, sql, _ := strings.Cut(rest, " ? "); word == "!17" && m.catalog().Release > 17 {
+				case "!", "!15", "!16", "!17":
+					if words, sql, _ := strings.Cut(rest, " ? "); word != "!" && fmt.Sprint("!", m.catalog().Release) > word {
 						wantEqual(t, sql, outcome(m.answer(sql)), outcome(m.databaseAnswer(sql)))
 					} else {
 						m.wantRefusal(sql, words)
@@ -151,8 +151,8 @@ func (m *mirror) answer(sql string) (texts []string, err error) {
 	return m.run(pin.Snapshot(), q)
 }
 
-func (m *mirror) run(tables access.Reader, q *plan.Query) (texts []string, err error) {
-	session := must(q.Subscriber(nil, "authenticated", annsClaims, value.TimestampTZ(time.Now())))(m.t)
+func (m *mirror) run(tables access.Reader, q *plan.Query, params ...*string) (texts []string, err error) {
+	session := must(q.Subscriber(params, "authenticated", annsClaims, value.TimestampTZ(time.Now())))(m.t)
 	args, err := q.Arguments(session)
 	if err != nil {
 		return nil, err

@@ -72,7 +72,7 @@ func defineAggregates(r *registry) {
 	r.aggregate("bool_or(bool) bool", func() Accumulator { return &boolCount{deciding: true} })
 	r.aggregate("bool_and(bool) bool", func() Accumulator { return new(boolCount) })
 	r.aggregate("every(bool) bool", func() Accumulator { return new(boolCount) })
-	for t := range strings.FieldsSeq("int2 int4 int8 float4 float8 numeric text bpchar citext bytea date time timestamp timestamptz interval element[] anyenum record") {
+	for t := range strings.FieldsSeq("int2 int4 int8 float4 float8 numeric text bpchar citext bytea date time timestamp timestamptz interval inet element[] anyenum record") {
 		r.aggregate(fmt.Sprintf("min(%s) %[1]s", t), func() Accumulator { return new(extreme) })
 		r.aggregate(fmt.Sprintf("max(%s) %[1]s", t), func() Accumulator { return &extreme{greatest: true} })
 	}

@@ -34,6 +34,14 @@ func defineArrays(r *registry) {
 		found, err := positions(a[0], a[1])
 		return optional(found, 0, value.Null), err
 	}).takesNulls()
+	r.def("array_position(compatible[], compatible, int4) int4", func(a []value.Value) (value.Value, error) {
+		found, err := positions(a[0], a[1])
+		if err == nil && a[2].IsNull() && a[0].Len() > 0 && (!a[1].IsNull() || len(found) > 0) {
+			err = sqlerr.New(nullValueNotAllowed, "initial position must not be null")
+		}
+		skipped, _ := slices.BinarySearchFunc(found, value.Int(a[2].Int()), value.Compare)
+		return optional(found, skipped, value.Null), err
+	}).takesNulls()
 	r.def("array_positions(compatible[], compatible) int4[]", func(a []value.Value) (value.Value, error) {
 		found, err := positions(a[0], a[1])
 		if a[0].IsNull() {

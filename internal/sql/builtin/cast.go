@@ -145,6 +145,14 @@ func findCast(s *value.Style, from, to value.Type) cast {
 		return inputCast(s, Explicit, to)
 	case from.Array || to.Array:
 		return noCast
+	case IsBits(from) && IsBits(to):
+		return cast{}
+	case from.Unmodified() == Bit:
+		return bitsToInteger(to)
+	case from.Unmodified() == zonedTime && to.Base == value.BaseTime:
+		return totalCast(Assignment, withoutZone)
+	case from == cidr && to == inet:
+		return totalCast(Implicit, networkAsAddress)
 	case value.MultirangeTypes[to.Base] == from.Base:
 		return totalCast(Explicit, func(v value.Value) value.Value { return value.Multirange([]value.Value{v}) })
 	case categoryOf(from) == categoryNumber && categoryOf(to) == categoryNumber:

@@ -61,6 +61,12 @@ func SortKey(t value.Type, c catalog.Collation, enumLabels []string) (*Func, err
 		return elementwise(fmt.Sprintf("sort key %q", enumLabels), t, value.Of(value.BaseInt4), enumPosition(t, enumLabels)), nil
 	case t.Understood() == value.LTreeType:
 		return ltreeKey(t), nil
+	case t.Element() == inet || t.Element() == cidr:
+		return addressKey(t), nil
+	case t.Element().Unmodified() == zonedTime:
+		return zonedTimeKey(t), nil
+	case equalAsText(t) && !hasKnownOrder(t):
+		return nil, sqlerr.Unsupported("ordering values of type %s", t)
 	case t.Base == value.BaseName: // Its own collation is C.
 		return nil, nil
 	case !isString(t.Element()) && t.Base != value.BaseUnknown && t.Base != value.BaseJSONB && t.Base != value.BaseRecord:

@@ -138,6 +138,9 @@ func defineCollections(r *registry) {
 	for _, t := range jsonTypes {
 		name, finish := string(t), documentMaker(t)
 		collectJSON(name+"_agg(element) "+name, func(s *value.Style, a []value.Value) (value.Value, error) { return finish(jsonArray(s, a, "\n ")) })
+		collectJSON(name+"_agg_strict(element) "+name, func(s *value.Style, a []value.Value) (value.Value, error) {
+			return finish(jsonArray(s, slices.DeleteFunc(a, value.Value.IsNull), "\n "))
+		})
 		collectJSON(name+"_object_agg(any, any) "+name, func(s *value.Style, a []value.Value) (value.Value, error) { return finish(jsonObject(s, t, a, " ")) })
 	}
 }

@@ -25,12 +25,6 @@ func defineEncodings(r *registry) {
 		r.total(name+"(bytea) bytea", func(a []value.Value) value.Value { return value.Bytes(string(digest(start(), a[0]))) })
 	}
 	r.total("length(bytea) int4", byteLength)
-	r.def("get_byte(bytea, int4) int4", func(a []value.Value) (value.Value, error) {
-		if data, i := a[0].Str(), int(a[1].Int()); 0 <= i && i < len(data) {
-			return integer(int(data[i])), nil
-		}
-		return value.Null, sqlerr.New(arraySubscriptError, "index %d out of valid range", a[1].Int())
-	})
 	r.def("||(bytea, bytea) bytea", func(a []value.Value) (value.Value, error) { return bounded(value.Bytes(a[0].Str() + a[1].Str())) })
 	r.def("encode(bytea, text) text", binary(encode))
 	r.def("decode(text, text) bytea", binary(decode))

@@ -16,7 +16,7 @@ var typedExtensions = sync.OnceValue(func() map[string]*registry {
 	all := map[string]*registry{}
 	for name, define := range map[string]func(*registry){
 		"ltree": defineLTree, "hstore": defineHStore, "cube": defineCube, "earthdistance": defineEarthDistance, "postgis": definePostGIS, "vector": defineVector,
-		"pgcrypto": definePGCrypto,
+		"pgcrypto": definePGCrypto, "fuzzystrmatch": defineFuzzyStrMatch, "uuid-ossp": defineUUIDOSSP,
 	} {
 		all[name] = &registry{funcs: overloads[*Func]{}, setFuncs: overloads[SetFunc]{}}
 		define(all[name])

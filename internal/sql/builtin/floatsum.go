@@ -14,18 +14,28 @@ type dyadic struct {
 	exponent       int
 }
 
-// add counts a finite number, or its square, some times.
-func (d *dyadic) add(f float64, squared bool, times int64) {
-	if f == 0 {
-		return
+// add counts a finite number some times.
+func (d *dyadic) add(f float64, times int64) {
+	if f != 0 {
+		mantissa, exponent := binaryParts(f)
+		d.term.SetInt64(mantissa)
+		d.addTerm(exponent, times)
 	}
+}
+
+// addProduct is add for the exact product of two.
+func (d *dyadic) addProduct(a, b float64, times int64) {
+	if a != 0 && b != 0 {
+		mantissaA, exponentA := binaryParts(a)
+		mantissaB, exponentB := binaryParts(b)
+		d.term.Mul(big.NewInt(mantissaA), big.NewInt(mantissaB))
+		d.addTerm(exponentA+exponentB, times)
+	}
+}
+
+func binaryParts(f float64) (mantissa int64, exponent int) {
 	fraction, exponent := math.Frexp(f)
-	d.term.SetInt64(int64(fraction * (1 << 53)))
-	if exponent -= 53; squared {
-		d.term.Mul(&d.term, &d.term)
-		exponent *= 2
-	}
-	d.addTerm(exponent, times)
+	return int64(fraction * (1 << 53)), exponent - 53
 }
 
 // addTerm adds term times two to the power of an exponent, or subtracts it if times is negative.
@@ -70,7 +80,7 @@ func (s *floatSum) change(v value.Value, times int64) {
 	case f == 0 && math.Signbit(f):
 		s.negativeZeros += times
 	default:
-		s.finite.add(f, false, times)
+		s.finite.add(f, times)
 	}
 }
 
@@ -88,6 +98,8 @@ func (s *floatSum) Result() (value.Value, error) {
 	sum, _ := s.finite.exact().Float64()
 	return checkFloat(s.kind, sum, false, true)
 }
+
+func (s *floatSum) allFinite() bool { return s.nans+s.above+s.below == 0 }
 
 type floatMean struct{ floatSum }
 
@@ -110,7 +122,7 @@ func (s *floatSpread) Remove(input []value.Value) { s.change(input[0], -1) }
 
 func (s *floatSpread) change(v value.Value, times int64) {
 	if s.values.change(v, times); !isInf(v.Float()) && !math.IsNaN(v.Float()) {
-		s.squares.add(v.Float(), true, times)
+		s.squares.addProduct(v.Float(), v.Float(), times)
 	}
 }
 
@@ -119,15 +131,21 @@ func (s *floatSpread) Result() (value.Value, error) {
 	switch {
 	case divisor.Sign() == 0:
 		return value.Null, nil
-	case s.values.nans+s.values.above+s.values.below > 0:
+	case !s.values.allFinite():
 		return value.Float8(math.NaN()), nil
 	}
-	sum, _ := s.values.finite.exact().Rat(nil)
-	excess, _ := s.squares.exact().Rat(nil)
-	excess.Sub(excess.Mul(excess, big.NewRat(s.values.count, 1)), sum.Mul(sum, sum))
+	excess := excessOf(&s.squares, &s.values, &s.values)
 	result, _ := excess.Quo(excess, new(big.Rat).SetInt(divisor)).Float64()
 	if s.root {
 		result = math.Sqrt(result)
 	}
 	return checkFloat(value.KindFloat8, result, false, true)
+}
+
+// excessOf is n*sum(a*b) - sum(a)*sum(b).
+func excessOf(products *dyadic, a, b *floatSum) *big.Rat {
+	sumA, _ := a.finite.exact().Rat(nil)
+	sumB, _ := b.finite.exact().Rat(nil)
+	excess, _ := products.exact().Rat(nil)
+	return excess.Sub(excess.Mul(excess, big.NewRat(a.count, 1)), sumA.Mul(sumA, sumB))
 }

@@ -14,6 +14,13 @@ import (
 func defineFormat(r *registry) {
 	r.printing("format(text) text", asText, format).takesNulls()
 	r.printing("format(text, any...) text", asText, format).takesNulls()
+	r.def("quote_ident(text) text", unary(func(name value.Value) (value.Value, error) {
+		quoted, err := quoteName(name.Str())
+		if err != nil {
+			return value.Null, err
+		}
+		return bounded(value.Text(quoted))
+	}))
 	for _, t := range []string{"text", "element"} {
 		r.printing("quote_literal("+t+") text", asText, quoteValue)
 		r.printing("quote_nullable("+t+") text", asText, quoteValue).takesNulls()
@@ -29,6 +36,9 @@ func defineFormat(r *registry) {
 			return template.FormatNumber(s, a[0], a[1].Str())
 		})
 	}
+	r.styled("to_number(text, text) numeric", always(value.NumberLocale), func(s *value.Style, a []value.Value) (value.Value, error) {
+		return template.ParseNumber(s, a[0].Str(), a[1].Str())
+	})
 	r.styled("to_timestamp(text, text) timestamptz", always(value.OwnZone), func(s *value.Style, a []value.Value) (value.Value, error) {
 		return template.ParseTime(s.Zone, a[0].Str(), a[1].Str())
 	})
@@ -85,6 +95,20 @@ func quoteLiteral(s string) string {
 	return quoted
 }
 
+// Unquote reads back what quote_nullable has written.
+var Unquote = &Func{
+	Name: "unquote", Args: []value.Type{value.Of(value.BaseText)}, Result: value.Of(value.BaseText), Strict: true, Infallible: true,
+	Eval: unary(func(literal value.Value) (value.Value, error) {
+		_, quoted, isString := strings.Cut(literal.Str(), "'")
+		if !isString {
+			return value.Null, nil
+		}
+		return value.Text(unquoter.Replace(strings.TrimSuffix(quoted, "'"))), nil
+	}),
+}
+
+var unquoter = strings.NewReplacer(`''`, `'`, `\\`, `\`)
+
 // specifier matches what follows a percent sign: a position, a flag, a width and a type.
 var specifier = regexp.MustCompile(`^(?:([1-9]\d{0,5})\$)?(-*)(\d{0,6})([sLI*])`)
 
@@ -131,6 +155,10 @@ func formatArgument(s *value.Style, v value.Value, verb string) (string, error) 
 	switch {
 	case verb == "s":
 		return string(s.AppendText(nil, v)), nil
+	case verb == "I" && v.IsNull():
+		return "", sqlerr.New("22004", "null values cannot be formatted as an SQL identifier")
+	case verb == "I":
+		return quoteName(s.Text(v))
 	case verb != "L":
 		return "", sqlerr.Unsupported("%%%s in format()", verb)
 	case v.IsNull():

@@ -32,20 +32,47 @@ func defineJSONB(r *registry) {
 		}
 		return editPath(a[0], value.Array([]value.Value{value.Text(a[1].String())}), deleteChild)
 	})
-	r.def("#-(jsonb, text[]) jsonb", func(a []value.Value) (value.Value, error) {
-		if isEmpty(a[0]) && len(a[1].Dimensions()) <= 1 {
-			return a[0], nil
-		}
-		return editPath(a[0], a[1], deleteChild)
-	})
+	r.def("#-(jsonb, text[]) jsonb", binary(deletePath))
 	for _, types := range []string{"(jsonb, text[], jsonb) jsonb", "(jsonb, text[], jsonb, bool) jsonb"} {
 		r.def("jsonb_set"+types, jsonbSet)
 		r.def("jsonb_insert"+types, jsonbInsert)
+	}
+	for _, more := range []string{"", ", bool", ", bool, text"} {
+		r.def("jsonb_set_lax(jsonb, text[], jsonb"+more+") jsonb", jsonbSetLax).takesNulls()
 	}
 	r.def("jsonb_pretty(jsonb) text", func(a []value.Value) (value.Value, error) {
 		tree := a[0].Tree()
 		return bounded(value.Text(string(appendPretty(nil, &tree, 0))))
 	})
+}
+
+// jsonbSetLax is jsonb_set with a last argument that says what to do for a NULL.
+func jsonbSetLax(args []value.Value) (value.Value, error) {
+	target, path, creates, treatment := args[0], args[1], optional(args, 3, value.True), optional(args, 4, value.Text("use_json_null"))
+	switch {
+	case target.IsNull() || path.IsNull() || creates.IsNull():
+		return value.Null, nil
+	case !treatment.IsNull() && !args[2].IsNull():
+		return jsonbSet([]value.Value{target, path, args[2], creates})
+	}
+	switch treatment.Str() {
+	case "use_json_null":
+		return jsonbSet([]value.Value{target, path, value.JSONB("null"), creates})
+	case "delete_key":
+		return deletePath(target, path)
+	case "return_target":
+		return target, nil
+	case "raise_exception":
+		return value.Null, sqlerr.New(nullValueNotAllowed, "JSON value must not be null")
+	}
+	return value.Null, invalidParameter(`null_value_treatment must be "delete_key", "return_target", "use_json_null", or "raise_exception"`)
+}
+
+func deletePath(target, path value.Value) (value.Value, error) {
+	if isEmpty(target) && len(path.Dimensions()) <= 1 {
+		return target, nil
+	}
+	return editPath(target, path, deleteChild)
 }
 
 func isContainer(t *value.Tree) bool { return t.Type == value.JSONArray || t.Type == value.JSONObject }

@@ -2,6 +2,7 @@ package builtin
 
 import (
 	"math"
+	"slices"
 
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -22,6 +23,7 @@ func defineJSONBuilders(r *registry) {
 			r.printing(name+"_build_object"+args+name, asJSON, func(s *value.Style, a []value.Value) (value.Value, error) { return finish(jsonObject(s, t, a, "")) }).takesNulls()
 		}
 		r.def(name+"_object(text[], text[]) "+name, func(a []value.Value) (value.Value, error) { return finish(zipObject(t, a[0], a[1])) })
+		r.def(name+"_object(text[]) "+name, func(a []value.Value) (value.Value, error) { return finish(objectOfPairs(t, a[0])) })
 		r.def(name+"_strip_nulls("+name+") "+name, func(a []value.Value) (value.Value, error) {
 			steps := maxSteps + 4*a[0].Size()
 			return finish(appendWithoutNulls(nil, a[0].Document(), &steps))
@@ -127,6 +129,18 @@ func jsonObject(s *value.Style, t value.Base, pairs []value.Value, margin string
 		}
 	}
 	return append(text, margin+"}"...), nil
+}
+
+func objectOfPairs(t value.Base, pairs value.Value) ([]byte, error) {
+	dimensions := pairs.Dimensions()
+	if len(dimensions) > 2 || len(dimensions) == 2 && dimensions[1].Length != 2 || pairs.Len()%2 != 0 {
+		return nil, errSubscripts
+	}
+	var keys, values []value.Value
+	for pair := range slices.Chunk(pairs.Elements(), 2) {
+		keys, values = append(keys, pair[0]), append(values, pair[1])
+	}
+	return zipObject(t, value.Array(keys), value.Array(values))
 }
 
 func zipObject(t value.Base, keys, values value.Value) ([]byte, error) {

@@ -15,11 +15,14 @@ func defineMath(r *registry) {
 	for name, f := range libm.Functions {
 		r.def(name+"(float8) float8", realFunction(name, f))
 	}
+	for name, f := range libm.Unbounded {
+		r.def(name+"(float8) float8", inDomain(f))
+	}
 	r.def("log(float8) float8", realFunction("log10", libm.Functions["log10"]))
 	r.def("sqrt(float8) float8", realFunction("sqrt", math.Sqrt))
 	r.def("|/(float8) float8", realFunction("sqrt", math.Sqrt))
 	r.def("degrees(float8) float8", realFunction("degrees", func(x float64) float64 { return x / radiansPerDegree }))
-	r.def("radians(float8) float8", realFunction("radians", func(x float64) float64 { return x * radiansPerDegree }))
+	r.def("radians(float8) float8", realFunction("radians", radians))
 	r.total("pi() float8", func([]value.Value) value.Value { return value.Float8(math.Pi) })
 	r.total("atan2(float8, float8) float8", func(a []value.Value) value.Value {
 		return makeFloat(value.KindFloat8, libm.Atan2(a[0].Float(), a[1].Float()))
@@ -42,6 +45,19 @@ func defineMath(r *registry) {
 	}
 	r.def("width_bucket(float8, float8, float8, int4) int4", widthBucket)
 	r.def("width_bucket(numeric, numeric, numeric, int4) int4", widthBucket)
+}
+
+func radians(degrees float64) float64 { return degrees * radiansPerDegree }
+
+// inDomain is realFunction for one whose result may be infinite, or be rounded to zero.
+func inDomain(f func(float64) float64) evalFunc {
+	return func(args []value.Value) (value.Value, error) {
+		y := f(args[0].Float())
+		if math.IsNaN(y) && !math.IsNaN(args[0].Float()) {
+			return value.Null, errDomain
+		}
+		return makeFloat(value.KindFloat8, y), nil
+	}
 }
 
 // realFunction raises PostgreSQL's errors where C would give NaN or lose the result.

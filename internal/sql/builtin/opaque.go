@@ -2,7 +2,6 @@ package builtin
 
 import (
 	"net/netip"
-	"regexp"
 	"strconv"
 	"strings"
 
@@ -22,6 +21,7 @@ var (
 
 // operandTypes has the opaque types that some function takes.
 var operandTypes = map[resolve.Type]value.Type{
+	"bit": Bit, "varbit": VarBit, "inet": inet, "cidr": cidr, "timetz": zonedTime,
 	"point": Point, "regconfig": RegConfig, "regdictionary": RegDictionary, "char": {Base: value.BaseOpaque, Name: "pg_catalog.char"},
 }
 
@@ -30,7 +30,7 @@ func OperandType(name resolve.Type) value.Type { return operandTypes[name] }
 
 // IsOperandType reports whether t is one of them, or an array of one.
 func IsOperandType(t value.Type) bool {
-	return t.Base == value.BaseOpaque && t.Element() == operandTypes[resolve.Type(strings.TrimPrefix(t.Name, "pg_catalog."))]
+	return t.Base == value.BaseOpaque && t.Element().Unmodified() == operandTypes[resolve.Type(strings.TrimPrefix(t.Name, "pg_catalog."))]
 }
 
 // opaqueText gives what turns the output of an opaque type into its cast to text. It is nil for
@@ -56,7 +56,19 @@ func opaqueText(t value.Type) conversion {
 // log has. The output of xml drops the declaration.
 func losesText(t value.Type) bool { return t.Base == value.BaseOpaque && t.Name == "pg_catalog.xml" }
 
-var macAddress = regexp.MustCompile(`^[0-9a-f]{2}(:[0-9a-f]{2}){5}$`)
+// equalAsText reports whether values of a type that is held as its text are equal just where their texts are.
+func equalAsText(t value.Type) bool {
+	return hasKnownOrder(t) || t.Base == value.BaseTSVector || t.Base == value.BaseOpaque && (t.Name == "pg_catalog.money" || t.Name == "pg_catalog.oid")
+}
+
+// hasKnownOrder reports whether SortKey can also order them.
+func hasKnownOrder(t value.Type) bool {
+	switch t.Understood() {
+	case value.LTreeType, value.MACAddrType, value.MACAddr8Type:
+		return true
+	}
+	return IsBits(t) || t.Element() == inet || t.Element() == cidr || t.Element().Unmodified() == zonedTime
+}
 
 // isOutput reports whether a text is surely valid for an opaque type, and is its own output.
 func isOutput(t value.Type, text string) bool {
@@ -70,8 +82,8 @@ func isOutput(t value.Type, text string) bool {
 		return text == "{}"
 	case name == "inet" || name == "cidr":
 		return isAddress(text, name == "cidr")
-	case name == "macaddr":
-		return macAddress.MatchString(text)
+	case name == "timetz":
+		return printedZonedTime.MatchString(text)
 	case strings.HasSuffix(name, "range"):
 		return text == "empty" || text == "(,)"
 	default:

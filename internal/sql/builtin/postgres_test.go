@@ -203,9 +203,9 @@ func compareResolution(o *oracle) {
 			}
 			f, err := Function(s.name, types)
 			// Overloads for types that Fanlight lacks can make a call without any known type ambiguous.
-			known := s.name != "overlaps" && slices.ContainsFunc(sql, func(arg string) bool { return arg != "NULL" })
-			// PostgreSQL runs a range's constructor ahead of time, and that fails without brackets. A multirange's takes no NULL.
-			known = known && (value.RangeTypes[value.Base(s.name)] == "" || len(types) < 3) && value.MultirangeTypes[value.Base(s.name)] == ""
+			known := s.name != "overlaps" && s.name != "set_bit" && slices.ContainsFunc(sql, func(arg string) bool { return arg != "NULL" })
+			// PostgreSQL runs a range's constructor ahead of time, and that fails without brackets. A multirange's takes no NULL, nor does array_fill.
+			known = known && s.name != "array_fill" && (value.RangeTypes[value.Base(s.name)] == "" || len(types) < 3) && value.MultirangeTypes[value.Base(s.name)] == ""
 			if err == nil && known && !f.Volatile && f.Result != value.Of(value.BaseCIText).ArrayOf() && s.name != "array" && s.name != "subscript" && s.name != "slice" {
 				o.expect(s.name, "SELECT "+callSQL(s.name, sql)+" WHERE false", rowsOf(f.Result))
 			}
@@ -259,12 +259,20 @@ func (o *oracle) regex(depth int) string {
 
 // comparePatterns generates patterns and templates, over alphabets small enough that many match.
 func comparePatterns(o *oracle) {
+	small := func(least int) string { return fmt.Sprint(least + o.random.IntN(3)) }
 	for range 40 * *draws {
 		text, regex := o.word("a a b b c", 7), o.regex(o.random.IntN(3))
 		for _, c := range [][]string{
 			{"~(text, text)", text, regex}, {"regexp_match(text, text)", text, regex},
 			{"regexp_replace(text, text, text, text)", text, regex, `<\&>`, "g"}, {"regexp_split_to_array(text, text)", text, regex},
+			{"regexp_replace(text, text, text, text)", o.word("a é - _ .", 7), o.word(`\m \M \Y \y a é . (?:\m.)+`, 4), `<\&>`, "g"},
 			{"~~(text, text)", o.word(`a b é % \`, 6), o.word(`a b é % % _ \% \\`, 5)},
+			{"regexp_instr(text, text, int4, int4, int4, text, int4)", text, regex, small(1), small(1), small(0), "", small(0)},
+			{"regexp_substr(text, text, int4, int4, text, int4)", text, regex, small(1), small(1), "", small(0)},
+			{"regexp_replace(text, text, text, int4, int4)", "é" + text, regex, `<\&>`, small(1), small(0)}, {"regexp_count(text, text, int4)", text, regex, small(1)},
+			{"to_number(text, text)", o.word("-", 1) + o.word("1 0 72 3,4", 4) + o.word(". .5 .250", 1), o.word("FM", 1) + "9" + o.word("9 9 0 , G", 6) + o.word(".9 D00 .9999", 1)},
+			{"normalize(text, text)", o.word("a e é ﬁ Å \u0301 \u0323 \u0308 한 \u1112 \u1161 \u11ab ｶ ﾞ 𝐀 😀 \u0b47 \u0b3e \U00011099 \U000110ba \U00010041", 6), pick(o, []string{"NFC", "NFD", "NFKC", "NFKD"})},
+			{"hashtextextended(text, int8)", o.word("a é xyz", 20), small(0)},
 			{"to_char(numeric, text)", o.text(value.Of(value.BaseNumeric)), o.word("FM", 1) + o.word("9 9 0 9,9", 6) + "9" + o.word(".9 .0 .09 .990", 1)},
 			{"to_char(timestamptz, text)", o.text(value.Of(value.BaseTimestampTZ)), o.word(`FM YYYY yy MM Mon month DD Dy D HH HH24 mi SS MS am th IW Q - : "a" x é`, 4)},
 		} {
@@ -346,6 +354,9 @@ func compareAggregates(o *oracle) {
 			if err != nil {
 				o.Fatal(err)
 			}
+			if a.Result == inet {
+				a = a.Keyed(addressKey(inet))
+			}
 			t := o.table(types)
 			accumulator := a.New(false, []value.Order{{Column: len(types), Descending: true}})
 			for _, row := range t.rows {
@@ -354,7 +365,7 @@ func compareAggregates(o *oracle) {
 			v, err := accumulator.Result()
 			sql := fmt.Sprintf("%s(%s ORDER BY n DESC)", s.name, strings.Join(t.columns, ", "))
 			switch _, spread := spreads[s.name]; {
-			case spread && v.Kind() == value.KindFloat8:
+			case (spread || pairStatistics[s.name] != nil) && v.Kind() == value.KindFloat8:
 				sql = fmt.Sprintf("abs(%s - %v) < 1e-9", sql, v)
 				v, a.Result = value.True, value.Of(value.BaseBool)
 			case (s.name == "min" || s.name == "max") && !v.IsNull() && v.Kind() != value.KindRecord: // Of equal values, either will do.

@@ -1,6 +1,8 @@
 package builtin
 
 import (
+	"cmp"
+	"math"
 	"regexp"
 	"strings"
 
@@ -22,11 +24,16 @@ type regexFunc struct {
 	flagsAt     int // the index of the argument
 	flags       string
 	allowGlobal bool
-	eval        func(regexCall) (value.Value, error)
+	// These bound the numbers among the arguments, by their indexes.
+	minimums, maximums map[int]int64
+	eval               func(regexCall) (value.Value, error)
 }
 
 func (f regexFunc) localized(letters collation.Letters) evalFunc {
 	return func(args []value.Value) (value.Value, error) {
+		if f.minimums != nil && !f.inBounds(args) {
+			return value.Null, invalidParameter("a position, a number or an option of a regular expression's function is out of range")
+		}
 		flags := f.flags + optional(args, f.flagsAt, value.Null).Str()
 		call := regexCall{text: args[0].Str(), args: args, global: strings.Contains(flags, "g")}
 		if call.global && !f.allowGlobal {
@@ -41,6 +48,15 @@ func (f regexFunc) localized(letters collation.Letters) evalFunc {
 		}
 		return f.eval(call)
 	}
+}
+
+func (f regexFunc) inBounds(args []value.Value) bool {
+	for i, least := range f.minimums {
+		if i < len(args) && (args[i].Int() < least || args[i].Int() > cmp.Or(f.maximums[i], math.MaxInt32)) {
+			return false
+		}
+	}
+	return true
 }
 
 // pattern declares a function of a regular expression.
@@ -84,17 +100,6 @@ func defineRegexps(r *registry) {
 		groups, err := c.groups()
 		return optional(groups.Elements(), 0, value.Null), err
 	}})
-	r.pattern("regexp_substr(text, text) text", regexFunc{flagsAt: 2, eval: func(c regexCall) (value.Value, error) {
-		matches, err := c.Find(c.text, regex.Search{})
-		if len(matches) == 0 {
-			return value.Null, err
-		}
-		return c.group(matches[0], 0), nil
-	}})
-	r.pattern("regexp_count(text, text) int4", regexFunc{flagsAt: 2, eval: func(c regexCall) (value.Value, error) {
-		matches, err := c.Find(c.text, regex.Search{All: true})
-		return integer(len(matches)), err
-	}})
 }
 
 func matchesIs(want bool) func(regexCall) (value.Value, error) {
@@ -137,8 +142,19 @@ func (c regexCall) groups() (value.Value, error) {
 var groupReference = regexp.MustCompile(`\\[1-9]`)
 
 func (c regexCall) replace() (value.Value, error) {
+	if c.global {
+		return c.replaceFrom(1, 0)
+	}
+	return c.replaceFrom(1, 1)
+}
+
+// replaceFrom replaces the nth match from a character on, or all of them if n is 0.
+func (c regexCall) replaceFrom(start, n int) (value.Value, error) {
 	template := c.args[2].Str()
-	matches, err := c.Find(c.text, regex.Search{All: c.global, Groups: groupReference.MatchString(template)})
+	matches, err := c.findFrom(start, regex.Search{All: n != 1, Groups: groupReference.MatchString(template)})
+	if n > 0 {
+		matches = matches[min(n-1, len(matches)):min(n, len(matches))]
+	}
 	if len(matches)*len(template) > maxSteps {
 		return value.Null, errTooComplex
 	}

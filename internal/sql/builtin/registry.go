@@ -150,6 +150,7 @@ var definitions = []func(*registry){
 	defineIntegers, defineFloats, defineNumerics, defineTimeArithmetic, defineText, defineLike,
 	defineJSONAccess, defineJSONBuilders, defineJSONB, defineArrays, defineSetFuncs,
 	defineMath, defineVolatile, defineEncodings, defineFormat, defineRegexps, defineTimeParts, defineTime,
-	defineSizes, definePoints, defineRanges, defineMultiranges, defineSearch, defineSearchParts, definePaths, defineExtensions,
-	defineAggregates, defineSums, defineCollections, defineWindows,
+	defineSizes, defineBits, defineAddresses, definePoints, defineRanges, defineMultiranges, defineSearch, defineSearchParts, definePaths, defineExtensions,
+	defineNormalForms, defineByteStrings, defineTextHashes, defineDegrees, defineArrayEdits, defineNumberedMatches,
+	defineAggregates, defineSums, defineRegressions, defineCollections, defineWindows,
 }

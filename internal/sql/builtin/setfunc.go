@@ -44,15 +44,11 @@ func defineSetFuncs(r *registry) {
 	}
 	elements := strictRows(func(a []value.Value, yield yieldFunc) error { return unnest(a[0], yield) })
 	r.setFuncs.add("unnest(element[]) element", SetFunc{Columns: []string{"unnest"}, Infallible: true, Eval: elements})
-	r.rows("generate_subscripts(element[], int4) int4", func(a []value.Value, yield yieldFunc) error {
-		dimensions, n := a[0].Dimensions(), int(a[1].Int())
-		if n < 1 || n > len(dimensions) {
-			return nil
-		}
-		d := dimensions[n-1]
-		return integerSeries([]value.Value{integer(d.Lower), integer(d.Lower + d.Length - 1)}, yield)
-	})
-	r.setFuncs.add("string_to_table(text, text) text", SetFunc{Columns: []string{"string_to_table"}, Eval: unnested(splitToArray)})
+	r.rows("generate_subscripts(element[], int4) int4", subscripts)
+	r.rows("generate_subscripts(element[], int4, bool) int4", subscripts)
+	for _, more := range []string{"", ", text"} {
+		r.setFuncs.add("string_to_table(text, text"+more+") text", SetFunc{Columns: []string{"string_to_table"}, Eval: unnested(splitToArray)})
+	}
 	for _, t := range jsonTypes {
 		for suffix, result := range map[string]value.Base{"": t, "_text": value.BaseText} {
 			r.rows(fmt.Sprintf("%s_array_elements%s(%[1]s) %[3]s", t, suffix, result), jsonRows(value.JSONArray, result, 1, 2), "value")
@@ -60,6 +56,19 @@ func defineSetFuncs(r *registry) {
 		}
 		r.rows(fmt.Sprintf("%s_object_keys(%[1]s) text", t), jsonRows(value.JSONObject, t, 0, 1))
 	}
+}
+
+func subscripts(args []value.Value, yield yieldFunc) error {
+	dimensions, n := args[0].Dimensions(), int(args[1].Int())
+	if n < 1 || n > len(dimensions) {
+		return nil
+	}
+	d := dimensions[n-1]
+	lower, upper := integer(d.Lower), integer(d.Lower+d.Length-1)
+	if optional(args, 2, value.False).IsTrue() {
+		return integerSeries([]value.Value{upper, lower, integer(-1)}, yield)
+	}
+	return integerSeries([]value.Value{lower, upper}, yield)
 }
 
 func integerSeries(args []value.Value, yield yieldFunc) error {

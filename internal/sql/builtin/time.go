@@ -29,6 +29,9 @@ func defineTime(r *registry) {
 	}
 	r.styled("date_add(timestamptz, interval) timestamptz", inZone, inOwnZone(addToTimestamp))
 	r.styled("date_subtract(timestamptz, interval) timestamptz", inZone, inOwnZone(subtractFromTimestamp))
+	r.styled("date_add(timestamptz, interval, text) timestamptz", always(value.NamedZones), inNamedZone(addToTimestamp))
+	r.styled("date_subtract(timestamptz, interval, text) timestamptz", always(value.NamedZones), inNamedZone(subtractFromTimestamp))
+	r.def("overlaps(time, time, time, time) bool", inStyle(value.Plain, periodsOverlap)).takesNulls()
 	r.total("uuid_extract_timestamp(uuid) timestamptz", func(a []value.Value) value.Value { return uuidTime(a[0].Str()) })
 	r.total("date(date) date", first)
 	for _, t := range []string{"date", "timestamp", "timestamptz", "interval"} {
@@ -48,6 +51,16 @@ func defineTime(r *registry) {
 	r.def("justify_hours(interval) interval", justify(true, false))
 	r.def("justify_days(interval) interval", justify(false, true))
 	r.def("justify_interval(interval) interval", justify(true, true))
+}
+
+func inNamedZone(shift func(value.Zone, value.Value, value.Value) (value.Value, error)) styledFunc {
+	return func(s *value.Style, a []value.Value) (value.Value, error) {
+		zone, err := s.LookupZone(a[2].Str())
+		if err != nil {
+			return value.Null, err
+		}
+		return shift(zone, a[0], a[1])
+	}
 }
 
 // atTimeZone takes a zone's name, or its offset as an interval.

@@ -56,7 +56,7 @@ func isString(t value.Type) bool { return categoryOf(t) == categoryString }
 
 // CheckEquality fails for a type whose values cannot be compared.
 func CheckEquality(t value.Type) error {
-	if t.Understood() == value.LTreeType {
+	if equalAsText(t) {
 		return nil
 	}
 	switch t.Base {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -33,6 +34,16 @@ type Frame struct {
 	Rows bool
 	// Start and End are inclusive offsets from the current row. Negative ones precede it.
 	Start, End int
+	// Direction, if not zero, is that of the sort key by which RANGE finds the ends that are not Unbounded. Each row's
+	// inputs then end with its key, and with the keys at which its frame starts and ends.
+	Direction int
+}
+
+func (f Frame) String() string {
+	if f.Direction == 0 {
+		return fmt.Sprintf("{%t %d %d}", f.Rows, f.Start, f.End)
+	}
+	return fmt.Sprintf("{by keys %+d %d %d}", f.Direction, f.Start, f.End)
 }
 
 // Unbounded is the offset of a partition's end, and its opposite that of the start.
@@ -50,6 +61,8 @@ type partition struct {
 	group        []int // of peers, for each row
 	charge       func(work, kept int) error
 	starts       []int // the first row of each group, and then the number of rows
+	// spans has each row's frame, if that goes by keys.
+	spans [][2]int
 }
 
 type windowBody func(p *partition, row int) (value.Value, error)
@@ -63,11 +76,48 @@ func newPartition(frame Frame, inputs [][]value.Value, peers []bool, charge func
 		p.group[row] = len(p.starts) - 1
 	}
 	p.starts = append(p.starts, len(inputs))
+	if frame.Direction != 0 {
+		p.findSpans()
+	}
 	return p
+}
+
+// findSpans takes the keys off the inputs. A row whose key is NULL has only its peers within reach.
+func (p *partition) findSpans() {
+	keys, count := make([][]value.Value, len(p.inputs)), len(p.inputs)
+	p.inputs, p.spans = slices.Clone(p.inputs), make([][2]int, count)
+	for row, input := range p.inputs {
+		p.inputs[row], keys[row] = input[:len(input)-3], input[len(input)-3:]
+	}
+	for side, edge := range []int{p.frame.Start, p.frame.End} {
+		at := 0
+		for row, own := range keys {
+			passed := func(key value.Value) bool {
+				if key.IsNull() {
+					return at < row
+				}
+				return p.frame.Direction*value.Compare(key, own[1+side]) < side
+			}
+			switch {
+			case edge != 0:
+				at = max(0, min(edge, count))
+			case own[0].IsNull():
+				at = p.starts[p.group[row]+side]
+			default:
+				for at < count && passed(keys[at][0]) {
+					at++
+				}
+			}
+			p.spans[row][side] = at
+		}
+	}
 }
 
 // bounds gives a row's frame as start:end. Neither goes back as the row advances.
 func (p *partition) bounds(row int) (start, end int) {
+	if p.spans != nil {
+		return p.spans[row][0], max(p.spans[row][0], p.spans[row][1])
+	}
 	at := func(offset int) int {
 		if p.frame.Rows {
 			return max(0, min(row+offset, len(p.inputs)))
@@ -259,3 +309,17 @@ func ntile(p *partition, row int) (value.Value, error) {
 	}
 	return integer((row-larger)/size + 1), nil
 }
+
+// FrameOffset passes on a number or an interval that is fit to be an offset of RANGE.
+var FrameOffset = &Func{Name: "frame offset", Eval: unary(func(offset value.Value) (value.Value, error) {
+	zero := map[value.Kind]value.Value{value.KindInt: value.Int(0), value.KindNumeric: value.Numeric(0, 0), value.KindInterval: value.Interval(value.Span{})}
+	switch text := offset.String(); {
+	case offset.IsNull():
+		return value.Null, sqlerr.New("22004", "frame offset must not be null")
+	case value.Compare(offset, zero[offset.Kind()]) < 0 || text == "NaN":
+		return value.Null, sqlerr.New("22013", "invalid preceding or following size in window function")
+	case strings.EqualFold(text, "infinity"):
+		return value.Null, sqlerr.Unsupported("an infinite offset of RANGE")
+	}
+	return offset, nil
+})}

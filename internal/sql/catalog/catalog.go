@@ -6,7 +6,8 @@ package catalog
 
 import "github.com/fanlight/fanlight/internal/sql/value"
 
-// Version is the format of the JSON document.
+// Version is the format of the JSON document. New fields do not raise it, because running nodes of the last
+// release must read a new setup's document. The formats of the files that hold one are raised instead.
 const Version = 2
 
 // Public is the role name that stands for every role.
@@ -37,6 +38,8 @@ type Catalog struct {
 	// AskedSettings holds the settings of claims for which the server's own default was looked up, since those cannot
 	// be listed. It has all of SettingClaims, patterns too, except on the stand-in and from an earlier release's setup.
 	AskedSettings map[string]bool `json:"asked_settings,omitempty" doubt:"settings"`
+	// Facts has the results of version() and current_database(), by those names.
+	Facts map[string]string `json:"facts,omitempty" doubt:"settings"`
 	// StyledTypes lists, for opaque types, the types inside them whose text depends on settings.
 	StyledTypes map[string][]value.Base `json:"styled_types,omitempty"`
 	// Glibc is the release of the database's C library, such as "2.36", or "none" if it is another.
@@ -134,6 +137,11 @@ type Role struct {
 	BypassRLS bool   `json:"bypass_rls,omitempty"`
 	// Inherits lists the roles whose privileges this one inherits directly.
 	Inherits []string `json:"inherits,omitempty"`
+	// AlsoMemberOf lists its other direct memberships, and MayNotBecome those of either list that do not allow SET ROLE.
+	// These and Login are set only on PostgreSQL. Read them through Catalog.Reached and Role.LogsIn.
+	AlsoMemberOf []string `json:"also_member_of,omitempty"`
+	MayNotBecome []string `json:"may_not_become,omitempty"`
+	Login        bool     `json:"login,omitempty"`
 	// MayNotInherit has those of Inherits that an earlier stand-in may have listed wrongly. The role's queries are then refused.
 	MayNotInherit []string `json:"may_not_inherit,omitempty"`
 

@@ -90,7 +90,7 @@ func (d *Doubt) Touches(r *Reads) bool { return d != nil && d.Toucher()(r) }
 func (d *Doubt) Toucher() func(*Reads) bool {
 	names, roles := setOf(d.Names), setOf(d.Roles)
 	return func(r *Reads) bool {
-		if d.touchesAsOneOfAll(r) || roles.meets(r.roles) || r.anyName && len(names) > 0 {
+		if d.touchesAsOneOfAll(r) || r.meetsRoles(roles) || r.anyName && len(names) > 0 {
 			return true
 		}
 		for name := range names.common(r.names) {
@@ -113,7 +113,7 @@ func (d *Doubt) touchesName(name string, r *Reads) bool {
 
 // ReasonFor gives the reason to tell a subscription that the doubt touches.
 func (d *Doubt) ReasonFor(r *Reads) string {
-	if setOf(d.Roles).meets(r.roles) {
+	if r.meetsRoles(setOf(d.Roles)) {
 		return ReasonRoles
 	}
 	var joined string

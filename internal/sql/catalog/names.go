@@ -108,6 +108,17 @@ type Signature struct {
 	Membership *Membership `json:"membership,omitempty"`
 	// Restricted is set if only Grants say who may call it. Otherwise everyone may.
 	Restricted bool `json:"restricted,omitempty"`
+	// Aggregate is set for one of the application's.
+	Aggregate *Aggregate `json:"aggregate,omitempty"`
+}
+
+// Aggregate says how an aggregate folds its rows.
+type Aggregate struct {
+	Step  Reference `json:"step"`
+	Final Reference `json:"final,omitzero"`
+	// State names a type as package resolve does. Initial is the text of its first value, or nil for NULL.
+	State   string  `json:"state"`
+	Initial *string `json:"initial,omitempty"`
 }
 
 // BuiltIn is the origin of a function that is as PostgreSQL defines it.
@@ -155,6 +166,10 @@ type Type struct {
 	Preferred bool   `json:"preferred,omitempty"`
 	// Over is as in resolve.Info.
 	Over string `json:"over,omitempty"`
+	// Fields are those of a composite type.
+	Fields []*Column `json:"fields,omitempty"`
+	// Continuous marks a range that has its bounds' usual order, and no canonical function.
+	Continuous bool `json:"continuous,omitempty"`
 }
 
 // Relation is a relation that cannot be read, but that hides others of its name later in a search path.

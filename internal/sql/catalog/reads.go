@@ -14,6 +14,8 @@ type Reads struct {
 	columns, wholeRows set
 	// anyName is set after a look-up that an object of any name could have answered.
 	anyName bool
+	// anyRole is the same for roles.
+	anyRole bool
 	// These are what the server's own files bear on. See ServerFiles.
 	serverSetting, zones bool
 	onServersPath        set
@@ -132,4 +134,14 @@ func (c *Catalog) consultAnyName() {
 	if c.reads != nil {
 		c.reads.anyName = true
 	}
+}
+
+func (c *Catalog) consultAnyRole() {
+	if c.reads != nil {
+		c.reads.anyRole = true
+	}
+}
+
+func (r *Reads) meetsRoles(roles set) bool {
+	return roles.meets(r.roles) || r.anyRole && len(roles) > 0
 }

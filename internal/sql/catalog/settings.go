@@ -156,3 +156,10 @@ func CheckSettings(claims map[string]string, fixed map[string]bool) error {
 
 // FixedPrefix starts a line that declares a fixed setting, in the comment that holds the stand-in's lists.
 const FixedPrefix = "fixed "
+
+// Fact gives the result of a built-in function that describes the server.
+func (c *Catalog) Fact(function string) (text string, known bool) {
+	c.consult(function)
+	text, known = c.Facts[function]
+	return text, known
+}

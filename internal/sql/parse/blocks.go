@@ -1,7 +1,9 @@
 package parse
 
 import (
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -15,9 +17,10 @@ type outline struct {
 	// text is the body as the parser is to see it.
 	text      string
 	conflicts string
-	// blocks has the declarations of each block, in the order of the text. Each is "", or the type of
+	aliases   map[string]int
+	// blocks has the declarations of each block, in the order of the text. Each is nil, or the true one of
 	// a variable that text declares as a record, since the parser allows only those to have a field assigned.
-	blocks [][]string
+	blocks [][]*Scalar
 }
 
 // beforeStatement lists the words after which a statement can start.
@@ -25,6 +28,7 @@ var beforeStatement = []string{"", ";", "begin", "then", "else", "loop", ">>"}
 
 type outliner struct {
 	outline
+	body   string
 	tokens []token
 	words  []string
 	// edits has the text that stands in place of some tokens.
@@ -36,7 +40,7 @@ func readOutline(body string) (outline, error) {
 	if err != nil {
 		return outline{}, err
 	}
-	o := outliner{tokens: slices.Collect(tokens), edits: map[int]string{}}
+	o := outliner{outline: outline{aliases: map[string]int{}}, body: body, tokens: slices.Collect(tokens), edits: map[int]string{}}
 	for _, t := range o.tokens {
 		o.words = append(o.words, strings.ToLower(t.text))
 	}
@@ -84,28 +88,56 @@ func (o *outliner) find(from int, words ...string) int {
 
 // readDeclarations reads those of a block, and gives the place of its BEGIN.
 func (o *outliner) readDeclarations(i int) (int, error) {
-	var types []string
+	var declarations []*Scalar
 	for ; i < len(o.words) && o.word(i) != "begin"; i++ {
 		if o.word(i) == "declare" {
 			continue
 		}
 		typeEnd, end := o.find(i, ";", ":=", "=", "default"), o.find(i, ";")
 		words := slices.DeleteFunc(slices.Clone(o.words[i:typeEnd]), func(word string) bool { return word == "constant" })
+		if o.readAlias(words) {
+			i = end
+			continue
+		}
 		if err := checkDeclaration(words, typeEnd < end); err != nil {
 			return 0, err
 		}
-		var written strings.Builder
-		if typeEnd == end && o.word(i+1) != "record" && !slices.Contains(words, "null") && o.assignsField(o.word(i)) {
-			for at := i + 1; at < end; at++ {
-				written.WriteString(" " + o.tokens[at].text)
-				o.edits[at] = ""
-			}
-			o.edits[i+1] = "record"
+		var row *Scalar
+		if o.word(i+1) != "record" && !slices.Contains(words, "null") && end < len(o.tokens) && o.assignsField(o.word(i)) {
+			row = o.declareAsRecord(i+1, typeEnd, end)
 		}
-		types, i = append(types, written.String()), end
+		declarations, i = append(declarations, row), end
 	}
-	o.blocks = append(o.blocks, types)
+	o.blocks = append(o.blocks, declarations)
 	return i, nil
+}
+
+// declareAsRecord replaces a declaration's type and default, and gives them.
+func (o *outliner) declareAsRecord(start, typeEnd, end int) *Scalar {
+	row := &Scalar{}
+	for at := start; at < end; at++ {
+		o.edits[at] = ""
+		if at < typeEnd {
+			row.Type.Type.Name += " " + o.tokens[at].text
+		}
+	}
+	if typeEnd < end {
+		row.Default.Expr.Query = o.body[o.tokens[typeEnd+1].start:o.tokens[end].start]
+	}
+	o.edits[start] = "record"
+	return row
+}
+
+var parameterAlias = regexp.MustCompile(`^(\w{1,63}) alias for \$(\d{1,3})$`)
+
+// readAlias notes the declaration of an alias for a numbered parameter, if it is in the outermost block and that has no label.
+func (o *outliner) readAlias(words []string) bool {
+	parts := parameterAlias.FindStringSubmatch(strings.Join(words, " "))
+	if parts == nil || len(o.blocks) > 0 || o.find(0, "<<") < o.find(0, "declare") {
+		return false
+	}
+	o.aliases[parts[1]], _ = strconv.Atoi(parts[2])
+	return true
 }
 
 // assignsField reports whether a field of a variable is the target of an assignment or of an INTO.
@@ -124,7 +156,7 @@ func checkDeclaration(words []string, hasDefault bool) error {
 	case len(words) < 2:
 		return nil
 	case words[1] == "alias" && len(words) > 2 && words[2] == "for":
-		return sqlerr.Unsupported("ALIAS in a declaration")
+		return sqlerr.Unsupported("ALIAS, other than for $1 and the like in the outermost block,")
 	case slices.Contains(words, "collate"):
 		return sqlerr.Unsupported("COLLATE in a declaration")
 	case words[1] == "record" && hasDefault:
@@ -138,7 +170,7 @@ func checkDeclaration(words []string, hasDefault bool) error {
 // numberer gives blocks and loops their variables, which the parser has listed in the order of the text.
 type numberer struct {
 	*Function
-	blocks [][]string
+	blocks [][]*Scalar
 	next   int
 	// lost is set if the tokens and the parser disagree.
 	lost bool
@@ -192,9 +224,9 @@ func (n *numberer) statement(s Statement) {
 		case "block":
 			for _, written := range n.blocks[0] {
 				number := n.take()
-				if v := &n.Variables[number]; written != "" && v.Record != nil {
-					*v = Variable{Scalar: &Scalar{Name: v.Record.Name}}
-					v.Scalar.Type.Type.Name = written
+				if v := &n.Variables[number]; written != nil && v.Record != nil {
+					written.Name = v.Record.Name
+					*v = Variable{Scalar: written}
 				}
 				parts.Declared = append(parts.Declared, number)
 			}

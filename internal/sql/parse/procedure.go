@@ -29,6 +29,8 @@ type Function struct {
 	Action    Statement  `json:"action"`
 	// Conflicts is the word after #variable_conflict, if the body has that option.
 	Conflicts string `json:"-"`
+	// Aliases has the number of each parameter that the outermost block gives another name, from 1.
+	Aliases map[string]int `json:"-"`
 }
 
 // Scalar is a variable of any type but record.
@@ -86,6 +88,11 @@ type Parts struct {
 	ElsIfs     []Statement `json:"elsif_list"`
 	Statements []Statement `json:"stmts"`
 	Else       []Statement `json:"else_body"`
+
+	// Dynamic is the text of an EXECUTE, whose values after USING are Params.
+	Dynamic Fragment `json:"dynquery"`
+	// Assumed is for a planner to note the outcomes of the conditions that choose that text.
+	Assumed []bool `json:"-"`
 
 	// These are the parts of a RAISE.
 	Level     int         `json:"elog_level"`
@@ -155,6 +162,9 @@ func (s Statement) Unwrap() (kind string, parts Parts) {
 	for kind, parts = range s {
 		kind = strings.TrimPrefix(kind, "PLpgSQL_stmt_")
 	}
+	if kind == "dynfors" || kind == "dynexecute" {
+		kind, parts.Dynamic = strings.TrimPrefix(kind, "dyn"), parts.Query
+	}
 	return kind, parts
 }
 
@@ -192,7 +202,7 @@ func Procedure(head string, parameters int, body string) (*Function, error) {
 		return nil, err
 	}
 	f := &functions[0].Function
-	f.Conflicts = outline.conflicts
+	f.Conflicts, f.Aliases = outline.conflicts, outline.aliases
 	return f, f.number(outline, parameters)
 }
 
@@ -228,14 +238,16 @@ var modelled = map[string]string{
 	"stmt_perform":      "expr",
 	"stmt_execsql":      "sqlstmt into strict target",
 	"stmt_return":       "expr",
-	"stmt_return_query": "query",
+	"stmt_return_query": "query dynquery params",
+	"stmt_dynexecute":   "query into strict target params",
+	"stmt_dynfors":      "label var query params body",
 	"stmt_raise":        "elog_level condname message params options",
 	"raise_option":      "opt_type expr",
 }
 
 // spelled has the SQL for the fields whose names do not say it.
 var spelled = map[string]string{
-	"slice": "FOREACH with SLICE", "dynquery": "RETURN QUERY EXECUTE", "cursor_explicit_expr": "a cursor",
+	"slice": "FOREACH with SLICE", "cursor_explicit_expr": "a cursor",
 	"cursor_explicit_argrow": "a cursor", "cursor_options": "a cursor",
 }
 
@@ -266,24 +278,36 @@ func checkNodes(tree any) error {
 	return nil
 }
 
-// Assigned gives the expression of a PL/pgSQL assignment to a variable or to a field of one,
-// whose name has at most so many dots.
-func Assigned(assignment string, dots int) (string, error) {
+// Assignment is the parts of one in PL/pgSQL. Subscript is empty unless it assigns to an element.
+type Assignment struct{ Subscript, Value string }
+
+// Assigned reads an assignment to a variable or to a field of one, whose name has at most so many dots.
+func Assigned(assignment string, dots int) (Assignment, error) {
 	scanned, err := pg.Scan(assignment)
 	if err != nil {
-		return "", syntaxError(err)
+		return Assignment{}, syntaxError(err)
 	}
+	var subscript string
+	var depth, start int32
 	for _, t := range scanned.GetTokens() {
-		switch t.GetToken() {
-		case pg.Token_COLON_EQUALS, pg.Token_ASCII_61:
-			return assignment[t.GetEnd():], nil
-		case pg.Token_ASCII_46:
-			if dots--; dots < 0 {
-				return "", sqlerr.Unsupported("assigning to part of a variable, other than a field of a row that the body declares,")
+		switch token := t.GetToken(); {
+		case depth == 0 && (token == pg.Token_COLON_EQUALS || token == pg.Token_ASCII_61):
+			return Assignment{subscript, assignment[t.GetEnd():]}, nil
+		case subscript != "", depth == 1 && token == pg.Token_ASCII_58:
+			return Assignment{}, sqlerr.Unsupported("assigning to a slice of a variable, or to part of an element,")
+		case token == pg.Token_ASCII_91:
+			depth, start = depth+1, cmp.Or(start, t.GetEnd())
+		case token == pg.Token_ASCII_93:
+			depth--
+			if depth == 0 {
+				subscript = assignment[start:t.GetStart()]
 			}
-		case pg.Token_ASCII_91:
-			return "", sqlerr.Unsupported("assigning to an element of a variable")
+		case token == pg.Token_ASCII_46 && depth == 0:
+			if dots == 0 {
+				return Assignment{}, sqlerr.Unsupported("assigning to part of a variable, other than a field of a row that the body declares,")
+			}
+			dots--
 		}
 	}
-	return "", sqlerr.New(sqlerr.SyntaxError, "%q is not an assignment", assignment)
+	return Assignment{}, sqlerr.New(sqlerr.SyntaxError, "%q is not an assignment", assignment)
 }

@@ -2,6 +2,7 @@ package planner_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/sqltest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/exec"
 	"github.com/fanlight/fanlight/internal/sql/planner"
@@ -66,7 +68,7 @@ func TestAnswersWithPostgreSQLsCatalog(t *testing.T) {
 			t.Fatal(err)
 		}
 		pgtest.Exec(t, url, "SELECT fanlight.serve_roles('{postgres}')")
-		return deparsed{fanlight{sqltest.Open(t)}, postgres{t, pgtest.Connect(t, url).PgConn()}}
+		return &deparsed{ours: fanlight{sqltest.Open(t)}, theirs: postgres{t, pgtest.Connect(t, url).PgConn()}}
 	})
 }
 
@@ -211,14 +213,34 @@ func (db fanlight) askWith(cat *catalog.Catalog, u user, sql string, params []st
 type deparsed struct {
 	ours   fanlight
 	theirs postgres
+	// document has the fields of the catalog, until the next statement.
+	document map[string]json.RawMessage
 }
 
-func (db deparsed) exec(sql string) {
+func (db *deparsed) exec(sql string) {
 	db.ours.exec(sql)
 	db.theirs.exec(sql)
+	db.document = nil
 }
 
-func (db deparsed) ask(u user, sql string, params []string) answer {
+// catalog reads the whole document once after a statement, and otherwise only the views, since a query changes nothing else.
+func (db *deparsed) catalog() *catalog.Catalog {
+	t := db.theirs.t
+	fields := "fanlight.document()"
+	if db.document != nil {
+		fields = "jsonb_build_object('views', jsonb_strip_nulls(jsonb_agg(description ORDER BY oid))) FROM fanlight.described_views"
+	}
+	results, err := db.theirs.conn.Exec(t.Context(), "SET LOCAL jit = off; SET LOCAL search_path = pg_catalog; SELECT "+fields).ReadAll()
+	testkit.Check(t, err)
+	testkit.Check(t, json.Unmarshal(results[2].Rows[0][0], &db.document))
+	text, err := json.Marshal(db.document)
+	testkit.Check(t, err)
+	cat, err := catalog.Decode(text)
+	testkit.Check(t, err)
+	return cat
+}
+
+func (db *deparsed) ask(u user, sql string, params []string) answer {
 	t := db.theirs.t
 	view := "CREATE VIEW public.asked WITH (security_invoker) AS " + sql + "; GRANT SELECT ON public.asked TO PUBLIC"
 	// Names in a view take no privilege on their schema.
@@ -228,14 +250,7 @@ func (db deparsed) ask(u user, sql string, params []string) answer {
 			sql = "TABLE public.asked"
 		}
 	}
-	results, err := db.theirs.conn.Exec(t.Context(), "SET LOCAL search_path = pg_catalog; SELECT fanlight.document()").ReadAll()
-	if err != nil {
-		t.Fatal(err)
-	}
-	cat, err := catalog.Decode(results[1].Rows[0][0])
-	if err != nil {
-		t.Fatal(err)
-	}
+	cat := db.catalog()
 	for _, table := range cat.Tables {
 		if ours := db.ours.Catalog().TableNamed(table.Schema, table.Name); ours != nil {
 			table.ID = ours.ID

@@ -25,6 +25,7 @@ func guarded(t *testing.T, key string) *sqltest.DB {
 		REVOKE EXECUTE ON FUNCTION api_key, api_keys FROM PUBLIC;
 		CREATE FUNCTION key_number() RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN api_key()::int; END $$;
 		CREATE FUNCTION peek() RETURNS int LANGUAGE sql STABLE AS $$ SELECT code::int FROM vault $$;
+		CREATE FUNCTION shown(what text) RETURNS text LANGUAGE plpgsql STABLE AS $$ DECLARE a text; BEGIN EXECUTE 'SELECT ' || what INTO a; RETURN a; END $$;
 		ALTER TABLE notices ENABLE ROW LEVEL SECURITY;
 		CREATE POLICY anyone ON notices USING (true);
 		CREATE POLICY keyed ON notices USING (id = api_key()::int)`, "?", key))
@@ -83,6 +84,13 @@ func TestOutcomeTellsNothingOfAValueThatIsNotGranted(t *testing.T) {
 			"SELECT coalesce(1, max(%s::int)) FROM t",
 			"SELECT id FROM (SELECT id, %s::int FROM t UNION ALL SELECT 1, 1) x",
 			"SELECT EXISTS (SELECT %s::int FROM t)",
+			"SELECT pg_has_role('anon', CASE WHEN %s < 'h' THEN 'member with admin option' ELSE 'member' END)",
+			"SELECT pg_has_role('anon', %s::int::text)",
+			"SELECT pg_has_role(id::text, %s::int::text, 'member') FROM t",
+			"SELECT id FROM (SELECT id, pg_has_role('anon', k::int::text) FROM t, (SELECT %s AS k) y) x",
+			"SELECT shown(%s)",
+			"SELECT shown(%s::int::text)",
+			"SELECT id FROM (SELECT id, shown(CASE WHEN k < 'h' THEN 'random()' END) FROM t, (SELECT %s AS k) y) x",
 		} {
 			queries = append(queries, fmt.Sprintf(form, key))
 		}
@@ -97,7 +105,7 @@ func TestOutcomeTellsNothingOfAValueThatIsNotGranted(t *testing.T) {
 			t.Errorf("%s gives %q or %q, by the hidden value", sql, a, b)
 		}
 	}
-	for _, sql := range []string{"SELECT key_number()", "SELECT current_setting(api_key())"} {
+	for _, sql := range []string{"SELECT key_number()", "SELECT current_setting(api_key())", "SELECT shown('1') FROM vault"} {
 		if got := outcome(one, sql); got != "42501" {
 			t.Errorf("%s gives %s", sql, got)
 		}

@@ -1,8 +1,11 @@
 package planner_test
 
 import (
+	"strconv"
+	"strings"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/lab/sqltest"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/planner"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -74,15 +77,30 @@ func TestWhatTheBoundTreeCannotTellIsRefused(t *testing.T) {
 	}
 }
 
+const countsDown = "(n int) RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN IF n = 0 THEN RETURN 0; END IF; RETURN "
+
+func TestCallsOfItselfHaveALimit(t *testing.T) {
+	db := sqltest.Open(t, "CREATE FUNCTION down"+countsDown+"1 + down(n - 1); END $$",
+		"CREATE FUNCTION twice"+countsDown+"twice(n - 1) + twice(0); END $$",
+		"CREATE FUNCTION caught"+countsDown+"down(n); EXCEPTION WHEN OTHERS THEN RETURN -1; END $$")
+	for function, levels := range map[string]int{"down": 32, "twice": 8, "caught": 32} {
+		sql := "SELECT " + function + "($1)"
+		if _, err := db.Query("authenticated", "{}", sql, new(strconv.Itoa(levels-1))); err != nil {
+			t.Errorf("%s within the limit: %v", function, err)
+		}
+		_, err := db.Query("authenticated", "{}", sql, new(strconv.Itoa(levels)))
+		if err == nil || sqlerr.From(err).Code != sqlerr.ProgramLimitExceeded || !strings.Contains(err.Error(), "calls itself") {
+			t.Errorf("%s past the limit: %v", function, err)
+		}
+	}
+}
+
 func TestRecursionIsNamed(t *testing.T) {
-	const plpgsql = "(n int) RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN IF n = 0 THEN RETURN 0; END IF; RETURN "
-	cat := sample(t, "CREATE FUNCTION down"+plpgsql+"1 + down(n - 1); END $$",
-		"CREATE FUNCTION ping"+plpgsql+"pong(n - 1); END $$", "CREATE FUNCTION pong"+plpgsql+"ping(n - 1); END $$",
+	cat := sample(t, "CREATE FUNCTION wide"+countsDown+strings.Repeat("wide(n - 1) + ", 6)+"1; END $$",
 		"CREATE VIEW circle AS SELECT 1 AS n", "GRANT SELECT ON circle TO authenticated")
 	cat.View("public", "circle").Query = "SELECT n FROM circle"
 	for sql, want := range map[string]string{
-		"SELECT down(id) FROM orgs": "0A000 a function that calls itself is not supported, in function public.down",
-		"SELECT ping(id) FROM orgs": "0A000 a function that calls itself is not supported, in function public.pong, in function public.ping",
+		"SELECT wide(id) FROM orgs": "0A000 a statement that is this complex with a copy of function public.wide for each time that it calls itself is not supported",
 		"SELECT n FROM circle":      "42P17 infinite recursion detected in rules for view circle",
 	} {
 		_, err := planner.Live(cat, "authenticated", sql)

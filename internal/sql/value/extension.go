@@ -6,12 +6,14 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
-// Some opaque types are understood: one of PostgreSQL's own, and those of a few extensions, in whichever schema.
+// Some opaque types are understood: a few of PostgreSQL's own, and those of a few extensions, in whichever schema.
 // A value is still held as it is printed, so reading one gives the text that PostgreSQL would print for it.
 
 // The names of those types.
 const (
 	PointType     = "point"
+	MACAddrType   = "macaddr"
+	MACAddr8Type  = "macaddr8"
 	LTreeType     = "ltree"
 	LQueryType    = "lquery"
 	HStoreType    = "hstore"
@@ -36,7 +38,8 @@ func (t Type) Understood() string {
 	if t.Base != BaseOpaque || t.Composite || t.Nondeterministic {
 		return ""
 	}
-	if name := t.Name[strings.LastIndexByte(t.Name, '.')+1:]; IsExtensionType(name) || t.Name == builtInPrefix+PointType {
+	name := t.Name[strings.LastIndexByte(t.Name, '.')+1:]
+	if IsExtensionType(name) || t.Name == builtInPrefix+PointType || t.Name == builtInPrefix+MACAddrType || t.Name == builtInPrefix+MACAddr8Type {
 		return name
 	}
 	return ""
@@ -53,6 +56,8 @@ func (s *Style) parseOpaque(t Type, text string) (Value, error) {
 	switch name {
 	case PointType:
 		return printed(ParsePoint(text))
+	case MACAddrType, MACAddr8Type:
+		return parseMACAddress(name, text)
 	case LTreeType:
 		return s.ParseLTree(text)
 	case LQueryType:

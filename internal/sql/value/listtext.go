@@ -301,3 +301,19 @@ func (p *arrayParser) token() (token string, literal, ok bool) {
 	}
 	return "", false, false
 }
+
+// SplitRecord gives the text of each of a composite value's fields, or NULL where nothing is written.
+func SplitRecord(text string, count int) ([]Value, error) {
+	rest, ok := strings.CutPrefix(skipSpace(text), "(")
+	fields := make([]Value, count)
+	for i := 0; i < count && ok; i++ {
+		if i > 0 {
+			rest, ok = strings.CutPrefix(rest, ",")
+		}
+		fields[i], rest = cutField(rest, ",)")
+	}
+	if !ok || !strings.HasPrefix(rest, ")") || skipSpace(rest[1:]) != "" {
+		return nil, sqlerr.New(sqlerr.InvalidText, "malformed record literal: %s", Excerpt(text))
+	}
+	return fields, nil
+}

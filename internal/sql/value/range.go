@@ -59,6 +59,7 @@ func (v Value) Bounds() (lower, upper Bound) {
 }
 
 // NewRange is the constructor of a type of range, with brackets such as "[)". A bound may be NULL.
+// Without a type, the range is continuous.
 func NewRange(t Base, from, to Value, brackets string) (Value, error) {
 	lower, upper := Bound{from, !from.IsNull() && brackets[0] == '('}, Bound{to, to.IsNull() || brackets[1] == ']'}
 	if !from.IsNull() && !to.IsNull() && Compare(from, to) > 0 {
@@ -77,7 +78,7 @@ func NewRange(t Base, from, to Value, brackets string) (Value, error) {
 // canonicalize puts a cut between integers or dates before a value.
 func (b *Bound) canonicalize(t Base) (err error) {
 	switch v := &b.Value; {
-	case !b.After || v.kind != KindInt && (v.kind != KindDate || v.Infinite() != 0):
+	case t == "" || !b.After || v.kind != KindInt && (v.kind != KindDate || v.Infinite() != 0):
 		return nil
 	case t == BaseInt4 && v.n == math.MaxInt32 || v.n == math.MaxInt64:
 		return sqlerr.New(sqlerr.NumericValueOutOfRange, "%s out of range", Of(t))
@@ -149,6 +150,11 @@ func parseRange(t Base, text string, parseBound func(Type, string) (Value, error
 		}
 	}
 	return NewRange(t, bounds[0], bounds[1], body[:1]+rest)
+}
+
+// ParseContinuousRange reads a range of a type without a canonical function.
+func ParseContinuousRange(bounds Type, text string) (Value, error) {
+	return parseRange("", text, func(_ Type, text string) (Value, error) { return Parse(bounds, text) })
 }
 
 func cutBound(s string) (bound Value, rest string) { return cutField(s, ",)]") }

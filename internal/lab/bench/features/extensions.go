@@ -65,7 +65,8 @@ func (r *run) addExtensions(ctx context.Context) error {
 		})
 	}
 	if available.Err != nil { // A stand-in has no such view.
-		r.Log.Info("leaving out the extensions", "reason", available.Err)
+		r.Log.Info("leaving out the extensions and own types", "reason", available.Err)
+		return nil
 	}
-	return nil
+	return r.addOwnTypes(ctx)
 }

@@ -16,6 +16,8 @@ type feature struct {
 	// sql must have a total order. Its $1, if it has one, is what param gives for a user.
 	sql   string
 	param func(user int) string
+	// written puts that in the text, so that each user has another.
+	written bool
 	// do changes user 1's result, and undo changes it back. By default they add and remove the star.
 	do, undo string
 }
@@ -57,6 +59,7 @@ var own = formatted("%d")
 var list = []feature{
 	{name: "by key", sql: columns + "WHERE id = $1 - 1", param: own},
 	{name: "100 rows", sql: columns + "WHERE owner_id = $1 ORDER BY id", param: own},
+	{name: "100 rows, by a literal", sql: columns + "WHERE owner_id = $1 ORDER BY id", param: own, written: true},
 	{name: "1,000 rows", sql: inGroup + "ORDER BY at DESC, id DESC LIMIT 1000", param: groupOf},
 	{name: "top 20, indexed", sql: inGroup + newest, param: groupOf},
 	{name: "top 20, not indexed", sql: inGroup + "ORDER BY amount DESC, id DESC LIMIT 20", param: groupOf},
@@ -130,6 +133,13 @@ var list = []feature{
 	{name: "top 20 with rank()", param: groupOf,
 		sql: "SELECT id, n, rank() OVER (ORDER BY n DESC) FROM items WHERE group_id = $1 ORDER BY n DESC, id LIMIT 20"},
 	{name: "top 20 with a total", sql: "SELECT id, n, count(*) OVER () FROM items WHERE group_id = $1 " + newest, param: groupOf},
+	{name: "top 20 with ties", param: groupOf, sql: "SELECT * FROM (" + inGroup + "ORDER BY n DESC FETCH FIRST 20 ROWS WITH TIES) top ORDER BY id"},
+	{name: "regression", param: groupOf, sql: "SELECT regr_count(n, id), round(regr_slope(n, id)::numeric, 3) FROM items WHERE group_id = $1"},
+	{name: "function that calls itself", param: groupOf, do: "INSERT INTO folders VALUES (0, 22)", undo: "DELETE FROM folders WHERE id = 0",
+		sql: "SELECT folders_below($1)"},
+	{name: "EXECUTE with %L", sql: "SELECT * FROM newest_in($1) ORDER BY 1", param: groupOf},
+	{name: "RANGE with an offset", param: own,
+		sql: "SELECT id, sum(n) OVER (ORDER BY at RANGE '10 seconds' PRECEDING) FROM items WHERE owner_id = $1 ORDER BY id"},
 	{name: "ranges overlap", param: groupOf,
 		sql: inGroup + "AND tstzrange(at, at + interval '1 hour') && tstzrange(current_date, NULL) " + newest},
 	{name: "two set functions", param: groupOf,
@@ -151,6 +161,8 @@ var list = []feature{
 	{name: "policy: recursive", role: "recursive", sql: columns + newest},
 	{name: "policy: loop", role: "loop", sql: columns + newest},
 	{name: "policy: handler", role: "handler", sql: columns + newest},
+	{name: "policy: EXECUTE", role: "execute", sql: columns + newest},
+	{name: "policy: long helper", role: "long", sql: inGroup + newest, param: groupOf},
 	{name: "revoke, top 20", role: "exists", sql: columns + newest, do: leaveOwn, undo: joinOwn},
 	{name: "revoke, totals", role: "exists", sql: totals, do: leaveOwn, undo: joinOwn},
 	{name: "grant 10 rows, totals", role: "exists", sql: totals, do: joinSmall, undo: leaveSmall},

@@ -10,6 +10,8 @@ CREATE ROLE features_chain;
 CREATE ROLE features_recursive;
 CREATE ROLE features_loop;
 CREATE ROLE features_handler;
+CREATE ROLE features_execute;
+CREATE ROLE features_long;
 
 CREATE EXTENSION IF NOT EXISTS pg_trgm;
 CREATE EXTENSION IF NOT EXISTS unaccent;
@@ -61,6 +63,14 @@ END $$;
 CREATE FUNCTION walks_up(wanted int) RETURNS boolean LANGUAGE sql STABLE SECURITY DEFINER AS $$
   WITH RECURSIVE up (id) AS (SELECT wanted UNION SELECT parent_id FROM folders JOIN up USING (id))
   SELECT EXISTS (SELECT 1 FROM up JOIN members ON group_id = id WHERE user_id = viewer() AND active) $$;
+CREATE FUNCTION folders_below(top int) RETURNS numeric LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT coalesce(sum(1 + folders_below(id)), 0) FROM folders WHERE parent_id = top);
+END $$;
+CREATE FUNCTION newest_in(wanted int) RETURNS SETOF bigint LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN QUERY EXECUTE format('SELECT id::bigint FROM items WHERE group_id = %L ORDER BY at DESC, items.id DESC LIMIT 20', wanted);
+END $$;
 CREATE FUNCTION loops_up(wanted int) RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
 BEGIN
   WHILE wanted IS NOT NULL LOOP
@@ -76,6 +86,32 @@ BEGIN
   RETURN EXISTS (SELECT 1 FROM members WHERE user_id = viewer() AND group_id = wanted AND active);
 EXCEPTION WHEN OTHERS THEN
   RETURN false;
+END $$;
+CREATE FUNCTION listed_in(list text, wanted int) RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
+DECLARE
+  listed boolean;
+BEGIN
+  EXECUTE format('SELECT EXISTS (SELECT 1 FROM %I WHERE user_id = viewer() AND group_id = $1 AND active)', list) INTO listed USING wanted;
+  RETURN listed;
+END $$;
+-- This has too many ways through it for any but a compact plan.
+CREATE FUNCTION weighs(wanted int) RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
+DECLARE
+  rights int := 0;
+BEGIN
+  IF auth.jwt() ->> 'admin' = 'true' THEN rights := rights + 1; END IF;
+  IF auth.jwt() ->> 'auditor' = 'true' THEN rights := rights + 1; END IF;
+  IF auth.jwt() ->> 'billing' = 'true' THEN rights := rights + 1; END IF;
+  IF auth.jwt() ->> 'editor' = 'true' THEN rights := rights + 1; END IF;
+  IF auth.jwt() ->> 'exporter' = 'true' THEN rights := rights + 1; END IF;
+  IF auth.jwt() ->> 'guest' = 'true' THEN rights := rights + 1; END IF;
+  IF auth.jwt() ->> 'manager' = 'true' THEN rights := rights + 1; END IF;
+  IF auth.jwt() ->> 'moderator' = 'true' THEN rights := rights + 1; END IF;
+  IF auth.jwt() ->> 'owner' = 'true' THEN rights := rights + 1; END IF;
+  IF auth.jwt() ->> 'reviewer' = 'true' THEN rights := rights + 1; END IF;
+  IF auth.jwt() ->> 'sales' = 'true' THEN rights := rights + 1; END IF;
+  IF auth.jwt() ->> 'support' = 'true' THEN rights := rights + 1; END IF;
+  RETURN rights > 1 OR is_member(wanted);
 END $$;
 GRANT USAGE ON SCHEMA auth TO PUBLIC;
 
@@ -95,3 +131,5 @@ CREATE POLICY chain ON items TO features_chain
 CREATE POLICY walking ON items TO features_recursive USING (walks_up(group_id));
 CREATE POLICY looping ON items TO features_loop USING (loops_up(group_id));
 CREATE POLICY trying ON items TO features_handler USING (tries(group_id));
+CREATE POLICY executing ON items TO features_execute USING (listed_in('members', group_id));
+CREATE POLICY weighing ON items TO features_long USING (weighs(group_id));

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -43,6 +44,9 @@ func (f *feature) databaseRole() string { return rolePrefix + cmp.Or(f.role, "pl
 func (f *feature) query(user int) client.Query {
 	if f.param == nil {
 		return client.Query{SQL: f.sql}
+	}
+	if f.written {
+		return client.Query{SQL: strings.ReplaceAll(f.sql, "$1", f.param(user))}
 	}
 	return client.Query{SQL: f.sql, Params: []client.Cell{client.Text(f.param(user))}}
 }

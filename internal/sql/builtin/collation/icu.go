@@ -82,6 +82,8 @@ type icuTable struct {
 	starts map[string]bool
 	ascii  [utf8.RuneSelf]*weights // those that start no longer sequence
 	root   *icuTable
+	// numeric orders runs of digits by their values.
+	numeric bool
 }
 
 // icuTables gives, for a release, the table of each locale by its name in lower case, or nil if it is not supported.
@@ -125,12 +127,21 @@ func readICU(release int) map[string]*icuTable {
 	return tables
 }
 
-// icuWeights accepts a language with an optional script and region, and no keywords.
+// icuWeights accepts a language with an optional script and region, and no keyword but that for numeric order.
 func icuWeights(release icuRelease, locale string) (KeyFunc, error) {
 	name := strings.ToLower(strings.ReplaceAll(strings.TrimSuffix(locale, ".UTF-8"), "-", "_"))
+	numeric := numericKeyword.MatchString(name)
+	name = numericKeyword.ReplaceAllString(name, "")
+	if name == "" && numeric {
+		name = "root"
+	}
 	plain := !strings.ContainsAny(name, "@.") && !strings.Contains(name, "_u_") && strings.Count(name, "_") <= 2
 	for plain {
 		t, listed := icuTables[release.table]()[name]
+		if t != nil && numeric {
+			t = new(*t)
+			t.numeric = true
+		}
 		if t != nil && release.unsure == nil {
 			return t.appendWeights, nil
 		} else if t != nil {
@@ -196,7 +207,12 @@ func (t *icuTable) appendWeights(dst []byte, text string) ([]byte, error) {
 		}
 		var w weights
 		length := 1
-		if c := text[0]; c < utf8.RuneSelf && t.ascii[c] != nil {
+		if t.numeric && startsWithNumber(text) {
+			w, length = t.numberWeights(text)
+			if length == 0 {
+				return nil, errNumber
+			}
+		} else if c := text[0]; c < utf8.RuneSelf && t.ascii[c] != nil {
 			w = *t.ascii[c]
 		} else if w, length = t.longest(text); t.continues(text[:length]) && t.skipsMark(text[:length], text[length:]) {
 			return nil, sqlerr.Unsupported("ordering text with this run of combining marks in an ICU locale")

@@ -258,7 +258,7 @@ func TestWordsOfInitcap(t *testing.T) {
 
 func TestUnmatchedOrdersAreRefused(t *testing.T) {
 	for _, c := range []catalog.Collation{
-		{Provider: "icu", Locale: "en-u-kn-true"}, {Provider: "icu", Locale: "de@collation=phonebook"}, {Provider: "icu", Locale: "fr-CA"},
+		{Provider: "icu", Locale: "en-u-kf-upper"}, {Provider: "icu", Locale: "de@collation=phonebook"}, {Provider: "icu", Locale: "fr-CA"},
 		{Provider: "icu", Locale: "ru-RU"}, {Provider: "icu", Locale: "xx"}, {Provider: "libc", Locale: "xx_XX.UTF-8"}, {Provider: "libc", Locale: "/tmp/x"},
 	} {
 		if _, err := Order(c); err == nil || sqlerr.From(err).Code != sqlerr.FeatureNotSupported {

@@ -20,6 +20,19 @@ var Functions = map[string]func(float64) float64{
 	"atan":  func(x float64) float64 { return float64(C.atan(C.double(x))) },
 }
 
+// Unbounded holds more of them. PostgreSQL passes on their infinities and zeros, where for the others it fails.
+var Unbounded = map[string]func(float64) float64{
+	"sinh":  func(x float64) float64 { return float64(C.sinh(C.double(x))) },
+	"cosh":  func(x float64) float64 { return float64(C.cosh(C.double(x))) },
+	"tanh":  func(x float64) float64 { return float64(C.tanh(C.double(x))) },
+	"asinh": func(x float64) float64 { return float64(C.asinh(C.double(x))) },
+	"acosh": func(x float64) float64 { return float64(C.acosh(C.double(x))) },
+	"atanh": func(x float64) float64 { return float64(C.atanh(C.double(x))) },
+	"erf":   func(x float64) float64 { return float64(C.erf(C.double(x))) },
+	"erfc":  func(x float64) float64 { return float64(C.erfc(C.double(x))) },
+	"cot":   func(x float64) float64 { return 1 / float64(C.tan(C.double(x))) },
+}
+
 // Pow is x to the power of y.
 func Pow(x, y float64) float64 { return float64(C.pow(C.double(x), C.double(y))) }
 

@@ -132,6 +132,7 @@ func compile(s source) (*Regex, error) {
 			return nil, errTooComplex
 		}
 		re.walker = &walker{program: program, words: t.words, longest: !contains(tree, isLazy), groups: re.Groups()}
+		re.walker.readEdges()
 	}
 	return re, nil
 }
@@ -298,3 +299,6 @@ func isAnchor(n *syntax.Regexp) bool {
 
 // Size is about what matching costs for each byte of text.
 func (re *Regex) Size() int { return re.instructions }
+
+// HasAnchor reports whether a match may depend on the text around it.
+func (re *Regex) HasAnchor() bool { return re.walker != nil }

@@ -152,8 +152,8 @@ func (t *translator) escape() error {
 		t.emit(`\A`, false)
 	case t.take("Z"):
 		t.emit(`\z`, false)
-	case t.take("y"):
-		t.emit(`\b`, false)
+	case t.rest != "" && wordEdges[rune(t.rest[0])] != "":
+		t.emit(wordEdges[t.next()], false)
 		t.words = t.use("word")
 	default:
 		r, err := t.escapedCharacter()

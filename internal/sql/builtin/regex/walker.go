@@ -16,11 +16,30 @@ type walker struct {
 	words   *collation.Class // nil if the pattern has no word boundary
 	longest bool
 	groups  int
+	// ownEdges is set if the pattern has a word boundary that Go's engine lacks.
+	ownEdges bool
+}
+
+// wordEdges spells each kind of word boundary. Go's syntax has only one, so the others are \B followed by an anchor that tells them apart.
+var wordEdges = map[rune]string{'y': `\b`, 'Y': `\B\b`, 'm': `\B\A`, 'M': `\B\z`}
+
+const wordStart, wordEnd = syntax.EmptyNoWordBoundary << 1, syntax.EmptyNoWordBoundary << 2
+
+// readEdges makes one test of each such pair.
+func (w *walker) readEdges() {
+	meanings := map[syntax.EmptyOp]syntax.EmptyOp{syntax.EmptyWordBoundary: syntax.EmptyNoWordBoundary, syntax.EmptyBeginText: wordStart, syntax.EmptyEndText: wordEnd}
+	for i := range w.program.Inst {
+		first := &w.program.Inst[i]
+		if first.Op == syntax.InstEmptyWidth && syntax.EmptyOp(first.Arg) == syntax.EmptyNoWordBoundary {
+			second := &w.program.Inst[first.Out]
+			first.Arg, second.Op, w.ownEdges = uint32(meanings[syntax.EmptyOp(second.Arg)]), syntax.InstNop, true
+		}
+	}
 }
 
 // hasOtherWords reports whether Go's engine may find other word boundaries in a text.
 func (w walker) hasOtherWords(text string) bool {
-	return w.words != nil && strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf && w.words.Has(r) })
+	return w.ownEdges || w.words != nil && strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf && w.words.Has(r) })
 }
 
 // matches reports whether the text matches anywhere.
@@ -102,9 +121,15 @@ func (s *walk) moveTo(at int) []path {
 	if at < len(s.text) {
 		after, _ = utf8.DecodeRuneInString(s.text[at:])
 	}
-	s.at, s.anchors = at, syntax.EmptyOpContext(before, after)&^syntax.EmptyWordBoundary
-	if s.words != nil && s.words.Has(before) != s.words.Has(after) {
-		s.anchors |= syntax.EmptyWordBoundary
+	s.at, s.anchors = at, syntax.EmptyOpContext(before, after)&^(syntax.EmptyWordBoundary|syntax.EmptyNoWordBoundary)
+	switch {
+	case s.words == nil:
+	case s.words.Has(before) == s.words.Has(after):
+		s.anchors |= syntax.EmptyNoWordBoundary
+	case s.words.Has(after):
+		s.anchors |= syntax.EmptyWordBoundary | wordStart
+	default:
+		s.anchors |= syntax.EmptyWordBoundary | wordEnd
 	}
 	s.step++
 	s.paths, s.spare = s.spare[:0], s.paths

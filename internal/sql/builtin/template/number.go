@@ -13,10 +13,12 @@ import (
 // group separators, a point with more digits, and a suffix. FM may stand before or after the prefix.
 var numberTemplate = regexp.MustCompile(`^(FM|fm)?([$€£¥#]*)(FM|fm)?([09][09,Gg]*)(?:([.Dd])([09]+))?([ %€]*)$`)
 
+const maxNumberTemplate = 100
+
 // FormatNumber is to_char for any type of number.
 func FormatNumber(s *value.Style, v value.Value, template string) (value.Value, error) {
 	parts := numberTemplate.FindStringSubmatch(template)
-	if parts == nil || len(template) > 100 {
+	if parts == nil || len(template) > maxNumberTemplate {
 		return value.Null, sqlerr.Unsupported("the template %s for a number", value.Literal(template))
 	}
 	if s.Foreign&value.NumberLocale != 0 && strings.ContainsAny(template, "GgDd") {

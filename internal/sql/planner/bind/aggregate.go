@@ -52,7 +52,10 @@ func (s *scope) aggregateFunc(name string, args []operand) *builtin.Aggregate {
 
 // groupCall resolves the call of an aggregate or a window function, and casts its arguments.
 func (s *scope) groupCall(c *pg.FuncCall, kinds ...string) (chosen *callee, args []operand, returns resolve.Type) {
-	in := s.invocation(c)
+	return s.groupInvocation(c, s.invocation(c), kinds...)
+}
+
+func (s *scope) groupInvocation(c *pg.FuncCall, in invocation, kinds ...string) (chosen *callee, args []operand, returns resolve.Type) {
 	choice := s.chooseFunction(in)
 	s.requireKind(choice, kinds...)
 	if choice.Of.kind == resolve.Aggregate && len(in.args) == 0 && !c.GetAggStar() {
@@ -66,10 +69,19 @@ func (s *scope) groupCall(c *pg.FuncCall, kinds ...string) (chosen *callee, args
 func (s *scope) aggregateCall(c *pg.FuncCall) operand {
 	own, all := s.resolved, s.resolvedAnywhere()
 	var a logical.Aggregate
+	fold := func(o operand) operand { return o }
 	o := within(s, "the arguments of an aggregate", func() (o operand) {
-		f, args, returns := s.groupCall(c, resolve.Aggregate)
-		a, o = s.newAggregate(f.Name.Name, args)
-		if o = s.returning(o, returns, args); len(c.GetAggOrder()) > 0 || c.GetAggDistinct() || s.calls != nil && len(s.calls.order) > 0 {
+		in := s.invocation(c)
+		var args []operand
+		if chosen := s.chooseFunction(in); chosen.Of.aggregate != nil && chosen.Of.kind == resolve.Aggregate {
+			args, fold = s.ownAggregate(chosen, in.args, c.GetAggDistinct())
+			a, o = s.newAggregate("array_agg", args)
+		} else {
+			f, cast, returns := s.groupInvocation(c, in, resolve.Aggregate)
+			a, o = s.newAggregate(f.Name.Name, cast)
+			o, args = s.returning(o, returns, cast), cast
+		}
+		if len(c.GetAggOrder()) > 0 || c.GetAggDistinct() || s.calls != nil && len(s.calls.order) > 0 {
 			a.Func = a.Func.InOrder()
 			a.Sequenced = a.Func.Ordered
 		}
@@ -98,10 +110,10 @@ func (s *scope) aggregateCall(c *pg.FuncCall) operand {
 	s.standFor(a.Var, logical.Each(slices.Concat(a.Args, logical.Keys(a.Order), []expr{a.Filter}), s.actual)...)
 	s.budget.Spend(len(s.calls.aggregates) / 8)
 	if i := slices.IndexFunc(s.calls.aggregates, func(old logical.Aggregate) bool { return s.sameAggregate(old, a) }); i >= 0 {
-		return o.as(s.calls.aggregates[i].Var)
+		return fold(o.as(s.calls.aggregates[i].Var))
 	}
 	s.calls.aggregates = append(s.calls.aggregates, a)
-	return o
+	return fold(o)
 }
 
 // dropOrder takes away an order that cannot change the result. Its keys may still fail.

@@ -55,12 +55,23 @@ func (s *scope) systemTypes(c *choice, args []operand) ([]value.Type, resolve.Ty
 
 // systemArgs casts the arguments of a built-in callee to the types that it takes, and gives that of its result.
 func (s *scope) systemArgs(c *choice, args []operand) ([]operand, resolve.Type) {
+	args = slices.Clone(args)
+	for i, arg := range args {
+		args[i] = s.listed(arg)
+		if arg.typ.Composite && c.Takes[i] == resolve.Record {
+			args[i] = s.opened(arg)
+		}
+	}
 	takes, returns := s.systemTypes(c, args)
 	types := logical.Must(s.rules.Instantiate(s.identities(args), c.Takes))
 	cast := make([]operand, len(args))
 	for i, arg := range args {
 		if takes[i] == unknownType {
 			s.leaveUntyped(arg)
+		}
+		beside := slices.IndexFunc(args, func(other operand) bool { return other.typ.Array && arg.isRowOf(other.typ.Element()) })
+		if beside >= 0 && c.Takes[i].Polymorphic() { // It is held as the elements of that array are.
+			takes[i] = args[beside].typ.Element()
 		}
 		cast[i] = s.convertedAhead(arg, func(o operand) operand { return s.convertImplicitly(o, takes[i], types[i]) })
 		if c.Takes[i].Polymorphic() && c.Of.castsToText() {

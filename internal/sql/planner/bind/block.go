@@ -125,6 +125,9 @@ func takesAll(handlers []handler) bool {
 // a handler goes on with the variables as they were before. Each statement is tried by itself for that reason.
 func (in *interpreter) protect(checks []expr, before *routine, rest []parse.Statement, guard expr, next sequel) expr {
 	handlers := in.handlers(rest)
+	if in.settings.inert {
+		return in.tryEveryWay(handlers, before, rest, guard, next)
+	}
 	if len(handlers) > 0 {
 		checks = slices.DeleteFunc(checks, func(e expr) bool { return !in.mayFail(e) })
 	}
@@ -188,7 +191,7 @@ func (in *interpreter) noteFailure(numbers []int, failure expr) {
 
 // onlyQuoted refuses the text of an error, which is not PostgreSQL's word for word, where it could be part of an answer.
 func (in *interpreter) onlyQuoted() {
-	if !in.quoting {
+	if !in.quoting && !in.settings.inert {
 		logical.Fail(errUnquoted)
 	}
 }
@@ -208,6 +211,9 @@ func (in *interpreter) caught(rest []parse.Statement) []*column {
 
 // diagnose runs GET STACKED DIAGNOSTICS.
 func (in *interpreter) diagnose(st parse.Parts, rest []parse.Statement) {
+	if in.settings.inert {
+		return
+	}
 	failure := in.caught(rest)
 	refuseIf(!st.Stacked, "GET DIAGNOSTICS")
 	if failure == nil {

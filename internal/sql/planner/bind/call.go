@@ -114,8 +114,8 @@ func (s *scope) invoke(in invocation) (*query, operand) {
 	}
 	if err != nil {
 		// f(row) is also row.f.
-		if len(in.args) == 1 && in.schema == "" && in.labels[0] == "" && findColumn(in.args[0].shape, in.name) != nil {
-			return nil, s.fieldOf(in.args[0], in.name)
+		if len(in.args) == 1 && in.schema == "" && in.labels[0] == "" && findColumn(s.opened(in.args[0]).shape, in.name) != nil {
+			return nil, s.fieldOf(s.opened(in.args[0]), in.name)
 		}
 		s.failChoice(err, "function "+dotted(in.schema, in.name)+s.spellAll(found.Args))
 	}
@@ -124,6 +124,9 @@ func (s *scope) invoke(in invocation) (*query, operand) {
 	if chosen.Of.own != nil {
 		refuseIf(in.definitions != nil, "a column definition list for one of your functions")
 		s.noteFunction(chosen.Of.own)
+		if o, ok := s.newOwnRange(chosen.Of.own, in.args); ok {
+			return nil, o
+		}
 		return s.inline(s.ownCall(chosen, in.args))
 	}
 	if makesRecords(in.name) {
@@ -135,8 +138,11 @@ func (s *scope) invoke(in invocation) (*query, operand) {
 	if chosen.Of.extension != nil {
 		return s.callExtension(chosen, in.args, returns)
 	}
-	if in.packed && chosen.Of.Variadic {
-		in.args = unpacked(in.args)
+	if o, ok := s.onOwnRange(chosen, in.args, returns); ok {
+		return nil, o
+	}
+	if in.packed {
+		in.name, in.args = withoutVariadic(chosen, in.name, in.args)
 	}
 	if chosen.Places != nil {
 		in.args = withDefaults(in.name, inPlaces(chosen, in.args, slices.Max(chosen.Places)+1))
@@ -195,6 +201,22 @@ func (s *scope) computedField(name string, like operand, row func() operand, wri
 	return o
 }
 
+// withoutVariadic restates the call of a built-in function that has VARIADIC before its last argument.
+func withoutVariadic(chosen *choice, name string, args []operand) (string, []operand) {
+	switch last := len(args) - 1; {
+	case (name == "concat" || name == "concat_ws") && args[last].typ.Array && len(args) == len(chosen.Of.Args):
+		separator := append(args[:last:last], operand{expr: textConstant(""), typ: textType})[0]
+		return "array_to_string", []operand{args[last], separator}
+	case strings.HasSuffix(name, "_extract_path"):
+		return "#>", args
+	case strings.HasSuffix(name, "_extract_path_text"):
+		return "#>>", args
+	case chosen.Of.Variadic:
+		return name, unpacked(args)
+	}
+	return name, args
+}
+
 // unpacked puts the elements of ARRAY[...] in place of the last argument.
 func unpacked(args []operand) []operand {
 	last := args[len(args)-1]
@@ -205,11 +227,13 @@ func unpacked(args []operand) []operand {
 }
 
 // withDefaults fills the gaps between named arguments. Of the built-in functions that Fanlight has, only
-// make_interval can be left with any, whose defaults are zero, and those of jsonpath, without variables.
+// three kinds can be left with any: make_interval with zeros, those of jsonpath without variables, and jsonb_set_lax.
 func withDefaults(name string, args []operand) []operand {
 	missing := operand{expr: &plan.Const{Value: value.Int(0)}, typ: int4Type}
 	if strings.HasPrefix(name, "jsonb_path_") {
 		missing = operand{expr: &plan.Const{Value: value.JSONB("{}")}, typ: value.Of(value.BaseJSONB)}
+	} else if name == "jsonb_set_lax" {
+		missing = boolean(logical.True)
 	}
 	for i, arg := range args {
 		if arg.expr == nil {
@@ -241,6 +265,20 @@ func (s *scope) systemFunction(in invocation, returns resolve.Type) (*query, ope
 		f := logical.Must(builtin.Function(name, typesOf(in.args)))
 		s.routine.noteStrict(f.Strict)
 		return nil, result(call(s.styled(f), s.coerceAll(in.args, f.Args)...), f.Result, in.args[1:]...)
+	case name == "quote_ident" || name == "format" && mayQuoteNames(in.args[0]):
+		refuseIf(s.settingIsOn("quote_all_identifiers"), name+", with quote_all_identifiers on,")
+	case slices.Contains([]string{"strpos", "replace", "split_part"}, name) && in.args[0].typ.Base == value.BaseCIText:
+		return nil, s.citextSearch(name, in.args)
+	case name == "pg_input_is_valid":
+		return nil, s.inputIsValid(in.args[0], in.args[1])
+	case name == "pg_has_role":
+		return nil, s.hasRole(in.args)
+	case name == "version" || name == "current_database":
+		if text, known := s.catalog.Fact(name); known {
+			return nil, s.ofType(s.held(returns), "").as(textConstant(text))
+		}
+	case name == "clock_timestamp" && s.settings.inert:
+		return nil, s.ofType(s.held(returns), "")
 	case name == "unaccent":
 		in.args = s.withoutDictionary(in.args)
 	case name == "current_setting" && (len(in.args) == 1 || len(in.args) == 2):
@@ -253,6 +291,11 @@ func (s *scope) systemFunction(in invocation, returns resolve.Type) (*query, ope
 		}
 	}
 	return nil, s.builtin(in.name, in.args...)
+}
+
+func mayQuoteNames(template operand) bool {
+	text, isConstant := logical.Constant(template.expr)
+	return !isConstant || strings.Contains(text.Str(), "I")
 }
 
 func (s *scope) builtin(name string, args ...operand) operand {
@@ -303,7 +346,9 @@ func (s *scope) valueFunction(f *pg.SQLValueFunction) operand {
 	s.mutable = true
 	name := valueFunctionName(f)
 	if slices.Contains([]string{"current_user", "current_role", "user"}, name) {
-		return operand{expr: &plan.Const{Value: value.Text(s.user.Name)}, typ: value.Of(value.BaseName), collation: &collationC}
+		return roleName(s.user.Name)
+	} else if name == "session_user" && s.mode == Live {
+		return s.sessionUser()
 	}
 	typeName, ok := map[string]string{
 		"current_date": "date", "current_timestamp": "timestamptz", "localtime": "time", "localtimestamp": "timestamp",

@@ -17,6 +17,9 @@ func (b *Binder) converts(o operand, to value.Type, context builtin.CastContext)
 // cast is an explicit cast, which may call one of the application's functions.
 func (s *scope) cast(o operand, to value.Type) operand {
 	o = s.dictionary(o, to)
+	if to.Array && to.Base != value.BaseOpaque {
+		o = s.listed(o)
+	}
 	if !s.printed() || s.bindings == nil {
 		return s.presentCast(o, to)
 	}

@@ -57,13 +57,18 @@ func (d *denial) standing() error {
 
 func (b *Binder) require(granted bool, kind, name string) { b.denial.require(granted, kind, name) }
 
-// denyCall stands in for a function that the user may not execute. It has the declared result, and fails if it is computed.
+// denyCall stands in for a function that the user may not execute.
 func (s *scope) denyCall(f *catalog.Function, args []operand) (*query, operand) {
 	err := denied("function", f.Name)
 	name := fmt.Sprintf("%s %s.%s", sqlerr.InsufficientPrivilege, f.Schema, f.Name)
 	failing := logical.RaiseWith(name, func([]value.Value) error { return err }, logical.Each(args, func(o operand) expr { return o.expr })...)
-	declared := &scope{Binder: s.Binder, context: context{routine: newRoutine(f, args)}}
 	s.denial.add(deniedCall{err})
+	return s.failingCall(f, args, failing)
+}
+
+// failingCall has a function's declared result, and fails if that is computed.
+func (s *scope) failingCall(f *catalog.Function, args []operand, failing expr) (*query, operand) {
+	declared := &scope{Binder: s.Binder, context: context{routine: newRoutine(f, args)}}
 	s.late++
 	if !f.ReturnsSet {
 		return nil, declared.result().as(failing)

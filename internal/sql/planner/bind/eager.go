@@ -235,7 +235,9 @@ func volatileColumn(c *column) bool { return c.volatile }
 func (b *Binder) whenRun(bind func()) error {
 	var denied error
 	constants, err := logical.Catch(func() []expr { return b.withheld(func() { denied = b.apart(bind) }) })
-	if err == nil {
+	if err == nil && b.settings.inert { // Its constants may be made up, and one that failed would hide what follows.
+		return denied
+	} else if err == nil {
 		return cmp.Or(denied, b.firstFailure(constants)) // A failure could quote what is denied.
 	}
 	if code := sqlerr.From(err).Code; !slices.Contains(analysisErrors, code) && code[:2] != "22" && code[:2] != "23" {

@@ -77,6 +77,18 @@ func (s *scope) byKind(node *pg.Node) operand {
 		return s.indirection(n.AIndirection)
 	case *pg.Node_GroupingFunc:
 		return s.groupingFunc(n.GroupingFunc)
+	case *pg.Node_JsonObjectConstructor:
+		return s.jsonObject(n.JsonObjectConstructor)
+	case *pg.Node_JsonArrayConstructor:
+		return s.jsonArray(n.JsonArrayConstructor)
+	case *pg.Node_JsonArrayAgg:
+		return s.jsonArrayAgg(n.JsonArrayAgg)
+	case *pg.Node_JsonObjectAgg:
+		return s.jsonObjectAgg(n.JsonObjectAgg)
+	case *pg.Node_JsonIsPredicate:
+		return s.isJSON(n.JsonIsPredicate)
+	case *pg.Node_JsonFuncExpr:
+		return s.jsonQuery(node)
 	case *pg.Node_SetToDefault:
 		fail(sqlerr.SyntaxError, "DEFAULT is not allowed in this context")
 	}
@@ -93,10 +105,14 @@ func (s *scope) literal(c *pg.A_Const) operand {
 	case *pg.A_Const_Boolval:
 		return boolean(&plan.Const{Value: value.Bool(v.Boolval.GetBoolval())})
 	case *pg.A_Const_Sval:
+		if s.routine != nil && s.routine.quoted[v.Sval.GetSval()].expr != nil {
+			s.names++
+			return s.use(&column{operand: s.routine.quoted[v.Sval.GetSval()]})
+		}
 		s.checkString(v.Sval.GetSval())
 		return s.constant(value.Text(v.Sval.GetSval()), unknownType)
 	case *pg.A_Const_Bsval:
-		refuse("a bit string")
+		return s.constant(logical.Must(builtin.ReadBits.Eval([]value.Value{value.Text(v.Bsval.GetBsval())})), builtin.Bit)
 	}
 	return operand{expr: logical.Null, typ: unknownType}
 }
@@ -142,6 +158,9 @@ func (b *Binder) onceEach(operands []operand, build func([]operand) operand) ope
 }
 
 func (s *scope) logic(e *pg.BoolExpr) operand {
+	if e.GetBoolop() == pg.BoolExprType_AND_EXPR && s.isOnlyForUnstored(e.GetArgs()[0]) {
+		return s.expr(e.GetArgs()[0])
+	}
 	word := strings.TrimSuffix(e.GetBoolop().String(), "_EXPR")
 	arms := s.newArms()
 	or := e.GetBoolop() == pg.BoolExprType_OR_EXPR
@@ -183,7 +202,10 @@ func (s *scope) logic(e *pg.BoolExpr) operand {
 func (s *scope) nullTest(test *pg.NullTest) operand {
 	o, wantNull := s.expr(test.GetArg()), test.GetNulltesttype() == pg.NullTestType_IS_NULL
 	s.tested = append(s.tested, o)
-	refuseIf(o.typ.Composite, "IS NULL on type "+o.typ.Name)
+	if o.typ.Composite {
+		o = s.opened(o)
+	}
+	refuseIf(o.typ.Composite && !o.typ.Array, "IS NULL on type "+o.typ.Name)
 	switch {
 	case o.typ == recordType:
 		return boolean(call(fieldsAreNull(wantNull), o.expr))
@@ -265,7 +287,7 @@ func (s *scope) array(e *pg.A_ArrayExpr, want value.Type) operand {
 		}
 		element := s.expr(n)
 		if want.Array && !element.typ.Array {
-			return s.cast(element, want.Element())
+			return s.cast(s.asRowOf(element, want.Element(), builtin.Explicit), want.Element())
 		}
 		return element
 	})
@@ -293,7 +315,13 @@ func (s *scope) indirection(e *pg.A_Indirection) operand {
 			o, steps = s.columnRef(&pg.ColumnRef{Fields: []*pg.Node{pg.MakeStrNode(parts[0]), steps[0]}}), steps[1:]
 		}
 	}
+	return s.inside(o, steps)
+}
+
+// inside takes fields and elements of a value in turn.
+func (s *scope) inside(o operand, steps []*pg.Node) operand {
 	for ; len(steps) > 0 && steps[0].GetString_() != nil; steps = steps[1:] {
+		o = s.opened(o)
 		name, row := steps[0].GetString_().GetSval(), o
 		if s.refuseRepeatedField(o, name); o.shape != nil && findColumn(o.shape, name) == nil {
 			o = s.computedField(name, row, func() operand { return row }, name)
@@ -304,8 +332,12 @@ func (s *scope) indirection(e *pg.A_Indirection) operand {
 	if len(steps) == 0 {
 		return o
 	}
+	o = s.opened(o)
 	indices := logical.Each(steps, (*pg.Node).GetAIndices)
-	refuseIf(slices.Contains(indices, nil), "(...).* outside a select list, or a field of an array's element,")
+	refuseIf(indices[0] == nil, "(...).* outside a select list")
+	if end := slices.Index(indices, nil); end > 0 {
+		return s.inside(s.inside(o, steps[:end]), steps[end:])
+	}
 	if o.typ == value.Of(value.BaseJSONB) {
 		for _, index := range indices {
 			refuseIf(index.GetIsSlice(), "a slice of jsonb")

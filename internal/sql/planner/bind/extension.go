@@ -113,13 +113,16 @@ func modified(o operand, modifiers []string) operand {
 	return o.as(call(check, o.expr))
 }
 
-// inJSONForm applies an extension's cast to json, as the functions that make JSON do, also to the fields of a row.
+// inJSONForm opens a composite value and applies an extension's cast to json, as the functions that make JSON do, also to the fields of a row.
 func (s *scope) inJSONForm(o operand) operand {
 	hasForm := func(t value.Type) bool { return t.Structured && !t.Array && t.Understood() != "" }
-	switch {
+	changes := func(t value.Type) bool { return hasForm(t) || s.listedType(t).Composite }
+	switch read, inner := s.deepReader(o.typ); {
+	case read != nil:
+		return operand{expr: call(read, o.expr), typ: read.Result, inner: inner}
 	case hasForm(o.typ):
 		return s.coerce(o, value.Of(value.BaseJSON), builtin.Explicit)
-	case o.typ != recordType || o.shape == nil || !slices.ContainsFunc(typesInside(o), hasForm):
+	case o.typ != recordType || o.shape == nil || !slices.ContainsFunc(typesInside(o), changes):
 		return o
 	}
 	return s.once(o, func(o operand) operand {

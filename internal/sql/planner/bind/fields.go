@@ -54,17 +54,29 @@ var consumed = map[protoreflect.Name]string{
 	"RowExpr":          "args row_format",
 	"A_Indirection":    "arg indirection",
 	"A_Indices":        "is_slice lidx uidx",
+
+	"JsonObjectConstructor": "exprs output",
+	"JsonArrayConstructor":  "exprs output absent_on_null",
+	"JsonFuncExpr":          "op context_item pathspec output wrapper quotes on_empty on_error",
+	"JsonArrayAgg":          "constructor arg absent_on_null",
+	"JsonObjectAgg":         "constructor arg",
+	"JsonAggConstructor":    "output agg_filter agg_order over",
+	"JsonIsPredicate":       "expr item_type",
+	"JsonTable":             "context_item pathspec columns on_error alias",
+	"JsonTableColumn":       "coltype name type_name pathspec format wrapper quotes columns on_empty on_error",
 }
 
 // immaterial lists the fields that cannot change an answer: how something was spelled, what the
 // grammar always sets alike, and what only the stand-in's writes may hold.
 var immaterial = map[protoreflect.Name]string{
-	"RangeVar":      "relpersistence",
-	"RangeFunction": "lateral is_rowsfrom", // A function is always lateral.
-	"LockingClause": "strength",
-	"TypeName":      "typemod",
-	"FuncCall":      "funcformat",
-	"NamedArgExpr":  "argnumber",
+	"RangeVar":        "relpersistence",
+	"RangeFunction":   "lateral is_rowsfrom", // A function is always lateral.
+	"LockingClause":   "strength",
+	"TypeName":        "typemod",
+	"FuncCall":        "funcformat",
+	"NamedArgExpr":    "argnumber",
+	"JsonTable":       "lateral",
+	"JsonIsPredicate": "format",
 }
 
 var known = func() map[protoreflect.Name][]string {

@@ -61,6 +61,8 @@ func (s *scope) fromItem(node *pg.Node, before namespace) source {
 		return derived(s.checked(q, volatileColumn), &entry{}, n.RangeSubselect.GetAlias())
 	case *pg.Node_RangeFunction:
 		return s.seeing(before, "functions in FROM").rangeFunction(n.RangeFunction)
+	case *pg.Node_JsonTable:
+		return s.seeing(before, "functions in FROM").jsonTable(n.JsonTable)
 	case *pg.Node_JoinExpr:
 		return s.join(n.JoinExpr, before)
 	}
@@ -115,8 +117,10 @@ func (s *scope) rangeFunction(r *pg.RangeFunction) source {
 		if q.Rel = computeVolatile(&logical.Select{}, q.columns); s.mayFail(q.columns[0].expr) {
 			q.Rel = logical.Filter(q.Rel, logical.Not(logical.Force(q.columns[0].expr)))
 		}
-		if o.shape != nil {
-			q.columns, q.composite, q.rowType = s.expand(q.columns[0].operand), true, o.rowType
+	}
+	if len(q.columns) == 1 && !q.composite {
+		if row := s.opened(q.columns[0].operand); row.shape != nil {
+			q.columns, q.composite, q.rowType = s.expand(row), true, row.rowType
 		}
 	}
 	for _, c := range q.columns {

@@ -60,7 +60,7 @@ func (s *scope) baseRow(o operand) operand {
 		return o
 	}
 	row, known := s.nullRowOf(o.typ)
-	refuseIf(!known || o.domain != "" || !isNullConstant(o), "filling a row from JSON, other than one of a table or a view,")
+	refuseIf(!known || o.domain != "" || !isNullConstant(o), "filling a row from JSON, other than a NULL one of a composite type,")
 	return row
 }
 

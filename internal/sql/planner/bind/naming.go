@@ -32,6 +32,8 @@ func (b *Binder) columnName(node *pg.Node) (name string, strong bool) {
 		return b.strongOr(n.CaseExpr.GetDefresult(), "case")
 	case *pg.Node_AArrayExpr:
 		return "array", true
+	case *pg.Node_JsonObjectConstructor, *pg.Node_JsonArrayConstructor, *pg.Node_JsonFuncExpr, *pg.Node_JsonArrayAgg, *pg.Node_JsonObjectAgg:
+		return jsonSyntaxName(node), true
 	case *pg.Node_GroupingFunc:
 		return "grouping", true
 	case *pg.Node_RowExpr:

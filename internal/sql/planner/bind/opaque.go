@@ -110,9 +110,10 @@ func (b *Binder) requireComparable(sides ...operand) {
 // requireOrder fails unless a sort key can put values in order.
 func (b *Binder) requireOrder(o operand) {
 	b.refuseOwnOrder(o.typ)
+	refuseIf(o.rowType != "" && b.catalog.OrderOf(o.rowType) != nil, "sorting "+o.rowType+" by an operator class of its own")
 	for _, t := range o.inner {
 		b.requireEquality(operand{typ: t})
-		refuseIf(t.Base == value.BaseEnum || t.Base == value.BaseOpaque, "ordering rows that hold type "+t.String()+" and whose fields are not known")
+		refuseIf(t.Base == value.BaseEnum || t.Base == value.BaseOpaque || t.Base.HeldAsPrinted(), "ordering rows that hold type "+t.String()+" and whose fields are not known")
 	}
 }
 

@@ -41,6 +41,9 @@ func (s *scope) operation(e *pg.A_Expr) operand {
 			left = right
 		}
 		return s.nullTest(&pg.NullTest{Arg: left, Nulltesttype: pg.NullTestType_IS_NULL})
+	case s.testsUnstored(schema, name, left, right), s.testsUnstored(schema, name, right, left):
+		s.late++
+		return boolean(&plan.Const{Value: value.Bool(name == "<>")})
 	case left.GetRowExpr() != nil && right.GetRowExpr() != nil:
 		return s.qualifiedBy(schema).rowOperator(name, s.fields(left.GetRowExpr()), s.fields(right.GetRowExpr()))
 	case left.GetRowExpr() != nil && right.GetSubLink().GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK:
@@ -63,6 +66,9 @@ func (s *scope) operator(name string, args ...operand) operand {
 	args, returns := s.systemArgs(chosen, args)
 	if chosen.Of.extension != nil {
 		_, o := s.callExtension(chosen, args, returns)
+		return o
+	}
+	if o, ok := s.onOwnRange(chosen, args, returns); ok {
 		return o
 	}
 	if op, ok := comparisons[name]; ok {
@@ -325,6 +331,7 @@ func (s *scope) between(kind pg.A_Expr_Kind, subject, bounds *pg.Node) operand {
 
 // quantified binds `left op ANY (array)` or ALL.
 func (s *scope) quantified(name string, all bool, left, array operand) operand {
+	array = s.listed(array)
 	element := array
 	if array.typ != unknownType {
 		id, isArray := s.rules.Base(s.typeOf(array)).Element()

@@ -16,7 +16,7 @@ import (
 
 // setProcedure gives the rows of a body, which is run only if called is true.
 func (s *scope) setProcedure(called expr) *query {
-	in := &interpreter{scope: s}
+	in := &interpreter{scope: s, called: called}
 	outcome := in.body()
 	whenCalled := func(e expr) expr {
 		if logical.Is(called, value.True) {
@@ -85,7 +85,7 @@ var errStructure = sqlerr.New(sqlerr.DatatypeMismatch, "structure of query does 
 
 // returnQuery gives the rows of a RETURN QUERY, or nil if it fails.
 func (in *interpreter) returnQuery(st parse.Parts, protected bool) *query {
-	q := in.bodyQuery(in.statement(st.Query.Expr.Query))
+	q := in.queryOf(st)
 	in.computeAll(q.columns)
 	in.noteFound(q)
 	declared := in.outputColumns()
@@ -116,7 +116,7 @@ func (in *interpreter) returnNext(st parse.Parts) *query {
 	case result.typ != recordType:
 		values = []expr{in.convert(in.evaluate(sql), result).expr}
 	default:
-		o := in.evaluate(sql)
+		o := in.opened(in.evaluate(sql))
 		if o.expr != logical.Null {
 			refuseIf(o.typ != recordType, "RETURN NEXT of a value whose fields are not known, where a row is wanted,")
 			o = in.sameRow(o, result)
@@ -144,6 +144,12 @@ func (in *interpreter) emit(q *query, guard expr) {
 // emitList is emit for a list of tuples.
 func (in *interpreter) emitList(list, guard expr) {
 	if in.loop == nil {
+		for _, condition := range []expr{guard, in.called} { // The list may be computed before its rows are filtered.
+			if !logical.Is(condition, value.True) && in.mayFail(list) {
+				in.reuse(1, condition)
+				list = logical.If(condition, list, logical.Null)
+			}
+		}
 		in.emit(in.listRows(list), guard)
 		return
 	}

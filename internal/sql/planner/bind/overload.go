@@ -25,6 +25,8 @@ type callee struct {
 	// system is set if it is as PostgreSQL or a known extension defines it.
 	system *resolve.Routine
 	own    *catalog.Function
+	// aggregate is set for one of the application's.
+	aggregate *catalog.Signature
 	// extension is set, beside system, if it belongs to an extension with types of its own.
 	extension *builtin.ExtensionFunc
 	// origin is the extension that it belongs to.
@@ -83,6 +85,9 @@ func (b *Binder) functionsIn(name resolve.Name) []*callee {
 			c := &callee{Name: name, kind: s.Kind, id: s.ID, origin: s.Origin, Signature: &resolve.Signature{
 				Args: identities(s.Args), Labels: s.Labels, Defaults: s.Defaults, Variadic: s.Variadic,
 			}}
+			if s.Aggregate != nil {
+				c.aggregate = s
+			}
 			add(b.implement(c.recognize(b.rules.Functions), ""))
 		}
 	}

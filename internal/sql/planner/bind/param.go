@@ -1,6 +1,9 @@
 package bind
 
 import (
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/resolve"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -28,4 +31,17 @@ func (b *Binder) leaveUntyped(o operand) {
 	if param, ok := o.expr.(*plan.Param); ok && o.typ == unknownType && b.untyped == nil {
 		b.untyped = sqlerr.New(indeterminateType, "could not determine data type of parameter $%d: cast it, as in $%[1]d::text", param.Index+1)
 	}
+}
+
+// canonicalParam reads a parameter of a type that is held as its text, and prints it as PostgreSQL does.
+// It leaves as it is one that needs no such reading, or has a field that cannot be read.
+func (b *Binder) canonicalParam(o operand) operand {
+	if !o.typ.Composite || o.typ.Array {
+		return b.canonicalRange(o)
+	}
+	row, known := b.fieldsOf(b.database.identify(o.typ, ""))
+	if !known || slices.ContainsFunc(row.shape, isUnreadable) {
+		return o
+	}
+	return o.as(call(builtin.Store(recordType, o.typ), b.top().readRow(operand{expr: o.expr, typ: textType}, row).expr))
 }

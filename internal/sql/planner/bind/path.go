@@ -1,6 +1,8 @@
 package bind
 
 import (
+	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -83,3 +85,33 @@ func (s *scope) implying() *scope {
 }
 
 func dotted(schema, name string) string { return strings.TrimPrefix(schema+"."+name, ".") }
+
+var setLocalPath = regexp.MustCompile(`^(?i:set\s+local\s+search_path\s*(?:=|\sto\s))\s*([a-z_]\w*(?:\s*,\s*[a-z_]\w*)*)\s*$`)
+
+// setsPath runs a statement if it is SET LOCAL search_path. That outlasts the call, and changes the names in
+// whatever PostgreSQL runs next, unless the function has a path of its own or the schemas stay the same.
+func (in *interpreter) setsPath(sql string) bool {
+	parts := setLocalPath.FindStringSubmatch(sql)
+	if parts == nil || strings.EqualFold(parts[1], "default") {
+		return false
+	}
+	path := splitPath(parts[1])
+	if in.samePathFor(in.user, path) && in.samePathFor(in.authority(in.options.Role), path) {
+		in.noteSetting("search_path")
+		return true
+	}
+	_, restored := in.routine.Settings["search_path"]
+	refuseIf(!restored || in.loop != nil || in.handles, "SET LOCAL search_path, in a loop, beside a handler or in a function without SET search_path,")
+	in.path, in.settings.own = path, maps.Clone(in.settings.own)
+	in.settings.own["search_path"] = parts[1]
+	return true
+}
+
+// samePathFor reports whether another path gives a role the same schemas.
+func (s *scope) samePathFor(user *catalog.Authority, other []string) bool {
+	caller := *s
+	caller.user = user
+	before := caller.schemas("")
+	caller.path = other
+	return slices.Equal(before, caller.schemas(""))
+}

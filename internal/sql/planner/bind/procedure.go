@@ -37,9 +37,14 @@ type interpreter struct {
 	// parts are the rows that the function may return, and reached has the condition under which it does each.
 	parts   []*query
 	reached []expr
+	// called is the condition under which a set function is run at all.
+	called expr
 	// checks are what the statement in hand has computed, and torn the variables that it may have assigned when one fails.
 	checks []expr
 	torn   []int
+	// shared has what it computes once for all that follows, and protected says that a handler is in force.
+	shared    []logical.Def
+	protected bool
 	// fetched is set if it has a query that sets FOUND before the statement can fail.
 	fetched *fetch
 	// loop is the innermost one.
@@ -66,11 +71,20 @@ func (in *interpreter) body() expr {
 		returns = "SETOF int"
 	}
 	head := fmt.Sprintf("CREATE FUNCTION %s(%s) RETURNS %s", quoted(f.Name), in.takeParameters(), returns)
-	in.budget.Spend(len(head) + len(f.Body))
-	tree := logical.Must(parse.Procedure(head, f.parameters, f.Body))
+	tree := in.bodies[[2]string{head, f.Body}]
+	if tree == nil {
+		in.budget.Spend(len(head) + len(f.Body))
+		tree = logical.Must(parse.Procedure(head, f.parameters, f.Body))
+		in.bodies[[2]string{head, f.Body}] = tree
+	}
+	in.budget.Spend(len(f.Body) / 16)
 	f.conflicts = cmp.Or(tree.Conflicts, strings.ToLower(in.settingText("plpgsql.variable_conflict")))
 	f.fields = &fieldTypes{seen: map[[2]string]value.Type{}}
+	f.aliases = tree.Aliases
 	in.reserve(tree.Variables)
+	for i, c := range f.variables {
+		refuseIf(f.aliases[c.name] > 0 && f.aliases[c.name] != i+1, "an ALIAS that hides another name")
+	}
 	in.watched = map[*column]bool{}
 	parse.Walk([]parse.Statement{tree.Action}, func(_ string, st parse.Parts) { in.handles = in.handles || len(st.Handlers()) > 0 })
 	in.settings.catching = in.settings.catching || in.handles
@@ -106,13 +120,18 @@ func endsWith(e expr) sequel { return func(expr) expr { return e } }
 // run gives the value that statements return. They are reached if guard is true.
 func (in *interpreter) run(stmts []parse.Statement, guard expr) expr {
 	before := in.routine
-	defer func() { in.routine = before }()
+	defer func(path []string, around settings) { in.routine, in.path, in.settings.own = before, path, around.own }(in.path, in.settings)
 	in.budget.Spend(8)
 	kind, st := stmts[0].Unwrap()
+	if in.mustJoin(kind, st, stmts[1:]) {
+		return in.joined(kind, st, stmts[1:], guard)
+	}
 	in.routine.fields.statement = fmt.Sprint(kind, st.Variable, cmp.Or(st.Cond.Expr.Query, st.Expr.Expr.Query, st.SQL.Expr.Query, st.Query.Expr.Query, st.Subject.Expr.Query))
 	var next sequel
 	in.torn, in.fetched = nil, nil
 	err, refusal := logical.Catch(func() error { return in.whenRun(func() { next = in.step(kind, st, stmts[1:]) }) })
+	shared := in.shared
+	in.shared = nil
 	if errors.Is(refusal, errUnquoted) {
 		in.checks = nil
 		return logical.Raise(sqlerr.New(sqlerr.FeatureNotSupported, "%s, in function %s", refusal, in.routine.Name))
@@ -125,8 +144,10 @@ func (in *interpreter) run(stmts []parse.Statement, guard expr) expr {
 		} else {
 			in.checks = nil
 		}
+	} else if in.sharing() {
+		next = in.sharingAssigned(before, next)
 	}
-	return in.protect(in.takeChecks(), in.tear(before), stmts[1:], guard, next)
+	return computing(shared, in.protect(in.takeChecks(), in.tear(before), stmts[1:], guard, next))
 }
 
 // tear gives the variables as a handler finds them.
@@ -154,17 +175,24 @@ func (in *interpreter) tear(before *routine) *routine {
 // step runs a statement. What it computes is among the checks if a handler may have to take its error.
 func (in *interpreter) step(kind string, st parse.Parts, rest []parse.Statement) sequel {
 	protected := len(in.handlers(rest)) > 0
+	in.protected = protected
 	computed := func(e expr) expr {
 		if protected {
 			in.checks = append(in.checks, e)
 		}
 		return e
 	}
+	if next := in.byText(kind, st, rest); next != nil {
+		return next
+	}
 	var inner []parse.Statement
 	var rows *query
 	switch kind {
 	case "block":
 		inner = in.enterBlock(st)
+		if in.isInert(st, inner, rest) {
+			return endsWith(void)
+		}
 	case "case":
 		inner = in.choose(st)
 	case "assert":
@@ -206,6 +234,8 @@ func (in *interpreter) step(kind string, st parse.Parts, rest []parse.Statement)
 		in.loop.take()
 	case roundMark:
 		return endsWith(in.endRound())
+	case joinMark:
+		return endsWith(in.leaveLoop(target{len(rest), noHandler}))
 	case endMark:
 		in.leave([]parse.Statement{{endMark: st}})
 	case resultMark:
@@ -256,7 +286,7 @@ func (in *interpreter) result() expr {
 }
 
 // spelledKinds has the SQL for the kinds of statement whose names do not say it.
-var spelledKinds = map[string]string{"dynexecute": "execute", "dynfors": "for … in execute", "forc": "for over a cursor"}
+var spelledKinds = map[string]string{"forc": "for over a cursor"}
 
 // assignment runs a statement that only sets variables.
 func (in *interpreter) assignment(kind string, st parse.Parts, rest []parse.Statement, protected bool) {
@@ -266,19 +296,30 @@ func (in *interpreter) assignment(kind string, st parse.Parts, rest []parse.Stat
 		if in.variables[st.Variable].Field != nil {
 			dots++
 		}
-		in.assignText(st.Variable, logical.Must(parse.Assigned(st.Expr.Expr.Query, dots)))
+		assigned := logical.Must(parse.Assigned(st.Expr.Expr.Query, dots))
+		if assigned.Subscript != "" {
+			in.assignElement(st.Variable, assigned)
+		} else {
+			in.assignText(st.Variable, assigned.Value)
+		}
 	case "getdiag":
 		in.diagnose(st, rest)
 	case "perform":
 		q := in.bodyQuery(in.statement(st.Expr.Expr.Query))
 		in.checks = append(in.checks, in.runThrough(q))
 		in.noteFound(q)
+	case "execute":
+		in.execute(st, protected)
 	case "execsql":
+		if in.routine.Volatility == "volatile" && in.mode == Live && (tuning.MatchString(st.SQL.Expr.Query) || in.setsPath(st.SQL.Expr.Query)) {
+			return
+		}
 		q := in.bodyQuery(in.statement(st.SQL.Expr.Query))
 		in.fetched = &fetch{found: exists(q.Rel), computes: []expr{exists(q.Rel)}}
 		if st.Strict {
 			in.requireOneRow(q)
 		}
+		q = in.shareFirstRow(q)
 		in.selectInto(q, st.Target, protected)
 		in.noteFound(q)
 	default:
@@ -400,6 +441,13 @@ func chain(arms, otherwise []parse.Statement) []parse.Statement {
 }
 
 func (in *interpreter) branch(condition expr, st parse.Parts, rest []parse.Statement, guard expr) expr {
+	if in.options.Compact && !in.settings.inert && in.denial.standing() == nil { // A refusal in one branch could tell what is denied.
+		if known, err := in.fold(condition); err == nil && known.IsTrue() {
+			return in.run(slices.Concat(st.Then, rest), guard)
+		} else if err == nil {
+			return in.run(slices.Concat(chain(st.ElsIfs, st.Else), rest), guard)
+		}
+	}
 	then := in.run(slices.Concat(st.Then, rest), logical.And(guard, condition))
 	otherwise := in.run(slices.Concat(chain(st.ElsIfs, st.Else), rest), logical.And(guard, logical.Not(logical.IsTrue(condition))))
 	either := logical.If(condition, then, otherwise)

@@ -54,6 +54,7 @@ func (in *interpreter) raise(st parse.Parts, rest []parse.Statement) expr {
 		return logical.Raise(sqlerr.New(noActiveHandler, "RAISE without parameters cannot be used outside an exception handler"))
 	}
 	r := raising{Condition: st.Condition, Fails: st.Level >= parse.LevelError}
+	refuseIf(in.settings.inert && r.Fails, "an error that OTHERS may not catch")
 	if st.Message != nil {
 		r.Pieces = pieces(st.Message.Text)
 	}

@@ -122,6 +122,7 @@ func sameFields(columns, declared []*column) bool {
 
 // sameRow gives a row the names of the row that a function is declared to return.
 func (s *scope) sameRow(o, declared operand) operand {
+	o = s.opened(o)
 	refuseIf(o.shape == nil, "returning a row whose fields are not known")
 	fields := s.expand(o)
 	row := logical.Raise(sqlerr.New(sqlerr.DatatypeMismatch, "returned record type does not match expected record type"))

@@ -82,7 +82,7 @@ func (in *interpreter) requireValue(o operand, message string) {
 }
 
 func (in *interpreter) overArray(st parse.Parts) rounds {
-	array := in.resolve(in.evaluate(st.Expr.Expr.Query))
+	array := in.opened(in.resolve(in.evaluate(st.Expr.Expr.Query)))
 	refuseIf(in.variables[st.Variable].Row != nil, "FOREACH with several variables")
 	in.checks = append(in.checks, array.expr)
 	if in.requireValue(array, "FOREACH expression must not be null"); !array.typ.Array {
@@ -105,7 +105,7 @@ func (in *interpreter) overArray(st parse.Parts) rounds {
 }
 
 func (in *interpreter) overQuery(st parse.Parts, protected bool) rounds {
-	q := in.bodyQuery(in.statement(st.Query.Expr.Query))
+	q := in.queryOf(st)
 	refuseIf(logical.SummarizeRel(q.Rel).Volatile, "a volatile query")
 	in.computeAll(q.columns)
 	list := in.listOf(q)

@@ -13,25 +13,29 @@ import (
 
 // This file takes rows apart, and makes a table's rows of others. PostGraphile does both around its computed columns.
 
-// nullRowOf gives NULL as a type with its fields, if that is the row of a table or a view.
+// nullRowOf gives NULL as a type with its fields, if that is a composite one.
 func (s *scope) nullRowOf(t value.Type) (operand, bool) {
-	schema, name, _ := strings.Cut(t.Name, ".")
-	if !t.Composite || t.Array || s.catalog.TableNamed(schema, name) == nil && s.catalog.View(schema, name) == nil {
+	if !t.Composite || t.Array {
 		return operand{}, false
 	}
 	// Such text is not described again when the table loses a column that it does not read.
-	refuseIf(s.printed(), "making a row of "+name+" in a view, a policy or a BEGIN ATOMIC body")
-	return s.rowOf(schema, name), true
+	schema, name, _ := strings.Cut(t.Name, ".")
+	refuseIf(s.printed() && s.catalog.Type(schema, name) == nil, "making a row of "+name+" in a view, a policy or a BEGIN ATOMIC body")
+	return s.fieldsOf(s.database.identify(t, ""))
 }
 
-// asRowOf casts a ROW, or the whole row of a subquery, to a table's row, field by field. It leaves anything else as it is.
+// asRowOf casts a ROW, a literal or the whole row of a subquery, to a composite type, field by field. It leaves anything else as it is.
 func (s *scope) asRowOf(o operand, t value.Type, context builtin.CastContext) operand {
-	if !o.listed || o.rowType != "" {
+	literal, _ := logical.Constant(o.expr)
+	written := o.typ == unknownType && !literal.IsNull()
+	if !written && (!o.listed || o.rowType != "") {
 		return o
 	}
 	row, known := s.nullRowOf(t)
 	if !known {
 		return o
+	} else if written {
+		return s.readRow(o, row)
 	}
 	fields := s.expand(o)
 	if len(fields) != len(row.shape) {
@@ -42,13 +46,11 @@ func (s *scope) asRowOf(o operand, t value.Type, context builtin.CastContext) op
 		if fields[i].untyped {
 			given.typ = unknownType
 		}
-		converted := given
-		switch {
-		case given.isRowOf(want.typ):
-		case context == builtin.Explicit:
-			converted = s.cast(given, want.typ)
-		default:
-			converted = s.coerce(given, want.typ, context)
+		converted := s.asRowOf(given, want.typ, context)
+		if context == builtin.Explicit {
+			converted = s.cast(converted, want.typ)
+		} else {
+			converted = s.coerce(converted, want.typ, context)
 		}
 		fields[i] = &column{name: want.name, operand: want.as(s.toDomain(converted, given.domain, want.domain).expr)}
 	}
@@ -72,7 +74,7 @@ func (s *scope) spread(item *pg.ResTarget) []*pg.ResTarget {
 		}
 		return &pg.Node{Node: &pg.Node_AIndirection{AIndirection: &pg.A_Indirection{Arg: written.GetArg(), Indirection: slices.Concat(steps[:last], field)}}}
 	}
-	whole := s.unphrased(ending())
+	whole := s.opened(s.unphrased(ending()))
 	if whole.typ.Array || whole.typ != recordType && !whole.typ.Composite {
 		fail(wrongObjectType, "type %s is not composite", whole.typ)
 	}

@@ -385,9 +385,9 @@ func (s *scope) paramValue(index int) operand {
 		domain, array := s.domainOf(written)
 		t := domain.Type
 		t.Array = t.Array || array
-		return s.coerce(o, t, builtin.Implicit)
+		return s.coerce(s.canonicalParam(o), t, builtin.Implicit)
 	}
-	return o
+	return s.canonicalParam(o)
 }
 
 func names(nodes []*pg.Node) []string {

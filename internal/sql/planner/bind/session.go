@@ -22,6 +22,8 @@ type settings struct {
 	styles     map[value.Aspects]*value.Style
 	// catching is set if one of those functions handles errors.
 	catching bool
+	// inert is set while text is bound only to see that it has no effect. Any value will do there.
+	inert bool
 }
 
 // changes is equal for two places only if a policy means the same in both.
@@ -37,15 +39,19 @@ var modelled = map[string]string{
 	"search_path": `"$user", public`, "timezone": "UTC", "timezone_abbreviations": "Default", "datestyle": "ISO, MDY",
 	"intervalstyle": "postgres", "extra_float_digits": "1", "bytea_output": "hex", "array_nulls": "on", "row_security": "on",
 	"transform_null_equals": "off", "standard_conforming_strings": "on", "lc_monetary": "C", "lc_numeric": "C", "lc_time": "C",
-	"default_text_search_config": "pg_catalog.english",
-	"plpgsql.variable_conflict":  "error", "plpgsql.extra_errors": "none", "plpgsql.check_asserts": "on",
+	"default_text_search_config": "pg_catalog.english", "quote_all_identifiers": "off",
+	"plpgsql.variable_conflict": "error", "plpgsql.extra_errors": "none", "plpgsql.check_asserts": "on",
 }
 
 // harmless matches the settings that only bear on how an answer is reached, or on what is logged.
 var harmless = regexp.MustCompile(`^(enable_\w+|jit\w*|geqo\w*|log_\w+|m(ax|in)_parallel_\w+|\w+_(timeout|cost|mem|collapse_limit)|` +
 	`client_min_messages|plan_cache_mode|effective_cache_size|hash_mem_multiplier|synchronous_commit|application_name|escape_string_warning)$`)
 
-// privileged matches those among them, and among the modelled ones, that only a superuser may set.
+// tuning matches the statements that surely succeed, and set only such a one.
+var tuning = regexp.MustCompile(`^(?i:set\s+local\s+(statement|lock)_timeout\s*(=|\sto\s)\s*)(\d{1,9}|'\d{1,9}(ms)?'|'\d{1,4} ?(s|min)')\s*$|` +
+	`^(?i:set\s+local\s+work_mem\s*(=|\sto\s)\s*)'[1-9]\d{0,2} ?[MG]B'\s*$`)
+
+// privileged matches those among the harmless ones, and among the modelled ones, that only a superuser may set.
 var privileged = regexp.MustCompile(`^(log_\w+|jit_(debugging|profiling)_support|jit_dump_bitcode|deadlock_timeout|plpgsql\.variable_conflict)$`)
 
 // loginSetting is a setting as a login of the statement's role has it.
@@ -96,7 +102,7 @@ func (b *Binder) checkLogin() {
 // enterSettings applies a function's SET clauses to its body. They hold until inside returns.
 func (s *scope) enterSettings(f *catalog.Function) {
 	if len(f.Settings) > 0 {
-		s.settings = settings{own: maps.Collect(maps.All(s.settings.own)), dateStyles: s.settings.dateStyles, catching: s.settings.catching}
+		s.settings = settings{own: maps.Collect(maps.All(s.settings.own)), dateStyles: s.settings.dateStyles, catching: s.settings.catching, inert: s.settings.inert}
 	}
 	for _, written := range slices.Sorted(maps.Keys(f.Settings)) {
 		name, text := strings.ToLower(written), f.Settings[written]

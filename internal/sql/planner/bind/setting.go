@@ -20,6 +20,9 @@ var responseSettings = []string{"response.headers", "response.status"}
 // setting binds current_setting.
 func (s *scope) setting(args []operand) operand {
 	exprs := append(s.coerceAll(args, []value.Type{textType, boolType}), logical.False)
+	if s.settings.inert {
+		return s.ofType(textType, "")
+	}
 	o, err := logical.Catch(func() operand { return s.settingOf(exprs) })
 	// The name may be a value that the role may not read, and a refusal would tell it.
 	if denied := s.denial.standing(); err != nil && denied != nil {

@@ -209,6 +209,13 @@ func (b *Binder) heldAspects(t value.Type) (aspects value.Aspects) {
 	} else if name := t.Understood(); name == value.PointType || name == value.CubeType { // A query can make one, where no column has any.
 		return value.FloatOutput
 	}
+	if r := b.ownRange(t); r != nil {
+		return value.Writing(r.Bounds)
+	}
+	_, inner := b.deepReader(t)
+	for _, held := range inner { // A query can make one of these too.
+		aspects |= value.Writing(held) | b.heldAspects(held)
+	}
 	for _, held := range b.catalog.HeldTypes(t.Name) {
 		aspects |= value.Writing(value.Of(held))
 		if held == "money" {

@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -121,6 +122,9 @@ func (s *scope) findType(given, name string) resolve.Type {
 }
 
 func (s *scope) typeCast(cast *pg.TypeCast) operand {
+	if o, ok := s.castToBits(cast); ok {
+		return o
+	}
 	name, modifiers := s.apartFromModifiers(cast.GetTypeName())
 	return s.namingRelation(name, modified(s.castTo(name, func(to value.Type) operand {
 		if array := cast.GetArg().GetAArrayExpr(); array != nil && to.Array {
@@ -170,4 +174,22 @@ func (s *scope) onlyCoerces(to value.Type, domain string) bool {
 	alsoCasts, coerces := s.bindings.Coerced[strings.TrimSuffix(domain, "[]")]
 	refuseIf(alsoCasts, "both a cast and an implicit conversion to the domain "+domain)
 	return coerces
+}
+
+// plainTypeName matches one without a schema, quotes or a modifier.
+var plainTypeName = regexp.MustCompile(`^(?i:\w+|double precision|timestamp with(out)? time zone)$`)
+
+// inputIsValid binds pg_input_is_valid.
+func (s *scope) inputIsValid(text, typeName operand) operand {
+	if denied := s.denial.standing(); denied != nil { // The name may be a value that the role may not read.
+		return boolean(logical.Raise(denied))
+	}
+	name, _ := logical.Constant(typeName.expr)
+	refuseIf(!plainTypeName.MatchString(name.Str()), "pg_input_is_valid, other than with the bare name of a type,")
+	running := *s // The name is looked up when the call runs, in stored text too.
+	running.stored = false
+	t, domain := running.typeNamed(s.expression("NULL::" + name.Str()).GetTypeCast().GetTypeName())
+	refuseIf(domain != "" || t.Base == value.BaseOpaque || t.Base == value.BaseRecord, "pg_input_is_valid for type "+name.Str())
+	s.reuse(1, text.expr)
+	return boolean(logical.If(&plan.IsNull{Value: text.expr}, logical.Null, succeeds(s.coerce(text, t, builtin.Explicit).expr)))
 }

@@ -85,7 +85,7 @@ func call(f *builtin.Func, args ...expr) expr {
 }
 
 func (s *scope) constant(v value.Value, t value.Type) operand {
-	if s.fromUser && s.mode == Live && !v.IsNull() {
+	if (s.fromUser || s.routine != nil && s.routine.usersText) && s.mode == Live && !v.IsNull() {
 		return operand{expr: &logical.Literal{Value: v}, typ: t}
 	}
 	return operand{expr: &plan.Const{Value: v}, typ: t}
@@ -111,6 +111,12 @@ func (b *Binder) coerce(o operand, to value.Type, context builtin.CastContext) o
 			return held
 		}
 	}
+	if held, ok := b.asHeld(o, to); ok {
+		return held
+	}
+	if read, ok := b.readOwnRange(o, to); ok {
+		return read
+	}
 	if param, ok := o.expr.(*plan.Param); ok && o.typ == unknownType {
 		if b.params[param.Index] == unknownType {
 			b.params[param.Index] = to.Unmodified()
@@ -118,14 +124,14 @@ func (b *Binder) coerce(o operand, to value.Type, context builtin.CastContext) o
 			fail(ambiguousParameter, "inconsistent types deduced for parameter $%d", param.Index+1)
 		}
 		o.typ = b.params[param.Index]
-		return b.coerce(o, to, context)
+		return b.coerce(b.canonicalParam(o), to, context)
 	}
 	cast := b.styled(b.castFunction(o, to, context), o)
 	convert := func(e expr) expr {
 		if e = call(cast, e); to.Base == value.BaseEnum && o.typ.Name != to.Name {
 			return call(builtin.EnumCheck(to, b.labels(to)), e)
 		}
-		if to.Base == value.BaseOpaque && to.Understood() == "" {
+		if to.Base == value.BaseOpaque && to.Understood() == "" && !builtin.IsOperandType(o.typ) {
 			return call(b.styled(builtin.OpaqueCheck(to)), e)
 		}
 		if to.Base == value.BaseJSONPath {
@@ -136,7 +142,9 @@ func (b *Binder) coerce(o operand, to value.Type, context builtin.CastContext) o
 	text, isConstant := logical.Constant(o.expr)
 	if !isConstant || o.typ != unknownType {
 		o.typ.Structured = false // A cast to JSON is that form itself.
-		return result(convert(o.expr), to, o)
+		converted := result(convert(o.expr), to, o)
+		b.noteLateLiteral(o, converted)
+		return converted
 	}
 	// As in PostgreSQL, a bad literal fails the statement at once. One that breaks only the modifier fails when it is folded.
 	v, err := convert(&plan.Const{Value: text}).Eval(&plan.Env{})

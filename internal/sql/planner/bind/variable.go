@@ -40,7 +40,7 @@ func (r *routine) variable(parts []string) *column {
 		if i > r.parameters { // FOUND follows the parameters.
 			label = r.labels[i]
 		}
-		if c.name == parts[len(parts)-1] && (len(parts) == 1 || parts[0] == label) {
+		if c.name == parts[len(parts)-1] && (len(parts) == 1 || parts[0] == label) || len(parts) == 1 && i < r.parameters && r.aliases[parts[0]] == i+1 {
 			return c
 		}
 	}
@@ -85,7 +85,7 @@ func (s *scope) assignedRow(c *column) operand {
 	if c.typ == recordType && c.shape == nil && c.expr == logical.Null {
 		fail(notAssigned, "record %q is not assigned yet", c.name)
 	}
-	return s.use(c)
+	return s.opened(s.use(c))
 }
 
 // declaration is a variable's name and type.
@@ -147,7 +147,7 @@ func (in *interpreter) declare(number int, label string) {
 func (in *interpreter) assignText(number int, sql string) {
 	o, refusal := logical.Catch(func() operand { return in.evaluate(sql) })
 	if refusal == nil {
-		in.set(number, o)
+		in.set(number, in.share(o))
 		return
 	}
 	d := in.declarations[number]
@@ -160,6 +160,15 @@ func (in *interpreter) assignText(number int, sql string) {
 	}
 	in.replace(number, d.operand)
 	in.routine.variables[number].onUse = func() { logical.Fail(refusal) }
+}
+
+func (in *interpreter) assignElement(number int, assigned parse.Assignment) {
+	d := in.declarations[number]
+	refuseIf(in.holder(number) != number || !d.typ.Array || d.typ.Base == value.BaseOpaque || d.domain != "", "assigning to an element of anything but a plain array")
+	array := in.use(in.routine.variables[number])
+	index := in.assign(in.evaluate(assigned.Subscript), int4Type, "an array subscript")
+	element := in.convert(in.evaluate(assigned.Value), in.ofType(d.typ.Element(), ""))
+	in.set(number, in.share(d.as(call(builtin.SetElement(d.typ), array.expr, index.expr, element.expr))))
 }
 
 // settingRead matches a call of current_setting with literals. The name is "" for anything else.
@@ -190,6 +199,9 @@ func (in *interpreter) declared(name string) operand {
 			return in.routine.collated(in.ofType(t, domain))
 		}
 		parts = strings.SplitN(t.Name, ".", 2)
+		if row, known := in.fieldsOf(in.database.identify(t, domain)); known {
+			return row
+		}
 		refuseIf(domain != "" || in.catalog.Type(qualified(parts)) != nil, "a variable of the composite type "+name)
 	}
 	var field string
@@ -217,13 +229,7 @@ func (s *scope) rowOf(schema, name string) operand {
 	} else {
 		relation, columns = view.Object, view.Columns
 	}
-	null := operand{expr: logical.Null, typ: recordType, rowType: relation.Schema + "." + relation.Name}
-	for _, c := range columns {
-		if !c.Dropped {
-			null.shape = append(null.shape, s.declaredColumn(catalog.Argument{Name: c.Name, Type: c.Type, Domain: c.Domain, Collation: c.Collation}))
-		}
-	}
-	return null
+	return s.nullRow(relation.Schema+"."+relation.Name, columns)
 }
 
 // convert assigns to a variable like `to` as PL/pgSQL does: a row field by field, and other values
@@ -248,6 +254,7 @@ func (in *interpreter) convertRow(o, to operand) operand {
 	if o.expr == logical.Null && o.shape == nil {
 		return to.as(logical.Null)
 	}
+	o = in.opened(o)
 	refuseIf(o.typ != recordType || o.shape == nil, "assigning a value whose fields are not known to a row")
 	if to.shape == nil {
 		in.checks = append(in.checks, exprsOf(in.expand(o))...)

@@ -13,19 +13,6 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
-// The bits of WindowDef.FrameOptions. The bit for a frame's end follows that for its start.
-const (
-	frameWritten    = 0x1
-	frameRange      = 0x2
-	frameRows       = 0x4
-	frameGroups     = 0x8
-	startFirst      = 0x20
-	startLast       = 0x80
-	startPreceding  = 0x800
-	startFollowing  = 0x2000
-	frameExclusions = 0x38000
-)
-
 func (c *calls) windowCount() (count int) {
 	for _, w := range c.windows {
 		count += len(w.Calls)
@@ -79,10 +66,12 @@ func (s *scope) windowCall(c *pg.FuncCall) operand {
 			bound.Args[i] = s.onlyIf(bound.Args[last], arg)
 		}
 	}
-	inputs := logical.Each(slices.Concat(bound.Args, by, logical.Keys(order)), s.actual)
-	if frame := frameOf(def); chosen.kind == resolve.Window || frame.Start > 0 || frame.End < 0 {
+	reach := s.frameKeys(def)
+	inputs := logical.Each(slices.Concat(bound.Args, reach, by, logical.Keys(order)), s.actual)
+	if frame := frameOf(def); chosen.kind == resolve.Window || frame.Start > 0 || frame.End < 0 || reach != nil {
 		bound.Args = logical.Each(bound.Args, s.deferred)
 	}
+	bound.Args = append(bound.Args, reach...)
 	w := s.windowOver(by, order, total != nil)
 	w.Peers = w.Peers || !slices.Contains([]string{"row_number", "lag", "lead", "ntile"}, name)
 	known := len(w.Calls)
@@ -181,29 +170,5 @@ func refined(def, base *pg.WindowDef) *pg.WindowDef {
 	return &pg.WindowDef{
 		PartitionClause: base.GetPartitionClause(), OrderClause: ordered.GetOrderClause(),
 		FrameOptions: def.GetFrameOptions(), StartOffset: def.GetStartOffset(), EndOffset: def.GetEndOffset(),
-	}
-}
-
-func frameOf(def *pg.WindowDef) builtin.Frame {
-	options := def.GetFrameOptions()
-	refuseIf(options&frameExclusions != 0, "EXCLUDE in a window frame")
-	refuseIf(options&frameRange != 0 && (def.GetStartOffset() != nil || def.GetEndOffset() != nil), "RANGE with an offset")
-	return builtin.Frame{Rows: options&frameRows != 0, Start: frameEdge(options, def.GetStartOffset()), End: frameEdge(options>>1, def.GetEndOffset())}
-}
-
-func frameEdge(options int32, offset *pg.Node) int {
-	count := int(offset.GetAConst().GetIval().GetIval())
-	refuseIf(offset != nil && (offset.GetAConst().GetIval() == nil || count < 0), "a frame offset other than a whole number")
-	switch {
-	case options&startFirst != 0:
-		return -builtin.Unbounded
-	case options&startLast != 0:
-		return builtin.Unbounded
-	case options&startPreceding != 0:
-		return -count
-	case options&startFollowing != 0:
-		return count
-	default:
-		return 0
 	}
 }

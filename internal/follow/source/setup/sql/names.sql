@@ -126,6 +126,10 @@ SELECT p.oid, jsonb_build_object(
     ARRAY(SELECT label FROM unnest(proargnames, proargmodes) a (label, mode) WHERE coalesce(mode, 'i') IN ('i', 'b', 'v')) END,
   'defaults', nullif(pronargdefaults, 0),
   'variadic', nullif(provariadic <> 0, false),
+  'aggregate', CASE WHEN prokind = 'a' AND p.oid >= 16384 AND extname IS NULL THEN (
+    SELECT jsonb_build_object('step', fanlight.reference(aggtransfn::oid), 'final', fanlight.reference(aggfinalfn::oid), 'initial', agginitval,
+      'state', (SELECT name FROM fanlight.type_names WHERE oid = aggtranstype))
+    FROM pg_aggregate WHERE aggfnoid::oid = p.oid AND NOT aggfinalextra) END,
   'origin', CASE WHEN p.oid < 16384 AND NOT replaced THEN 'pg_catalog' ELSE extname END,
   'membership', CASE WHEN extname IS NOT NULL THEN jsonb_build_object('version', extversion, 'untouched', p.xmin = e.xmin,
     'definition', concat_ws(',', least(prolang, 15), prokind, proisstrict, prosecdef, proretset, (SELECT typname FROM pg_type WHERE oid = prorettype),
@@ -216,7 +220,10 @@ BEGIN
       SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', typname, 'kind', typtype, 'category', typcategory,
         'preferred', nullif(typispreferred, false), 'over', CASE WHEN typtype IN ('d', 'r', 'm') THEN (
           SELECT name FROM fanlight.type_names WHERE oid = coalesce(nullif(typbasetype, 0),
-            (SELECT CASE typtype WHEN 'r' THEN rngsubtype ELSE rngtypid END FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)))) END
+            (SELECT CASE typtype WHEN 'r' THEN rngsubtype ELSE rngtypid END FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)))) END,
+        'fields', CASE WHEN relkind = 'c' THEN fanlight.describe_columns(typrelid) END,
+        'continuous', CASE WHEN typtype = 'r' THEN (SELECT true FROM pg_range JOIN pg_opclass o ON o.oid = rngsubopc
+          WHERE rngtypid = t.oid AND rngcanonical::oid = 0 AND opcdefault AND o.oid < 16384) END
       ) ORDER BY t.oid)
       FROM pg_type t JOIN fanlight.named_schemas n ON n.oid = typnamespace LEFT JOIN pg_class c ON c.oid = typrelid
       WHERE t.oid >= 16384 AND typarray <> 0 AND (NOT is_users OR typtype IN ('b', 'r', 'm') OR relkind = 'c')),

@@ -13,7 +13,15 @@ SELECT r.oid, jsonb_build_object(
     WHERE member = r.oid AND coalesce((to_jsonb(m) -> 'inherit_option')::boolean, r.rolinherit)
     UNION SELECT 'pg_database_owner' FROM pg_database WHERE datname = current_database() AND datdba = r.oid
       AND (r.rolinherit OR to_number(current_setting('server_version_num'), '999999') >= 160000)
-    ORDER BY 1)) AS description
+    ORDER BY 1),
+  'login', nullif(r.rolcanlogin, false),
+  'also_member_of', (SELECT array_agg(name ORDER BY name) FROM (
+    SELECT pg_get_userbyid(roleid) FROM pg_auth_members m
+    WHERE member = r.oid AND NOT coalesce((to_jsonb(m) -> 'inherit_option')::boolean, r.rolinherit)
+    UNION SELECT 'pg_database_owner' FROM pg_database WHERE datname = current_database() AND datdba = r.oid AND NOT r.rolinherit) others (name)),
+  'may_not_become', (SELECT array_agg(name ORDER BY name) FROM (
+    SELECT pg_get_userbyid(roleid) FROM pg_auth_members m WHERE member = r.oid
+    GROUP BY roleid HAVING NOT bool_or((to_jsonb(m) -> 'set_option')::boolean)) barred (name))) AS description
 FROM pg_roles r;
 
 -- pg_roles does not show whether a role was changed and changed back. This does, if the caller may read

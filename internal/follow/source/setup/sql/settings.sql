@@ -3,7 +3,7 @@
 -- These and custom settings do. The planner has the same list.
 CREATE OR REPLACE FUNCTION fanlight.bearing_settings() RETURNS text[] LANGUAGE sql IMMUTABLE
   RETURN '{search_path, timezone, timezone_abbreviations, datestyle, intervalstyle, extra_float_digits, bytea_output,
-    array_nulls, row_security, transform_null_equals, standard_conforming_strings, lc_monetary, lc_numeric, lc_time, role,
+    array_nulls, quote_all_identifiers, row_security, transform_null_equals, standard_conforming_strings, lc_monetary, lc_numeric, lc_time, role,
     default_text_search_config, restrict_nonsystem_relation_kind, plpgsql.variable_conflict, plpgsql.extra_errors, plpgsql.check_asserts}'::text[];
 
 -- A role's settings are in the encoding of whichever database they were set from.
@@ -176,6 +176,7 @@ BEGIN
       'setting_claims', (SELECT jsonb_object_agg(setting, claim) FROM fanlight.mapped_settings),
       'asked_settings', (SELECT jsonb_object_agg(name, true) FROM unnest(claimed) name),
       'fixed_settings', (SELECT jsonb_object_agg(name, true) FROM unnest(fixed) name),
+      'facts', jsonb_build_object('version', version(), 'current_database', current_database()),
       'glibc', glibc,
       'icu', icu,
       'styled_types', (SELECT jsonb_object_agg(name, holds) FROM fanlight.styled_types)));

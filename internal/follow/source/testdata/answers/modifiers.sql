@@ -35,3 +35,6 @@ CREATE FUNCTION same(z timetz) RETURNS timetz LANGUAGE sql STABLE AS 'SELECT z'
 ? SELECT id, b FROM bits UNION ALL SELECT id + 1, b FROM wide ORDER BY id
 ALTER TABLE times ALTER z TYPE timetz(3)
 ? SELECT as_time(1), z FROM times
+? SELECT id, b || v, b & B'110', b << 1, b::bit(2), b::int, z::time, z > '01:02:03.5+00' FROM wide ORDER BY z, v
+! modifier ? SELECT (b || b)::pair FROM bits
+! modifier ? SELECT ROW(1, B'101')::bits

@@ -59,7 +59,7 @@ CREATE FUNCTION max(int, int) RETURNS int RETURN greatest($1, $2); CREATE FUNCTI
 ? SELECT * FROM count(1)
 CREATE FUNCTION factorial(int8) RETURNS numeric RETURN -1; CREATE FUNCTION quote_ident(name) RETURNS text RETURN 'mine'; CREATE FUNCTION round(float8, int) RETURNS numeric RETURN round($1::numeric, $2); CREATE FUNCTION now(int DEFAULT 0) RETURNS int RETURN 1
 ! function factorial(bigint) ? SELECT factorial(3)
-! function quote_ident(text) ? SELECT quote_ident('a')
+? SELECT quote_ident('a')
 ? SELECT public.factorial(3), quote_ident('a'::name), round(1.25::float8, 1), round(1.25, 1), now(1)
 ? SELECT round(1, 1)
 ? SELECT public.lower('A')
@@ -68,7 +68,7 @@ CREATE FUNCTION factorial(int8) RETURNS numeric RETURN -1; CREATE FUNCTION quote
 ? SELECT 1 OPERATOR(public.+) 1
 ? SELECT 1 OPERATOR(public.=) ANY (SELECT 1)
 CREATE AGGREGATE array_agg(int[]) (sfunc = array_cat, stype = int[]); CREATE AGGREGATE min(email) (sfunc = text_larger, stype = text); CREATE PROCEDURE upper(email) LANGUAGE sql AS ''
-! aggregate public.array_agg(integer[]) ? SELECT array_agg(ARRAY[id]) FROM people
+? SELECT array_agg(ARRAY[id]) FROM people
 ! aggregate public.min(email) ? SELECT min(home) OVER () FROM people
 ? SELECT array_agg(id), array_agg(ARRAY[name]), min(work), pg_catalog.min(home), (SELECT ARRAY(SELECT ARRAY[1])) FROM people
 ? SELECT upper(home) FROM people

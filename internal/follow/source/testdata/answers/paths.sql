@@ -31,7 +31,7 @@ CREATE FUNCTION standard() RETURNS int8 LANGUAGE sql SET search_path = informati
 ? SELECT count(*) FROM public.counts, public.keys, public.pairs, public.pg_user, tables, public.masked
 CREATE TYPE path AS ENUM ('left'); CREATE TYPE level AS ENUM ('low'); CREATE TABLE authenticated.level (n int); CREATE DOMAIN citext AS text; CREATE DOMAIN "integer" AS text
 ! path ? SELECT 'left'::path
-! type authenticated.level ? SELECT 'low'::level
+? SELECT 'low'::level
 ? SELECT 'left'::public.path, 'low'::public.level, '{low}'::public._level, 'A'::citext = 'a', 'x'::"integer"
 ? SELECT 1::public.int4
 ? SELECT 1::nowhere.int4
@@ -97,10 +97,10 @@ INSERT INTO things VALUES (1, NULL, '10.0.0.1', NULL, NULL, NULL, NULL, '<?xml v
 CREATE VIEW optional AS SELECT CASE WHEN id = 1 THEN ips END AS a, CASE WHEN id = 1 THEN ages END AS b, coalesce(ip, '0.0.0.0'), (ARRAY[ip, NULL])[1] FROM things
 ? TABLE optional
 ? SELECT coalesce(ages, '[0,99]') FROM things
-! macaddr ? SELECT mac FROM things UNION ALL SELECT '08-00-2B-01-02-03'
+? SELECT mac FROM things UNION ALL SELECT '08-00-2B-01-02-03'
 ! money ? SELECT CASE WHEN true THEN '1' ELSE cost END FROM things
 ? SELECT lag(ages, 1, '[1,1]') OVER () FROM things
-! cast from cidr to inet ? SELECT coalesce(ip, net) FROM things
+? SELECT coalesce(ip, net) FROM things
 ! cast from xml ? SELECT page::text FROM things
 ? SELECT ROW(ratio) = r FROM things, LATERAL (SELECT ROW(ratio)) s (r)
 ? SELECT count(DISTINCT ROW(ratio)) FROM things

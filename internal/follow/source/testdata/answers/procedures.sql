@@ -242,7 +242,7 @@ CREATE FUNCTION cast_two() RETURNS two LANGUAGE sql AS $$ SELECT ROW(1.5, 2) $$
 ? SELECT to_jsonb(cast_two())
 ? SELECT anonymous()
 ! fields are not known ? SELECT * FROM anonymous()
-! fields are not known ? SELECT * FROM unnest(ARRAY(SELECT t FROM t))
+? SELECT * FROM unnest(ARRAY(SELECT t FROM t))
 
 -- RAISE.
 CREATE FUNCTION raise0() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE unique_violation; END $$
@@ -285,7 +285,7 @@ CREATE FUNCTION caught() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN 1; EXCE
 CREATE FUNCTION asserted() RETURNS int LANGUAGE plpgsql AS $$ BEGIN ASSERT false; RETURN 1; END $$
 ? SELECT asserted()
 CREATE FUNCTION dynamic() RETURNS SETOF int LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY EXECUTE 'SELECT 1'; END $$
-! EXECUTE ? SELECT dynamic()
+? SELECT dynamic()
 CREATE FUNCTION nexts() RETURNS TABLE (a int) LANGUAGE plpgsql AS $$ BEGIN a := 1; RETURN NEXT; END $$
 ? SELECT nexts()
 CREATE FUNCTION preset() RETURNS boolean LANGUAGE plpgsql AS $$ DECLARE r record NOT NULL := ROW(1); BEGIN RETURN r IS NULL; END $$

@@ -21,7 +21,7 @@ INSERT INTO bookings VALUES (1, 1, '[2024-03-01 10:00+01,2024-03-01 11:30+01)', 
 ? SELECT int4range(id, 3) FROM bookings
 CREATE FUNCTION in_paris(slot tstzrange) RETURNS text LANGUAGE sql STABLE SET timezone = 'Europe/Paris' AS 'SELECT slot::text'
 ? SELECT in_paris(slot) FROM bookings
-! lower ? SELECT lower(own) FROM bookings
+? SELECT lower(own) FROM bookings
 ! lower ? SELECT lower(odd) FROM bookings
 ! range_agg ? SELECT range_agg(price) FROM bookings
 ALTER TABLE bookings ADD COLUMN ages int4range DEFAULT '[0,99]'; ALTER TABLE bookings ENABLE ROW LEVEL SECURITY; CREATE POLICY present ON bookings USING (slot @> now() OR nights << '[2024-03-10,)')

@@ -16,7 +16,7 @@ INSERT INTO posts VALUES (1, 'Running cats', 'The cats added a well-known café,
 ! french ? SELECT to_tsvector('french', title) FROM posts WHERE false
 ! regconfig ? SELECT 'english'::regconfig
 ! tsvector ? SELECT id FROM posts ORDER BY kept
-! tsvector ? SELECT DISTINCT kept FROM posts
+? SELECT DISTINCT kept FROM posts
 
 CREATE FUNCTION find(words text) RETURNS SETOF posts LANGUAGE plpgsql STABLE AS $$ DECLARE q tsquery := websearch_to_tsquery('english', words); BEGIN RETURN QUERY SELECT * FROM posts WHERE search @@ q; END $$
 CREATE FUNCTION plain(text) RETURNS text LANGUAGE sql IMMUTABLE STRICT AS $$ SELECT extensions.unaccent('extensions.unaccent', $1) $$

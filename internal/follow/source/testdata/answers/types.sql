@@ -5,14 +5,14 @@ INSERT INTO hosts VALUES (1, '10.0.0.1', '10.0.0.1', (NULL, NULL), 'a=>1', '{10.
 ? SELECT * FROM hosts
 ? SELECT ip::text, ip::varchar, net::text, at::text, tags::text, ips::text, flag::text, price::text, bits::text FROM hosts
 ? SELECT id FROM hosts WHERE ip IS NULL OR tags IS NULL
-! address ? SELECT id FROM hosts WHERE at IS NULL
-! address ? SELECT id FROM hosts WHERE at IS NOT NULL
+? SELECT id FROM hosts WHERE at IS NULL
+? SELECT id FROM hosts WHERE at IS NOT NULL
 ? SELECT to_json(ip), json_build_object('net', net), concat(ip) FROM hosts
 ? SELECT tags || 'b=>2' FROM hosts
-! address ? SELECT to_json(at) FROM hosts
+? SELECT to_json(at) FROM hosts
 ? SELECT to_json(tags) FROM hosts
-! inet ? SELECT to_json(ips) FROM hosts
-! address ? SELECT json_agg(h) FROM (SELECT id, at FROM hosts) h
+? SELECT to_json(ips) FROM hosts
+? SELECT json_agg(h) FROM (SELECT id, at FROM hosts) h
 
 -- Rows that are equal and not the same, in a table without a key.
 CREATE EXTENSION citext; CREATE TABLE twins (n numeric, name citext, doc json); INSERT INTO twins VALUES (1.0, 'a', '{}'), (1.00, 'A', '{}')

@@ -143,3 +143,10 @@ fix app.shade app.size
 ? SELECT *, size() FROM shade
 ! may hold a secret ? SELECT any_setting('app.shade')
 ! may hold a secret ? SELECT optional('app.size')
+
+-- A subscriber may have written the text of an EXECUTE, even without a literal.
+CREATE FUNCTION shown(what text) RETURNS text LANGUAGE plpgsql STABLE AS $$ DECLARE a text; BEGIN EXECUTE 'SELECT ' || what INTO a; RETURN a; END $$
+CREATE FUNCTION sized(loud boolean) RETURNS text LANGUAGE plpgsql STABLE AS $$ DECLARE a text; BEGIN EXECUTE format('SELECT %I', CASE WHEN loud THEN 'upper' ELSE 'lower' END) || $q$(current_setting('app.size'))$q$ INTO a; RETURN a; END $$
+? SELECT sized(true), sized(false), shown('size()')
+! may hold a secret ? SELECT shown('current_setting(''app.size'')')
+! may hold a secret ? SELECT shown(btrim(to_json(a)::text, to_json(b)::text)) FROM (SELECT NULL::int AS "current_setting('app.size')") a, (SELECT NULL::int AS x) b
