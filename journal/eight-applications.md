@@ -48,3 +48,70 @@ A view or a policy that makes a table's row is refused. Its printed text lists t
 
 Materialized views are the largest cause among ordinary reads. Their changes are not in the log, so a node would have to copy one after each refresh. Composite types' fields, `pg_has_role` and
 `session_user` exist in cc7ecc0e, and need more in the catalog document.
+
+## Thirteen more
+
+*Written at commit 1015f4a9, which never landed. Its code was brought over later, and is in the tree. Materialized views were left out.*
+
+We then took nine that we had not used, and four more once the first fixes were in. An ORM's queries are what PostgreSQL logged while the application's own tests or query functions ran, one for each shape.
+For Supabase's we put each table, view and reading function that `authenticated` may use into our own copy of PostgREST's wrapper, since we had no PostgREST to run. So no embedded resource is among them.
+Queries on system catalogs and evident writes are left out. Settings such as `request.headers` were mapped, as the refusal advises. Without that, Community Platform has no policy that works.
+
+| application | source | queries | work before | after | policies | work before | after |
+|---|---|--:|--:|--:|--:|--:|--:|
+| Redmine | Rails | 551 | 549 | 550 | | | |
+| HyperKitty | Django | 72 | 72 | 72 | | | |
+| Umami | Prisma, and SQL | 269 | 269 | 269 | | | |
+| Kan | Drizzle | 99 | 99 | 99 | | | |
+| SSOReady | sqlc | 76 | 76 | 76 | | | |
+| Pagila | views, functions, examples | 30 | 19 | 24 | | | |
+| Graphile Starter | functions | 10 | 7 | 10 | 7 | 7 | 7 |
+| Atomic CRM | Supabase | 24 | 23 | 24 | 11 | 11 | 11 |
+| Capgo | Supabase | 285 | 144 | 266 | 62 | 32 | 61 |
+| those nine | | 1,416 | 88.8% | 98.2% | 80 | 50 | 79 |
+| dbdev | Supabase | 32 | 21 | 30 | 10 | 10 | 10 |
+| Pawtograder | Supabase | 328 | 296 | 305 | 222 | 222 | 222 |
+| Community Platform | Supabase | 79 | 77 | 79 | 42 | 42 | 42 |
+| Recogito | Supabase | 74 | 72 | 73 | 45 | 45 | 45 |
+| those four | | 513 | 90.8% | 94.9% | 319 | 319 | 319 |
+
+That is 97.3% in all, on a set that we then fixed for, so it does not show the target on another. Two more of Capgo's policies were refused before, and now count as unused. Three of Graphile's calls take
+a row as a parameter, which is planned but then refused unless it is NULL. Six schemas loaded with errors, 229 in all, so some of their objects are missing.
+
+We had expected ORMs to be the risk. They lost two queries of 991, both Rails asking about the server. The causes were in helpers: one that [only logs](../internal/sql/planner/bind/inert.go),
+`session_user`, and behind those [plans that grew exponentially](compact-plans.md). Of the 52 that remain, about 20 write, lock or draw random values in a function that they call.
+
+We also ran the first nine on a node, over fixtures or random rows, beside PostgreSQL 18. Of 1,397 queries, 38 were refused at that time. 882 gave the same rows, 445 were empty on both, 12 gave the same error,
+and 16 had the same characters in another order, as an unordered `json_agg` does. Four differed: two show `now()`, one has a `LIMIT` without an order, and one repeats a key in `jsonb_object_agg`.
+Random rows seldom pass Capgo's policies, so that says little about those.
+
+## How the rest was added
+
+*Written at commit 1015f4a9, which never landed. Its code was brought over later, and is in the tree. Materialized views were left out.*
+
+| feature | how | assumes |
+|---|---|---|
+| [Materialized views](materialized-views.md) | | |
+| Composite types | Tables still hold the text, which is read where a query looks inside. So no stored format changes. | A change of the type's fields copies its tables again, as it already did. |
+| Your own ranges | The same, with `numrange`'s functions, which work on any bounds. | No canonical function, and the default order. |
+| Your own aggregates | `array_agg`, and a loop over that. | |
+| `EXECUTE` | The text is folded while planning, once for each outcome of its `CASE`s. | A text made of a subscriber's literals may do what it could on PostgreSQL, but may not read a fixed setting. |
+| `pg_has_role`, `session_user` | Worked out while planning. | Under a login that cannot read `pg_authid`, nobody is a superuser only during an outage. The answer for that span would be false where it was true. |
+
+## What a review found
+
+*Written at commit 1015f4a9, which never landed. Its code was brought over later, and is in the tree. Materialized views were left out.*
+
+A reviewer who wrote none of it compared about 280 statements with PostgreSQL 18, and kept 35 subscriptions on a node through 31 migrations of types, aggregates and roles.
+Those gave the right rows. The statements showed these faults, each of which now has a test.
+
+| fault | cause | fix |
+|---|---|---|
+| A subscriber read a fixed setting through a helper that runs `'SELECT ' \|\| what`. | A text counted as the subscriber's only if it held one of their literals. `to_json` makes any text of a column's alias. | The other way round: a text is the schema's only if a few joining functions make it of the schema's constants. |
+| `pg_has_role` told a constant of a view that the role may not read, a bit for each query. | Its arguments were folded before privileges are checked, and chose between a refusal and `42501`. | Nothing is folded there under a denial. `EXECUTE` then also gives `42501`, where it was refused. |
+| A query of 40 bytes took 4 s and 600 MB to plan. | `repeat` made 1.4 MB of text for `EXECUTE`, which a compact plan's budget allows. | Such a text has the limit of a subscription's own. |
+| A helper that calls `set_config` was passed over as only logging. | The NULL that stands in for a setting decided that a statement could not fail, or must, so a handler or the rest was never looked at. | Every statement there goes both ways. |
+| An error in computing the text of an `EXECUTE` escaped its handler, or came from a condition that was not reached. | It was raised while planning, or by the condition that had been taken out of the text. | It is the statement's error, and only the whole text raises it. |
+
+Smaller ones: `DISTINCT` with `ORDER BY` of your own aggregate, `field(value)`, an untyped parameter in `JSON_ARRAY` or `JSON_OBJECT`, and a cast `ROW` under an operator class of its own.
+[A few rare errors](bugs/rare-errors.md) still differ.

@@ -146,3 +146,32 @@ That takes a visit of 27 µs, or cheaper ordinary commits. A socket write alone 
 - Removing or seating a route takes its shard's lock, and so waits while that shard routes a large commit.
 - One user's requests and commits still go in order, so a costly start holds up that user's other queries.
 - A letter takes 40 bytes, and one commit's are not bounded.
+
+## Large nodes
+
+*Written at commit 1015f4a9, which never landed. Its code was brought over later, and is in the tree.*
+
+A wide commit that moves routes gained almost nothing from further cores. Shards queued its visits one after another, so all workers were among one shard's users at a time,
+and waited for that shard's lock. Now each shard has a line in that rank, and the lines take turns. These are ms in `BenchmarkDelivery`, as means of 10, in alternating runs.
+
+| cores | moving routes, before | with lines | moving none, before | with lines |
+|---|---|---|---|---|
+| 4 | 180, 201 | 126, 126 | 41, 40 | 37, 46 |
+| 8 | 138 | 61 | 19 | 19 |
+| 13 | 160, 136, 157 | 42, 37, 44 | 14, 13, 14 | 15, 12, 15 |
+
+We have not run that on 16 cores, or at `slice`.
+
+### The targets for the 40,000-row update are missed
+
+These are typical figures from that run, inside the node, on 4 cores.
+
+| | ms after the commit | floor |
+|---|---|---|
+| the engine has it | 13 to 17 | not the scheduler's |
+| routed | 6 later | about 3, with a shard for each core, which costs each ordinary commit more |
+| the bystanders' longest wait; target 25 | 20 to 29 | the two above |
+| the last delivery; target 70 | 81 at best, and mostly 90 to 130 | 20 + 170 / 2.3 = 94 |
+
+Its 4,200 visits take 40 µs each, or 170 core-ms, and ordinary commits leave 2.3 of the 4 cores. So no order of visits reaches 70 ms.
+That takes a visit of 27 µs, or cheaper ordinary commits. A socket write alone is 11 µs. A collection makes both figures two to four times as long.

@@ -39,3 +39,23 @@ counter gave 11,323. That is one reading, and the two cover different spans: a m
 - A rare, costly commit is missed or counted many times over. The mean is right, and a single minute may not be.
 - Queries are named by their tokens with literals taken out, not by their plans. That keeps values off the dashboard,
   and merges queries that differ in a literal whose cost differs much.
+
+## Literals, `EXECUTE`, long helpers and your own types
+
+*Written at commit 1015f4a9, which never landed. Its code was brought over later, and is in the tree.*
+
+One run of `bench-features` with 400,000 rows and 40 users, on PostgreSQL 18. The database, the node and the clients shared two cores. All figures are milliseconds, and the first row is for comparison.
+
+| feature | cold | first | update | bulk | resume | primary |
+|---|--:|--:|--:|--:|--:|--:|
+| 100 rows | 6.0 | 5.9 | 1.9 | 14.7 | 1.1 | 0.4 |
+| 100 rows, by a literal | 5.7 | 6.2 | 2.2 | 16.4 | 1.3 | 0.4 |
+| RANGE with an offset | 7.6 | 5.7 | 2.2 | 16.2 | 1.9 | 0.5 |
+| policy: EXECUTE | 6.8 | 5.4 | 2.2 | 14.9 | 1.2 | 15,547 |
+| policy: long helper | 636 | 6.3 | 2.1 | 15.3 | 1.4 | 0.8 |
+| own type, top 20 by a field | 46.8 | 46.4 | 2.5 | 16.0 | 42.8 | 14.4 |
+| own aggregate | 7.3 | 5.8 | 2.4 | 18.2 | 1.6 | 0.6 |
+| addresses in a network | 22.3 | 5.5 | 2.3 | 16.9 | 1.4 | 12.9 |
+
+Two gaps are open. A text under a long helper takes half a second to plan, at 20,000 rows too, since it is [planned compactly](compact-plans.md) only once the usual way has used up its budget.
+And an order by a composite value's field grows with the group: its first result took 7.0 ms at 20,000 rows.
