@@ -189,6 +189,10 @@ func (a *audit) operator(node plan.Node) *trail {
 	case *plan.Limit:
 		a.compute(t, n.Count, n.Offset)
 		t.pass(a.node(n.Input))
+	case *plan.Attempt:
+		// It catches whatever fails inside it, and drops no row.
+	default:
+		logical.Fail(sqlerr.New(sqlerr.FeatureNotSupported, "a plan with %T cannot be checked for errors on hidden rows", node))
 	}
 	return t
 }

@@ -65,3 +65,13 @@ func TestAPlanThatCanFailBeforeAPolicyIsRefused(t *testing.T) {
 		t.Error("the plan passes")
 	}
 }
+
+func TestAPlanWithAnUnknownKindOfNodeIsRefused(t *testing.T) {
+	type unknown struct{ *plan.Values }
+	refused := logical.Each([]plan.Node{&plan.Attempt{}, unknown{}}, func(node plan.Node) bool {
+		return isRefused(func() *plan.Query { new(audit).node(&plan.Limit{Input: node}); return nil })
+	})
+	if !slices.Equal(refused, []bool{false, true}) {
+		t.Errorf("a known and an unknown kind are refused: %v", refused)
+	}
+}
