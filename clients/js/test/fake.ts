@@ -4,10 +4,18 @@ import type { TestContext } from "node:test";
 import { type Cell, Reader, Writer } from "../src/bytes.js";
 import { type ClientOptions, createClient } from "../src/index.js";
 
-const requestNames = ["", "hello", "resume", "subscribe", "unsubscribe", "refresh", "ping", "await"];
+const requestNames = ["", "hello", "resume", "subscribe", "unsubscribe", "refresh", "ping", "await", "receipt"];
 
 export const jwt = (claims: string) => `h.${Buffer.from(claims).toString("base64url")}.s`;
 export const tokenOf = (sub: string, more = {}) => jwt(JSON.stringify({ role: "authenticated", sub, ...more }));
+
+export const expiredMessage = "invalid JWT: token is expired";
+
+/** Gives a source of whole numbers below a limit. */
+export const seeded = (seed: number) => (below: number) => {
+  seed = (seed * 48271) % 2147483647;
+  return seed % below;
+};
 
 /** Writes one item of a step. */
 type Item = (out: Writer) => void;
@@ -80,8 +88,12 @@ export class FakeSocket {
   summarized = false;
   /** The position of the last subscribe, which must have no parameters. */
   after: number | undefined;
+  /** The requests about receipts that have no answer yet. */
+  readonly inquiries: { id: number; receipt: string; history: bigint; position: bigint }[] = [];
+  /** The flags of its pongs. */
+  standing = 1;
   private hasHistory = false;
-  private restored = false;
+  private restored = 0n;
 
   /** Without the query, which the client adds. */
   readonly url: string;
@@ -101,6 +113,14 @@ export class FakeSocket {
       this.summarized = input.left > 0;
     }
     if (name === "subscribe" && input.string() && input.uint() === 0) this.after = input.uint();
+    if (name === "receipt") {
+      this.inquiries.push({
+        id: input.uint(),
+        receipt: input.string(),
+        history: input.fixed64(),
+        position: input.bigUint(),
+      });
+    }
     if (name === "hello" && input.uint()) {
       this.token = input.string();
       input.byte();
@@ -125,16 +145,16 @@ export class FakeSocket {
   }
 
   pong(): void {
-    this.batch((out) => out.byte(4).uint(Math.ceil(performance.now())).byte(1));
+    this.batch((out) => out.byte(4).uint(Math.ceil(performance.now())).byte(this.standing));
   }
 
   /** Advances the position by one. With no items it is only progress. */
   step(...items: Item[]): void {
     this.batch((out) => {
       if (!this.hasHistory) progress(out.byte(3).fixed64(7n));
-      if (this.restored) out.byte(3).fixed64(8n);
+      if (this.restored) out.byte(3).fixed64(this.restored);
       this.hasHistory = true;
-      this.restored = false;
+      this.restored = 0n;
       out.byte(1).byte(0).uint(1).int(0);
       for (const item of items) item(out);
       progress(out.byte(0), this.lagMs);
@@ -142,16 +162,20 @@ export class FakeSocket {
   }
 
   /** The next step is of another history. */
-  restore(): void {
-    this.restored = true;
+  restore(history = 8n): void {
+    this.restored = history;
+  }
+
+  find(id: number, outcome: number, position = 0): void {
+    this.batch((out) => out.byte(10).uint(id).byte(outcome).uint(position));
   }
 
   renew(id: number, cursor: string): void {
     this.batch((out) => out.byte(8).uint(id).string(cursor));
   }
 
-  refuse(code: string, retryAfterMs = 0): void {
-    this.batch((out) => out.byte(7).string(code).string("refused").uint(retryAfterMs));
+  refuse(code: string, retryAfterMs = 0, message = "refused"): void {
+    this.batch((out) => out.byte(7).string(code).string(message).uint(retryAfterMs));
   }
 
   private batch(write: (out: Writer) => void): void {

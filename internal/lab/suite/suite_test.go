@@ -21,7 +21,7 @@ func sample(t *testing.T) *binary {
 	t.Chdir("../../..")
 	b := &binary{pass: &pass{name: "sample", tests: []selection{all(".*")}}, pkg: "internal/lab/suite/testdata/sample"}
 	testkit.Check(t, build{}.compile(t.Context(), []*binary{b}, t.TempDir()))
-	testkit.Check(t, b.listTests(t.Context()))
+	testkit.Check(t, b.listTests(t.Context(), scope{}))
 	return b
 }
 
@@ -47,7 +47,7 @@ func TestEachWayToFailIsCountedAndShown(t *testing.T) {
 		"TestExits":  {counts{failed: 1}, "exit status 3"},
 		"TestIsGone": {counts{failed: 1}, "TestIsGone gave no verdict"},
 	} {
-		got, out := runJobs(t, &job{binary: b, tests: []string{test}, room: room{1, 1}})
+		got, out := runJobs(t, &job{binary: b, tests: []string{test}, conditions: conditions{room: room{1, 1}}})
 		if got != want.counts || !strings.Contains(out, want.shown) {
 			t.Errorf("%s: got %+v, want %+v and %q in:\n%s", test, got, want.counts, want.shown, out)
 		}
@@ -79,15 +79,16 @@ func TestAScriptRunsOnItsCoresAndCountsOnce(t *testing.T) {
 	last := cores[len(cores)-1]
 	cmd, out := exec.CommandContext(t.Context(), "grep", "Cpus_allowed_list", "/proc/self/status"), &strings.Builder{}
 	cmd.Stdout = out
-	testkit.Check(t, runOnCores(cmd, []int{last}))
+	testkit.Check(t, onCores([]int{last}, cmd.Run))
 	if !strings.HasSuffix(out.String(), fmt.Sprintf("\t%d\n", last)) {
 		t.Errorf("a job for core %d has %s", last, out)
 	}
 
 	script := filepath.Join(t.TempDir(), "script")
-	testkit.Check(t, os.WriteFile(script, []byte("#!/bin/sh\necho a complaint; exit 1\n"), 0o700))
+	testkit.Check(t, os.WriteFile(script, []byte("#!/bin/sh\necho a complaint about $FANLIGHT_TEST_POSTGRES_BIN; exit 1\n"), 0o700))
+	t.Setenv(scriptPostgres, "/debian")
 	got, printed := runJobs(t, scriptJob(script, nil), scriptJob("true", nil))
-	if got != (counts{passed: 1, failed: 1}) || !strings.Contains(printed, "a complaint") {
+	if got != (counts{passed: 1, failed: 1}) || !strings.Contains(printed, "a complaint about /debian") {
 		t.Errorf("got %+v, and:\n%s", got, printed)
 	}
 }
@@ -116,7 +117,7 @@ func TestNoTwoJobsShareACore(t *testing.T) {
 	for _, cores := range [][]int{{5}, {2, 9}, {1, 3, 4, 6, 7, 8, 20}} {
 		var jobs []*job
 		for i := range 200 {
-			jobs = append(jobs, &job{room: room{cores: 1 + i%6}, seconds: float64(i % 7)})
+			jobs = append(jobs, &job{conditions: conditions{room: room{cores: 1 + i%6}}, seconds: float64(i % 7)})
 		}
 		orderQueue(jobs, len(cores))
 		var busy sync.Map
@@ -145,7 +146,7 @@ func TestEachSelectionNamesAPackage(t *testing.T) {
 	t.Chdir("../../..")
 	packages, err := build{tags: "invariants"}.packagesWithTests(t.Context(), nil)
 	testkit.Check(t, err)
-	var selections []selection
+	selections := slices.Clone(ownSurveys)
 	for _, n := range needs {
 		selections = append(selections, n.selection)
 	}

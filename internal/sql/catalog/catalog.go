@@ -58,6 +58,8 @@ type Catalog struct {
 	// Release is PostgreSQL's major version. It is zero on the stand-in, whose stored text is as it was
 	// typed, and which has the functions of citext wherever they are asked for.
 	Release int `json:"release,omitempty"`
+	// Minor is the number of its minor release. Answers depend on it only through Unfixed.
+	Minor int `json:"minor,omitempty" doubt:"nobody"`
 	// CITextSchema is where citext is installed.
 	CITextSchema string `json:"citext_schema,omitempty" doubt:"citext"`
 	// CType is the database's LC_CTYPE, which text search and trigrams follow under any provider.
@@ -82,6 +84,9 @@ type Catalog struct {
 	// Edited has, in order, the old and new names of the built-in functions, operators, types and casts that a
 	// superuser has renamed, moved, redefined or deleted. A cast is named like "int4::bool".
 	Edited []string `json:"edited,omitempty"`
+	// OrderSecret keys the hashes by which hidden rows tie. The reader draws one for each history, and the stand-in
+	// for each directory. Only nodes may ever see it.
+	OrderSecret string `json:"order_secret,omitempty" doubt:"order secret"`
 	// Stamp is set on PostgreSQL.
 	Stamp *Stamp `json:"stamp,omitempty" doubt:"nobody"`
 	// Doubt is set by the reader of the log, never by the database.

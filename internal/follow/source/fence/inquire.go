@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -68,6 +67,7 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 		return nil, err
 	}
 	found = &finding{before: new(*f.account.catalog), earlier: f.inventory, floor: f.floor, changes: changes{}, passing: changes{}, unticked: a.unticked}
+	found.words = f.words()
 	if found.session, err = awaitTold(ctx, conn); err != nil {
 		return nil, err
 	}
@@ -113,7 +113,7 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 	// Each session has its own time for one reload. A new one has the server's, which is the earliest.
 	stamp := found.before.Stamp
 	found.reloaded = f.watch.server.Restarted(stamp.Server) || f.watch.loadedMicros > stamp.LoadedMicros || a.reloaded && !first
-	found.foreign = f.watch.server != stamp.Server || stamp.Edition != edition
+	found.foreign = f.watch.server != stamp.Server || stamp.Edition != edition || found.before.OrderSecret == ""
 	found.zones, found.contradicted = f.surveyor.last.Load().patches, a.audit.contradicts(found)
 	return found, nil
 }
@@ -134,7 +134,7 @@ func (f *Fence) findPassing(ctx context.Context, a *alarm, found *finding) (err 
 	if counted.Buried, err = f.watch.bury(ctx, found); err != nil {
 		return err
 	}
-	deadRows, err := f.watch.deadRows(ctx, &counted, found.changes, a.tables, stirred)
+	deadRows, err := f.watch.deadRows(ctx, &counted, found.changes, a.tables, stirred, found.words)
 	if err != nil {
 		return err
 	}
@@ -248,7 +248,7 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	if found.reloaded {
 		stamp.LoadedMicros = f.watch.loadedMicros
 	}
-	cat.Zones = found.zones
+	cat.Zones, cat.OrderSecret = found.zones, cmp.Or(cat.OrderSecret, catalog.NewOrderSecret())
 	cat.MixedZones = mixedZones(found.before, cat, f.account.survey)
 	noteLibraries(cat)
 	if stamp.Buried, err = f.watch.bury(ctx, found); err != nil {
@@ -259,11 +259,8 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 		return err
 	}
 	stamp.Ahead = found.ahead(cat, f.reached(), until)
-	if stamp.Server.Timeline != found.before.Stamp.Server.Timeline {
-		f.account.suspect(math.MaxInt64, until, found.before.Stamp.ReloadedUnwatched, false) // Any commit may be the old primary's.
-	} else if found.reloaded {
-		byCommits := f.watch.server.Restarted(found.before.Stamp.Server) || found.before.Stamp.LoadedMicros == 0
-		f.account.suspect(loaded.at.UnixMicro(), until, found.reloadedUnwatched(f.watch, loaded), byCommits)
+	if err := f.suspectReload(ctx, found, loaded, until); err != nil {
+		return err
 	}
 	if found.reloaded {
 		f.askForSurvey()

@@ -14,7 +14,7 @@ func (s *selection) limitByRank(q *query, count, offset expr, withTies bool) log
 	count, offset = cmp.Or(count, logical.Null), cmp.Or(offset, logical.Null)
 	s.reuse(3, count, offset)
 	s.reuse(1, logical.Keys(q.Order)...)
-	window := &logical.Window{Input: q.Rel, Order: q.Order, Peers: withTies, Ties: &logical.Ties{}}
+	window := &logical.Window{Input: q.Rel, Order: q.Order, Peers: withTies}
 	numbered := func(function string) expr {
 		f := logical.Must(builtin.LookupWindow(function, nil, builtin.DefaultFrame))
 		return s.addCall(window, plan.WindowCall{Name: f.Name, Eval: f.Eval, Infallible: f.Infallible})

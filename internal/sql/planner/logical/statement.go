@@ -14,8 +14,6 @@ type Query struct {
 	Order   []Sort
 	// Sorted is the number of leading keys of Order that the query's own ORDER BY asked for.
 	Sorted int
-	// Disclosed is set on a statement's result. It has what Disclose gave for its views and functions.
-	Disclosed []Expr
 	// HasViewBarriers is false if no Compute in it has View set.
 	HasViewBarriers bool
 }
@@ -31,14 +29,13 @@ type Step struct {
 	// New is the row that Change makes.
 	New       []*Var
 	Recheck   Expr
+	Joined    []int
 	Change    plan.Change
 	Conflict  *plan.Conflict
 	Locking   *plan.Locking
 	Returning []Expr
 	Output    catalog.TableID
 	Unread    bool
-	// Partners has the right sides of the outer joins that become the Partners of Locking.
-	Partners []*Select
 }
 
 // Fail abandons planning with an error. Binding and lowering recurse through dozens of functions

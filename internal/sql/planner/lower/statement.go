@@ -16,8 +16,8 @@ func (l *Lowerer) Query(q *logical.Query) *plan.Query {
 	l.canPry = sync.OnceValue(func() bool { return l.FailsOnRows(q) })
 	l.audit.needs = l.needsOf(q)
 	l.asksUntil = l.budget.Left - askingSteps
-	l.disclose(q.Disclosed)
 	first := s.plan(q)
+	first.HashesTies = l.hashes
 	if first.Args = s.sessionArgs(); s.inDoubt(q) {
 		first.Alternatives = sync.OnceValue(func() []*plan.Query { return s.alternatives(q, first) })
 	}
@@ -25,20 +25,17 @@ func (l *Lowerer) Query(q *logical.Query) *plan.Query {
 }
 
 func (s *scope) plan(q *logical.Query) *plan.Query {
-	need := s.summarize(slices.Concat(q.Outputs, logical.Keys(q.Order))...).Reads
-	shown := s.visible(q.Rel, need)
-	order := s.unranked(q.Order, nil, shown)
-	exprs := slices.Concat(q.Outputs, logical.Keys(order))
-	rows := s.relation(q.Rel, request{need: need.With(shown...), identified: true})
-	ties := veiled(rows.identity, shown)
-	if exprs = extended(exprs, ties); slices.Contains(positions(rows.layout, exprs), -1) {
+	order := withoutLifted(q.Order)
+	rows := s.relation(q.Rel, request{need: s.summarize(slices.Concat(q.Outputs, logical.Keys(order))...).Reads, identified: true})
+	order = breakTies(order, rows.identity)
+	if exprs := slices.Concat(q.Outputs, logical.Keys(order)); slices.Contains(positions(rows.layout, exprs), -1) {
 		rows = s.project(rows, extended(nil, exprs))
 	}
 	finished := &plan.Query{
 		Root:     plan.NewSubplan(rows.node, len(rows.layout)),
-		Order:    orderOver(rows.layout, breakTies(order, ties)),
+		Order:    orderOver(rows.layout, order),
 		Sorted:   q.Sorted,
-		Identity: positions(rows.layout, rows.identity),
+		Identity: positions(rows.layout, withoutHashes(rows.identity)),
 		Output:   positions(rows.layout, q.Outputs),
 		Tables:   s.tables,
 		Scans:    s.scans,
@@ -57,7 +54,7 @@ func (l *Lowerer) Scalar(e logical.Expr, row []*logical.Var) *plan.Scalar {
 // Step lowers one write or locking read.
 func (l *Lowerer) Step(st *logical.Step) *plan.Step {
 	s := l.newScope()
-	out := &plan.Step{Action: st.Action, Table: st.Table, Output: st.Output, Unread: st.Unread}
+	out := &plan.Step{Action: st.Action, Table: st.Table, Joined: st.Joined, Output: st.Output, Unread: st.Unread}
 	target, created := logical.Exprs(st.Target), logical.Exprs(st.New)
 
 	// The source's row is the target, then whatever else the step reads of it.
@@ -65,8 +62,7 @@ func (l *Lowerer) Step(st *logical.Step) *plan.Step {
 	if st.Action != plan.Insert {
 		layout = target
 	}
-	joins := logical.Each(st.Partners, func(r *logical.Select) expr { return logical.And(r.Where...) })
-	reads := l.summarize(slices.Concat(st.Change.Row, st.Returning, joins, []expr{st.Recheck})...).Reads
+	reads := l.summarize(slices.Concat(st.Change.Row, st.Returning, []expr{st.Recheck})...).Reads
 	extra, _ := partition(st.Source.Exposed(), func(v *logical.Var) bool { return reads[v] })
 	layout = extended(layout, logical.Exprs(extra))
 
@@ -99,10 +95,6 @@ func (l *Lowerer) Step(st *logical.Step) *plan.Step {
 	if st.Locking != nil {
 		out.Locking = new(*st.Locking)
 		out.Locking.Count, out.Locking.Offset = f.expr(st.Locking.Count), f.expr(st.Locking.Offset)
-		for i, r := range st.Partners {
-			columns, _ := partition(positions(layout, logical.Exprs(r.Exposed())), func(at int) bool { return at >= 0 })
-			out.Locking.Partners = append(out.Locking.Partners, plan.Partner{On: f.expr(joins[i]), Columns: columns})
-		}
 		// The placeholder was numbered when the source first read it. Its twin goes last.
 		out.Source.Args[slices.IndexFunc(out.Source.Args, isArg(s.indexes[batch]))] = s.argument(&logical.Literal{})
 	}

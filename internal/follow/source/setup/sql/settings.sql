@@ -179,5 +179,6 @@ BEGIN
       'facts', jsonb_build_object('version', version(), 'current_database', current_database()),
       'glibc', glibc,
       'icu', icu,
+      'minor', int4mod(int4in(textout(current_setting('server_version_num'))), 10000),
       'styled_types', (SELECT jsonb_object_agg(name, holds) FROM fanlight.styled_types)));
 END $$;
