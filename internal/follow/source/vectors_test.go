@@ -1,13 +1,11 @@
 package source
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/builtin/vectorsum"
 )
 
@@ -36,16 +34,4 @@ func TestTheCatalogTellsTheBuildOfPostGIS(t *testing.T) {
 	if rows, err := m.answer(sql); err == nil || !strings.Contains(err.Error(), "build of PostGIS") {
 		t.Errorf("got %v, %v, want a refusal of the build", rows, err)
 	}
-}
-
-func TestADomainOverAVectorChecksItsSize(t *testing.T) {
-	t.Parallel()
-	m := follow(t, pgtest.StartWithExtensions(t).NewDatabase(t), "CREATE EXTENSION IF NOT EXISTS vector; CREATE DOMAIN embedding AS vector(3)")
-	const sql = "SELECT '[1,2]'::vector::embedding"
-	wantEqual(t, sql, outcome(m.databaseAnswer(sql)), []string{"error 22000"})
-	var wrong error
-	if rows, err := m.answer(sql); err == nil {
-		wrong = fmt.Errorf("got %v, where PostgreSQL fails", rows)
-	}
-	testkit.KnownBug(t, "opaque-modifiers", wrong)
 }

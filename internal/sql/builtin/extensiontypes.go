@@ -1,7 +1,6 @@
 package builtin
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -69,21 +68,6 @@ func (e *ExtensionFunc) SetFunc(args []value.Type) *SetFunc {
 	f := *e.rows
 	f.Name, f.Args = e.name, args
 	return &f
-}
-
-// ModifierCheck gives the function that applies the modifiers of such a type, as in vector(3), or nil if they are not implemented.
-func ModifierCheck(t value.Type, modifiers []string) *Func {
-	var check conversion
-	switch t.Understood() {
-	case value.VectorType:
-		check = vectorModifier(modifiers)
-	case value.GeometryType, value.GeographyType:
-		check = placeModifier(modifiers)
-	}
-	if check == nil {
-		return nil
-	}
-	return elementwise(fmt.Sprintf("modifier %q", modifiers), t, t.Element(), check)
 }
 
 // aliases declares one strict function under several names.

@@ -2,7 +2,6 @@ package builtin
 
 import (
 	"net/netip"
-	"strconv"
 	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/resolve"
@@ -117,27 +116,6 @@ func OpaqueCheck(t value.Type) *Func {
 	return elementwise("output", t, t.Element(), func(v value.Value) (value.Value, error) {
 		if !isOutput(t, v.Str()) {
 			return value.Null, sqlerr.Unsupported("reading this text as a value of type %s", t.Element())
-		}
-		return v, nil
-	})
-}
-
-// UnchangedByModifier gives the function that refuses a timetz or a bit string which t's modifier would round, cut, pad or reject.
-func UnchangedByModifier(t value.Type) *Func {
-	size := int(t.Mod) - 1
-	return elementwise("modifier "+strconv.Itoa(size), t, t.Element(), func(v value.Value) (value.Value, error) {
-		text, unchanged := v.Str(), false
-		switch t.Name {
-		case "pg_catalog.timetz":
-			_, fraction, _ := strings.Cut(text, ".")
-			unchanged = strings.IndexAny(fraction, "+-") <= size
-		case "pg_catalog.bit":
-			unchanged = len(text) == size
-		case "pg_catalog.varbit":
-			unchanged = len(text) <= size
-		}
-		if !unchanged {
-			return value.Null, sqlerr.Unsupported("fitting this value to the modifier of type %s", t.ColumnName())
 		}
 		return v, nil
 	})

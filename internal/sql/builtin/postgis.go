@@ -93,20 +93,6 @@ func readWKT(text string) (value.Place, error) {
 	return value.ParsePlace(text)
 }
 
-// placeModifier takes (Point) and (Point, SRID).
-func placeModifier(modifiers []string) conversion {
-	if !strings.EqualFold(modifiers[0], "point") || len(modifiers) > 2 {
-		return nil
-	}
-	return func(v value.Value) (value.Value, error) {
-		p, err := value.ParsePlace(v.Str())
-		if err == nil && len(modifiers) == 2 && modifiers[1] != strconv.Itoa(p.SRID) {
-			err = sqlerr.Unsupported("a cast of a point to another SRID")
-		}
-		return v, err
-	}
-}
-
 func asWKT(p value.Place, digits []value.Value) (value.Value, error) {
 	both, err := coordinatesText(p, " ", optional(digits, 0, integer(15)).Int())
 	return textOrError("POINT("+both+")", err)

@@ -1,7 +1,6 @@
 package builtin
 
 import (
-	"strconv"
 	"strings"
 	"sync"
 
@@ -49,19 +48,6 @@ func defineVector(r *registry) {
 }
 
 func dimensionsOf(v value.Value) int { return strings.Count(v.Str(), ",") + 1 }
-
-func vectorModifier(modifiers []string) conversion {
-	wanted, err := strconv.Atoi(strings.Join(modifiers, ","))
-	if err != nil || wanted < 1 || wanted > value.MaxVectorDimensions {
-		return nil
-	}
-	return func(v value.Value) (value.Value, error) {
-		if found := dimensionsOf(v); found != wanted {
-			return value.Null, sqlerr.New(dataException, "expected %d dimensions, not %d", wanted, found)
-		}
-		return v, nil
-	}
-}
 
 func arrayToVector(array value.Value) (value.Value, error) {
 	if len(array.Dimensions()) > 1 {

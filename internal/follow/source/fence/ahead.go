@@ -15,7 +15,7 @@ import (
 // So each stamp says what it has from beyond the stream, and catalog.Stamp.On takes that out for any other server.
 
 // edition rises whenever a description or a stamp of the release before must not be trusted as it is.
-const edition = 3
+const edition = 4
 
 // unclaimedEdition is the first whose stamps have versions of kindUnclaimed.
 const unclaimedEdition = 2

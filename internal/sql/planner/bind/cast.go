@@ -56,7 +56,7 @@ func (s *scope) asText(o operand, strict bool) operand {
 }
 
 func (s *scope) castBy(cast *catalog.Cast, o operand, to value.Type) operand {
-	// An extension's cast of a type to itself applies a modifier, which typeCast does.
+	// An extension's cast of a type to itself applies a modifier, which coerce does.
 	present := s.database.ownCast(resolve.Type(cast.Name), resolve.Type(cast.Target))
 	if present != nil && present.Calls == cast.Calls && (s.extensionCast(cast) != nil || cast.Name == cast.Target && to.Understood() != "") {
 		return s.coerce(o, to, builtin.Explicit)

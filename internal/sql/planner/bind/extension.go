@@ -1,13 +1,10 @@
 package bind
 
 import (
-	"cmp"
 	"slices"
-	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -84,33 +81,6 @@ func (b *Binder) extensionCast(cast *catalog.Cast) *builtin.ExtensionFunc {
 		}
 	}
 	return nil
-}
-
-// apartFromModifiers splits the name of an extension's type, such as geography(Point, 4326). It leaves any other whole.
-func (s *scope) apartFromModifiers(name *pg.TypeName) (_ *pg.TypeName, modifiers []string) {
-	schema, bare := qualified(names(name.GetNames()))
-	if len(name.GetTypmods()) == 0 || !value.IsExtensionType(bare) || s.rules.Info(s.findType(schema, bare)).Kind != resolve.Plain {
-		return name, nil
-	}
-	for _, n := range name.GetTypmods() {
-		word := strings.Join(names(n.GetColumnRef().GetFields()), ".")
-		if number := n.GetAConst().GetIval(); number != nil {
-			word = strconv.Itoa(int(number.GetIval()))
-		}
-		modifiers = append(modifiers, cmp.Or(word, n.GetAConst().GetSval().GetSval()))
-	}
-	name = proto.CloneOf(name)
-	name.Typmods = nil
-	return name, modifiers
-}
-
-func modified(o operand, modifiers []string) operand {
-	if modifiers == nil {
-		return o
-	}
-	check := builtin.ModifierCheck(o.typ, modifiers)
-	refuseIf(check == nil, "this modifier on type "+o.typ.String())
-	return o.as(call(check, o.expr))
 }
 
 // inJSONForm opens a composite value and applies an extension's cast to json, as the functions that make JSON do, also to the fields of a row.

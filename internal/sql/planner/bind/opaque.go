@@ -130,5 +130,6 @@ func (b *Binder) alreadyOpaque(o operand, to value.Type) (operand, bool) {
 		kind := b.rules.Info(id).Kind
 		return operand{expr: o.expr, typ: to}, text.Str() == "{}" && (isArray || kind == resolve.Multirange) || text.Str() == "empty" && kind == resolve.Range
 	}
+	o.typ = o.typ.Unmodified()
 	return o, from == id && o.typ.Base == value.BaseOpaque && o.typ.Array == to.Array
 }

@@ -69,6 +69,9 @@ func (s *scope) typeNamed(name *pg.TypeName) (t value.Type, written string) {
 }
 
 func (s *scope) elementType(name *pg.TypeName) (value.Type, *catalog.Domain) {
+	if t, ok := s.modifiedExtensionType(name); ok {
+		return t, nil
+	}
 	given, bare := qualified(names(name.GetNames()))
 	mods := logical.Each(name.GetTypmods(), func(n *pg.Node) int32 {
 		if n.GetAConst().GetIval() == nil {
@@ -127,13 +130,13 @@ func (s *scope) typeCast(cast *pg.TypeCast) operand {
 	if o, ok := s.castToBits(cast); ok {
 		return o
 	}
-	name, modifiers := s.apartFromModifiers(cast.GetTypeName())
-	return s.namingRelation(name, modified(s.castTo(name, func(to value.Type) operand {
+	name := cast.GetTypeName()
+	return s.namingRelation(name, s.castTo(name, func(to value.Type) operand {
 		if array := cast.GetArg().GetAArrayExpr(); array != nil && to.Array {
 			return s.array(array, to)
 		}
 		return s.expr(cast.GetArg())
-	}), modifiers))
+	}))
 }
 
 // castTo is an explicit cast of a value, which may be made to suit the type.

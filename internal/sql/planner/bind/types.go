@@ -100,11 +100,7 @@ func (b *Binder) coerce(o operand, to value.Type, context builtin.CastContext) o
 		return o
 	}
 	if to.Base == value.BaseOpaque && to.Mod != 0 {
-		o = b.coerce(o, to.Unmodified(), context)
-		if o.typ = to; !isNullConstant(o) {
-			o.expr = call(builtin.UnchangedByModifier(to), o.expr)
-		}
-		return o
+		return b.fitOpaque(o, to, context)
 	}
 	if to.Base == value.BaseOpaque {
 		if held, ok := b.alreadyOpaque(o, to); ok {

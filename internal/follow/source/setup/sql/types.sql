@@ -75,8 +75,7 @@ BEGIN
     END IF;
   END IF;
   RETURN jsonb_build_object('base', 'opaque', 'name', t.nspname || '.' || t.typname,
-    -- Those of timetz, bit and varbit, and of their arrays.
-    'mod', CASE WHEN type_id IN (1266, 1270, 1560, 1561, 1562, 1563) THEN nullif(typmod + 1, 0) END,
+    'mod', nullif(typmod + 1, 0),
     'composite', nullif(t.typtype = 'c', false), 'naming', nullif(fanlight.holds_names(type_id), false),
     'structured', nullif(t.typtype = 'c' OR t.typsubscript = 'array_subscript_handler'::regproc
       OR EXISTS (SELECT FROM pg_cast WHERE castsource = type_id AND casttarget = 'json'::regtype), false));
