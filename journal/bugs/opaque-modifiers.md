@@ -14,6 +14,20 @@
 
 **Test.** `modifiers.sql` in `TestAnswersOnPostgres`.
 
-**Open.** The types of extensions, such as `vector(3)` and `geometry(Point, 4326)`. `TestADomainOverAVectorChecksItsSize` shows it. The same fix would reset every reader of such a column at the upgrade,
-and give nodes of b3c56ee2 a description that their casts have never met. It would also make a function that takes its vectors from another function count as one that can fail, which changes its plan. That was not built.
-A value that does not fit gives a row where PostgreSQL gives an error, and a point without an SRID does not get the modifier's.
+## The types of extensions
+
+The first fix left out `vector(3)` and `geometry(Point, 4326)`, whose modifiers applied only in a cast that named them. A vector of another size gave a row where PostgreSQL gives `22000`, and a point without an SRID did not get the modifier's.
+We had held back because the upgrade would reset those columns' readers. A wrong answer costs more.
+
+**Fix.** The catalog describes the modifier of every type. A cast that names one now gives it to its type too, so casts, domains, variables and fields all pass one check, and the casts' own is gone.
+A `vector` gets pgvector's error. A `halfvec`, a `sparsevec` or a shape passes if it fits already, which its text or the header of its EWKB shows. Any other value is refused, as is each of a type that we do not know.
+
+**Why describing it was not enough.** PostgreSQL compares modifiers in `RETURN QUERY` and in a recursive query. With modifiers on columns alone, a function that returns `…::vector(2)` for such a field would have got a false `42804`.
+For the same reason a cast to plain `vector` must drop the modifier, which it had kept.
+
+**Weighed, and not built.** Giving a point the modifier's SRID, as PostGIS does. A cast had refused that already, and the remedy is one `ST_SetSRID`.
+
+**Cost.** In a rolling upgrade of three nodes from 0.3.0, a reader of a `vector(3)` and a `geometry(Point, 4326)` was reset once. A reader of the same table's key was not, and no table was copied.
+A query over a domain with a vector of another size ended with `0A000` on a node of 0.3.0. A function that takes its vectors from another function now counts as one that can fail, which may change its plan.
+
+**Test.** `installed/modifiers.sql` in `TestAnswersWithInstalledExtensions`.
