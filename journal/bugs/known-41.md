@@ -36,6 +36,7 @@ That also holds for `UPDATE` and `DELETE`. `Partners`, `Fixed`, `Restart` and th
 We had believed that `EXISTS` gave that later answer already. It did not: it took the new row with the old snapshot of the other table, so a task could match a state that the same commit had deleted.
 The attempt goes on to take its other locks before it ends. Ending at the first changed row, as the rule for unions did, costs an attempt for each such row.
 There is no bound on attempts, as for deleted rows. A bound [had given a job queue `40001`](standin-reruns.md).
+Eight sessions that picked 400 jobs through an outer join got each once and no error, in five runs each with and without `SKIP LOCKED`.
 
 **Calls that miss inserts.** A locking `WITH` query's volatile calls all come before the `INSERT` that reads it, and so do those in any locking query's conditions. Reading it row by row was tried, and the calls still came first.
 That now gets `0A000`, but only as it runs: if several rows were locked, the calls read a table, and several rows go into that table.
