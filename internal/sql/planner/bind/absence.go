@@ -43,7 +43,8 @@ func (s *scope) missingRoutine(schema, name string, builtIn map[resolve.Name][]*
 	}
 }
 
-// missingAccessor is for f(row), which is row.f only while there is no such function. The names of relations' columns are searched for.
+// missingAccessor is for f(row), which is row.f only while there is no such function. The names of relations' columns and of
+// composite types' fields are searched for.
 func (s *scope) missingAccessor(row operand, name string) {
-	refuseIf(row.rowType == "" && !s.searched(name), name+"(…) for a field of a subquery's row, in place of (…)."+name+",")
+	refuseIf(row.rowType == "" && !row.typ.Composite && !s.searched(name), name+"(…) for a field of a subquery's row, in place of (…)."+name+",")
 }
