@@ -23,7 +23,7 @@ We had held back because the upgrade would reset those columns' readers. A wrong
 A `vector` gets pgvector's error. A `halfvec`, a `sparsevec` or a shape passes if it fits already, which its text or the header of its EWKB shows. Any other value is refused, as is each of a type that we do not know.
 
 **Why describing it was not enough.** PostgreSQL compares modifiers in `RETURN QUERY` and in a recursive query. With modifiers on columns alone, a function that returns `…::vector(2)` for such a field would have got a false `42804`.
-For the same reason a cast to plain `vector` must drop the modifier, which it had kept.
+For the same reason a cast to plain `vector` must drop the modifier, which it had kept, and a cast to `bit(2)` must give it.
 
 **Weighed, and not built.** Giving a point the modifier's SRID, as PostGIS does. A cast had refused that already, and the remedy is one `ST_SetSRID`.
 

@@ -42,6 +42,7 @@ func (s *scope) castToBits(cast *pg.TypeCast) (operand, bool) {
 	}
 	if length > 0 {
 		o.expr = call(builtin.FitBits(to, length), o.expr)
+		to.Mod = int32(length) + 1
 	}
 	return operand{expr: o.expr, typ: to}, true
 }

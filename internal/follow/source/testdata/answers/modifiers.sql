@@ -38,3 +38,8 @@ ALTER TABLE times ALTER z TYPE timetz(3)
 ? SELECT id, b || v, b & B'110', b << 1, b::bit(2), b::int, z::time, z > '01:02:03.5+00' FROM wide ORDER BY z, v
 ! modifier ? SELECT (b || b)::pair FROM bits
 ! modifier ? SELECT ROW(1, B'101')::bits
+
+-- A cast gives its value the modifier that it names.
+CREATE FUNCTION cast_bits() RETURNS SETOF bits LANGUAGE plpgsql STABLE AS 'BEGIN RETURN QUERY SELECT id, b::bit(2) FROM wide; END'
+? SELECT * FROM cast_bits()
+? WITH RECURSIVE r (n, b) AS (SELECT id, b FROM bits UNION ALL SELECT n + 1, (~b)::bit(2) FROM r WHERE n < 3) SELECT * FROM r
