@@ -13,6 +13,7 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/exec"
+	"github.com/fanlight/fanlight/internal/sql/parse"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -70,6 +71,10 @@ var layers = []string{
 	"SELECT name, pay FROM (ROWS) r GROUP BY ROLLUP ((pay, name))",
 	"SELECT e ->> 1 AS name, (e ->> 0)::int AS pay FROM jsonb_array_elements((SELECT jsonb_agg(jsonb_build_array(pay, name)) FROM (ROWS) r)) e",
 	"WITH RECURSIVE w AS (SELECT pay, name FROM (ROWS) r UNION SELECT pay, name FROM w) SELECT name, pay FROM w",
+	"SELECT name, pay FROM (ROWS) r ORDER BY pay > 0 FETCH FIRST 99 ROWS WITH TIES",
+	"SELECT name, pay FROM (ROWS) r LIMIT (SELECT 3 * count(*) FROM bands)",
+	"SELECT j.name, j.pay FROM (ROWS) o, JSON_TABLE(to_jsonb(o), '$' COLUMNS (name text, pay int)) j",
+	"SELECT name, pay FROM JSON_TABLE((SELECT jsonb_agg(o) FROM (ROWS) o), '$[*]' COLUMNS (name text, pay int)) j",
 	"WITH w AS (ROWS) SELECT a.name, b.pay FROM w a JOIN w b USING (name)",
 }
 
@@ -89,6 +94,7 @@ var showings = [][2]string{
 		FOR r IN SELECT pay, name ROWS LOOP total := total + r.pay; EXIT WHEN total < 0; RETURN NEXT r.name; END LOOP; END $$`},
 	{"SELECT NAME()", "CREATE FUNCTION NAME() RETURNS SETOF text" + definer + `plpgsql AS $$ DECLARE r record; BEGIN
 		FOR r IN SELECT pay, name ROWS LOOP RETURN NEXT r.name; RETURN NEXT '-'; END LOOP; END $$`},
+	{"SELECT NAME()", "CREATE FUNCTION NAME() RETURNS SETOF text" + definer + "plpgsql AS $$ BEGIN RETURN QUERY EXECUTE $q$ SELECT name ROWS $q$; END $$"},
 }
 
 func generatedRows(random *rand.Rand, i int) string {
@@ -100,14 +106,16 @@ func generatedRows(random *rand.Rand, i int) string {
 }
 
 // namesUnder gives the names in a query's first column under some secret, each at its first place.
-func namesUnder(t *testing.T, db *sqltest.DB, secret, sql string) (names []rune) {
+func namesUnder(t *testing.T, db *sqltest.DB, secret, sql string, compact bool) (names []rune) {
 	t.Helper()
 	cat := new(*db.Catalog())
 	cat.OrderSecret, cat.Tables = secret, slices.Clone(cat.Tables)
 	family := slices.Index(cat.Tables, cat.TableNamed("public", "family"))
 	cat.Tables[family] = new(*cat.Tables[family]) // The stand-in has no inheritance.
 	cat.Tables[family].Children = []catalog.TableID{cat.TableNamed("public", "heir").ID}
-	q, err := planner.Live(cat, "authenticated", sql)
+	statements, err := parse.Statements(sql)
+	testkit.Check(t, err)
+	q, err := planner.Select(cat, planner.Options{Role: "authenticated", Subscriber: true, Compact: compact}, statements[0].GetStmt())
 	testkit.Check(t, err)
 	session, err := q.Subscriber(nil, "authenticated", "{}", value.Null)
 	testkit.Check(t, err)
@@ -151,7 +159,7 @@ func TestNoOrderFollowsWhatIsHidden(t *testing.T) {
 		}
 		orders, mean := map[string]bool{}, 0.0
 		for secret := range secrets {
-			names := namesUnder(t, db, fmt.Sprint(secret), sql)
+			names := namesUnder(t, db, fmt.Sprint(secret), sql, secret%2 == 1)
 			if len(names) < 3 {
 				t.Fatalf("%s gives only %c after %s", sql, names, definition)
 			}
@@ -178,6 +186,15 @@ func TestAllReadersOfHiddenRowsMeetThemInOneOrder(t *testing.T) {
 		if got := outcome(db, sql); got != outcome(db, "SELECT true, true, true") {
 			t.Errorf("the lists do not pair (%s) for rows %s", got, rows)
 		}
+	}
+}
+
+func TestAFunctionThatCallsItselfRanksNothing(t *testing.T) {
+	db := sqltest.Open(t, staffSchema, `CREATE FUNCTION names(n int) RETURNS text`+definer+`plpgsql AS $$ BEGIN
+		IF n = 12 THEN RETURN ''; END IF; RETURN (SELECT name FROM staff OFFSET n LIMIT 1) || names(n + 1); END $$`)
+	a, b := namesUnder(t, db, "a", "SELECT names(0)", false), namesUnder(t, db, "b", "SELECT names(0)", false)
+	if len(a) != len(ranked) || slices.Equal(a, b) {
+		t.Errorf("two secrets give %c and %c", a, b)
 	}
 }
 
