@@ -12,6 +12,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [merge](merge.md): Every commit as a step, or merged steps
 - [named-queries](named-queries.md): Named queries, roles and types
 - [offline](offline.md): Opening offline, and catching up cheaply
+- [receipts](receipts.md): Receipts: whether the database still has a write
 - [typescript-client](typescript-client.md): The TypeScript client
 - [writes-servers-workers](writes-servers-workers.md): Optimistic writes, server rendering and workers
 
@@ -28,6 +29,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [large-catalogs](large-catalogs.md): Reading and logging only what a migration changed
 - [large-transactions](large-transactions.md): Getting a large transaction to every node
 - [lost-slot](lost-slot.md): Warning before the slot is lost
+- [minor-releases](minor-releases.md): Following each release of PostgreSQL as it is
 - [partitions](partitions.md): Reading a partitioned table as one
 - [path-of-a-commit](path-of-a-commit.md): From a commit to the engine
 - [publishing](publishing.md): What gets published, and how tables are copied
@@ -36,6 +38,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [rewritten-tables](rewritten-tables.md): Rows that change without being logged
 - [role-changes](role-changes.md): Changes to roles on PostgreSQL
 - [sender-headroom](sender-headroom.md): Giving PostgreSQL's sender room
+- [server-libraries](server-libraries.md): The server's libraries: verified, or refused
 - [splitting-source](splitting-source.md): Taking the connections out of `source`
 - [waiting-tables](waiting-tables.md): Tables that wait to be published
 

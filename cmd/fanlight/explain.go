@@ -54,8 +54,8 @@ func (c *explainCommand) Validate() error {
 		return errors.New("only a node knows a query by its name: give --admin, or the SQL itself")
 	case !utf8.ValidString(c.SQL + " " + strings.Join(c.Param, " ")):
 		return errors.New("the query and its parameters must be UTF-8")
-	case c.Admin != "" && len(c.Setting)+len(c.FixedSetting) > 0:
-		return errors.New("--admin uses the database's own lists of settings: change them with fanlight setup --setting and --fixed-setting")
+	case c.Admin != "" && len(c.Setting)+len(c.FixedSetting)+len(c.Accept) > 0:
+		return errors.New("--admin uses the database's own lists: change them with fanlight setup --setting, --fixed-setting and --accept")
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 func TestCommandsShareAVariableOnlyIfTheyMeanTheSame(t *testing.T) {
 	shared := map[string][]string{
+		"FANLIGHT_ACCEPT":          {"setup", "check", "types", "explain"},
 		"FANLIGHT_ADMIN":           {"node", "status", "follow"},
 		"FANLIGHT_ADMIN_PASSWORD":  {"node", "status", "follow", "explain"},
 		"FANLIGHT_CA":              {"watch", "status", "follow", "explain", "bench"},

@@ -36,6 +36,7 @@ Examples:
   fanlight setup --db postgres://owner:secret@localhost/app
   fanlight setup --db postgres://owner:secret@localhost/app --leave-out 'public.events,archive.*'
   fanlight setup --db postgres://owner:secret@localhost/app --setting app.tenant_id=tenant_id --fixed-setting app.region
+  fanlight setup --db postgres://owner:secret@localhost/app --accept word-lists,math
   fanlight setup --print > fanlight.sql
   fanlight setup --undo --db postgres://owner:secret@localhost/app`
 }

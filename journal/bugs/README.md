@@ -24,6 +24,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [catalog-extension-view-late-reset](catalog-extension-view-late-reset.md): A view that joined an extension was reset later
 - [catalog-extension-view-uncovers-table](catalog-extension-view-uncovers-table.md): A view that joined an extension uncovered a table
 - [catalog-handler-misses-passing-grant](catalog-handler-misses-passing-grant.md): A handler missed a brief grant
+- [catalog-handler-misses-passing-table](catalog-handler-misses-passing-table.md): A handler missed a table that came and went
 - [catalog-heir-leaves-unseen](catalog-heir-leaves-unseen.md): An heir left unnoticed
 - [catalog-other-roles-grants-reset](catalog-other-roles-grants-reset.md): A grant to another role reset subscribers
 - [catalog-partition-not-null-ahead](catalog-partition-not-null-ahead.md): A partition's NOT NULL was trusted too early
@@ -60,7 +61,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [clients-kysely-pages-repeat-rows](clients-kysely-pages-repeat-rows.md): An endless list of Kysely repeated a row
 - [clients-kysely-schema-cannot-resume](clients-kysely-schema-cannot-resume.md): A query with `withSchema` could not use rows at hand
 - [clients-late-token-resets-worker](clients-late-token-resets-worker.md): A late token made a worker miss transactions
-- [clients-lost-write-reported-as-done](clients-lost-write-reported-as-done.md): A wait resolves for a write that a failover lost (open)
+- [clients-lost-write-reported-as-done](clients-lost-write-reported-as-done.md): A wait resolved for a write that a failover lost
 - [clients-lost-write-same-history](clients-lost-write-same-history.md): A write that a failover lost stayed on show if the history went on
 - [clients-mapwith-keeps-old-values](clients-mapwith-keeps-old-values.md): An inline `mapWith` that read a store kept its old values
 - [clients-migration-forgets-closed-queries](clients-migration-forgets-closed-queries.md): A migration took closed queries out of the store for good

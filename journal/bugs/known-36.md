@@ -18,3 +18,5 @@ As for the delay, each session of PostgreSQL keeps the list that it first read. 
 
 **A last search,** by reasoning, found no other way to read the file. A dictionary's template fixes its file's extension, so no synonym dictionary can list `english.stop`.
 `pg_backend_memory_contexts` gives the list's size, but takes a privilege, and there is no true size to compare it with.
+
+**Closed** in 0.4.0. What nodes cannot verify is refused until the operator accepts it, and the expected failure is gone: see [server-libraries](../server-libraries.md).

@@ -29,3 +29,5 @@ algorithm, so another build could only be refused, and that would end `ST_Distan
 We tried whether sampling could work. One build of PostGIS on one x86-64 machine gave 192 of 50,000 other distances once glibc was told not to use fused products.
 So the digits depend on the code that the C library picks at each start, on the node too. Only its own `sin` and `cos` give them, and a node on another processor cannot run those.
 A sample would need over a thousand pairs to see that, and could then only refuse. `TestADistanceOnEarthHasTheDigitsOfTheDatabasesBuild` shows the simplest case, with a model of such a build.
+
+**Closed** in 0.4.0. What nodes cannot verify is refused until the operator accepts it, and the expected failure is gone: see [server-libraries](../server-libraries.md).

@@ -19,3 +19,5 @@ We also tried to sample, or refuse, only the characters that releases have moved
 Of those 4,927, only 47 had moved in an earlier step, and every step moved some that had not. So that would have missed each release. Only a refusal of all text is sound, and that ends an everyday `ORDER BY`.
 
 `TestALaterICUIsNotTrustedWithWhatItMayHaveMoved` shows the bug with the quotes.
+
+**Closed** in 0.4.0. What nodes cannot verify is refused until the operator accepts it, and the expected failure is gone: see [server-libraries](../server-libraries.md).

@@ -69,7 +69,7 @@ func (m *optionsMemory) merge(told []optionsRecord) {
 		all = slices.DeleteFunc(all, func(r optionsRecord) bool { return r.Number < first })
 	}
 	wanted, number := map[string]bool{all[0].text: true}, all[0].Number
-	for _, list := range []string{"left_out", "settings", "fixed_settings"} {
+	for _, list := range []string{"left_out", "settings", "fixed_settings", "accepted"} {
 		last := slices.MaxFunc(all, func(a, b optionsRecord) int { return cmp.Compare(a.Changed[list], b.Changed[list]) })
 		wanted[last.text], number = true, number+last.Changed[list]
 	}

@@ -18,8 +18,12 @@ func TestTheOptionsThatWereGivenLastHoldAfterARestore(t *testing.T) {
 		"a setup that repeats the dump's":  {dumped: mapped, later: fixed, afterwards: mapped, want: "{}{app.tenant=org}{}"},
 		"one that maps what was fixed":     {dumped: mapped, later: fixed, afterwards: setup.Options{Claims: mapped.Claims}, want: "{}{app.tenant=org}{}"},
 		"one that gives only another list": {later: mapped, afterwards: setup.Options{Fixed: map[string]bool{"app.region": true}}, want: "{}{app.tenant=org}{app.region}"},
-		"a dump without the schema":        {dumped: fixed, later: mapped, excluded: "|fanlight", want: "{}{app.tenant=org}{}"},
-		"a table that was left out later":  {dumped: mapped, later: setup.Options{LeaveOut: []string{"public.cards"}}, want: "{public.cards}{app.tenant=org}{}"},
+		"one that accepts another library": {
+			dumped: setup.Options{Accepted: map[string]bool{"math": true}}, later: setup.Options{Accepted: map[string]bool{"word-lists": true}}, afterwards: mapped,
+			want: "{}{app.tenant=org}{}word-lists",
+		},
+		"a dump without the schema":       {dumped: fixed, later: mapped, excluded: "|fanlight", want: "{}{app.tenant=org}{}"},
+		"a table that was left out later": {dumped: mapped, later: setup.Options{LeaveOut: []string{"public.cards"}}, want: "{public.cards}{app.tenant=org}{}"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -47,7 +51,7 @@ func TestTheOptionsThatWereGivenLastHoldAfterARestore(t *testing.T) {
 			server.Run(t, "pg_restore", "--create", "--dbname="+server.URL(), dump)
 			must(setup.Install(t.Context(), m.ownerURL, c.afterwards))(t)
 			read(current, read(stale))
-			wantEqual(t, "the lists", m.ask("SELECT concat(fanlight.option('left_out'), fanlight.option('settings'), fanlight.option('fixed_settings'))"), c.want)
+			wantEqual(t, "the lists", m.ask("SELECT concat(fanlight.option('left_out'), fanlight.option('settings'), fanlight.option('fixed_settings'), array_to_string(fanlight.option('accepted'), ','))"), c.want)
 		})
 	}
 }

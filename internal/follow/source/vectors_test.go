@@ -31,7 +31,7 @@ func TestTheCatalogTellsTheBuildOfPostGIS(t *testing.T) {
 	m.exec(`CREATE EXTENSION IF NOT EXISTS postgis;
 		CREATE OR REPLACE FUNCTION st_distance(geom1 geometry, geom2 geometry) RETURNS float8 LANGUAGE c IMMUTABLE STRICT AS '$libdir/postgis-3', 'LWGEOM_azimuth'`)
 	const sql = "SELECT 'POINT(0 0)'::geometry <-> 'POINT(0.3 0.7)'::geometry"
-	if rows, err := m.answer(sql); err == nil || !strings.Contains(err.Error(), "build of PostGIS") {
+	if rows, err := m.answer(sql); err == nil || !strings.Contains(err.Error(), "--accept math") {
 		t.Errorf("got %v, %v, want a refusal of the build", rows, err)
 	}
 }

@@ -33,6 +33,7 @@ type Func struct {
 	prints  bool
 	// searchesByDefault is set if default_text_search_config matters.
 	searchesByDefault bool
+	digits            digits
 }
 
 // SetFunc is one overload of a function that returns rows, such as generate_series or unnest.

@@ -32,9 +32,8 @@ func defineCube(r *registry) {
 	} {
 		r.aliases(names, "(cube, cube) bool", ofTwo(value.ParseCube, func(a, b value.Cube, _ []value.Value) (value.Value, error) { return value.Bool(test(a, b)), nil }))
 	}
-	r.aliases("<-> cube_distance", "(cube, cube) float8", ofTwo(value.ParseCube, func(a, b value.Cube, _ []value.Value) (value.Value, error) {
-		return value.Float8(cubeDistance(a, b)), nil
-	}))
+	r.measured("<->(cube, cube) float8", cubeSample, betweenCubes)
+	r.measured("cube_distance(cube, cube) float8", cubeSample, betweenCubes)
 }
 
 var errOddCube = sqlerr.Unsupported("a cube with NULL or NaN in it, with uneven corners, or without 1 to %d dimensions", value.MaxCubeDimensions)
@@ -110,14 +109,20 @@ func cubesOverlap(a, b value.Cube) bool {
 	return true
 }
 
-func cubeDistance(a, b value.Cube) float64 {
+func betweenCubes(way fusing) evalFunc {
+	return ofTwo(value.ParseCube, func(a, b value.Cube, _ []value.Value) (value.Value, error) {
+		return value.Float8(way.cubeDistance(a, b)), nil
+	})
+}
+
+func (way fusing) cubeDistance(a, b value.Cube) float64 {
 	if len(a.From) < len(b.From) {
 		a, b = b, a
 	}
 	sum := 0.0
 	for i := range a.From {
 		d := gap(sideOf(a, i), sideOf(b, i))
-		sum += float64(d * d)
+		sum = way.add(d, d, sum, 1)
 	}
 	return math.Sqrt(sum)
 }

@@ -10,6 +10,7 @@ import (
 // defineDegrees declares trigonometry in degrees. Like PostgreSQL, it scales each part of a quadrant
 // so that 30, 45, 60 and 90 degrees are exact.
 func defineDegrees(r *registry) {
+	calls := map[string][]string{"sind": {"sin", "cos"}, "cosd": {"sin", "cos"}, "asind": {"asin", "acos"}, "acosd": {"asin", "acos"}, "atand": {"atan"}}
 	for name, f := range map[string]func(float64) float64{
 		"sind": func(x float64) float64 {
 			angle, sineSign, _ := inFirstQuadrant(x)
@@ -31,11 +32,11 @@ func defineDegrees(r *registry) {
 		},
 		"atand": func(x float64) float64 { return libm.Functions["atan"](x) / (math.Pi / 4) * 45 },
 	} {
-		r.def(name+"(float8) float8", inDomain(f))
+		r.def(name+"(float8) float8", inDomain(f)).calling(calls[name]...)
 	}
 	r.total("atan2d(float8, float8) float8", func(a []value.Value) value.Value {
 		return makeFloat(value.KindFloat8, libm.Atan2(a[0].Float(), a[1].Float())/(math.Pi/4)*45)
-	})
+	}).calling("atan2")
 }
 
 func inFirstQuadrant(degrees float64) (angle, sineSign, cosineSign float64) {

@@ -13,12 +13,16 @@ const radiansPerDegree = math.Pi / 180
 
 func defineMath(r *registry) {
 	for name, f := range libm.Functions {
-		r.def(name+"(float8) float8", realFunction(name, f))
+		r.def(name+"(float8) float8", realFunction(name, f)).calling(name)
 	}
 	for name, f := range libm.Unbounded {
-		r.def(name+"(float8) float8", inDomain(f))
+		if declared := r.def(name+"(float8) float8", inDomain(f)); name == "cot" {
+			declared.calling("tan")
+		} else {
+			declared.calling(name)
+		}
 	}
-	r.def("log(float8) float8", realFunction("log10", libm.Functions["log10"]))
+	r.def("log(float8) float8", realFunction("log10", libm.Functions["log10"])).calling("log10")
 	r.def("sqrt(float8) float8", realFunction("sqrt", math.Sqrt))
 	r.def("|/(float8) float8", realFunction("sqrt", math.Sqrt))
 	r.def("degrees(float8) float8", realFunction("degrees", func(x float64) float64 { return x / radiansPerDegree }))
@@ -26,9 +30,9 @@ func defineMath(r *registry) {
 	r.total("pi() float8", func([]value.Value) value.Value { return value.Float8(math.Pi) })
 	r.total("atan2(float8, float8) float8", func(a []value.Value) value.Value {
 		return makeFloat(value.KindFloat8, libm.Atan2(a[0].Float(), a[1].Float()))
-	})
+	}).calling("atan2")
 	for _, name := range []string{"^", "pow", "power"} {
-		r.def(name+"(float8, float8) float8", floatPower)
+		r.def(name+"(float8, float8) float8", floatPower).calling("power").digits.sure = isWholePower
 		r.styled(name+"(numeric, numeric) numeric", always(value.Release16), func(s *value.Style, a []value.Value) (value.Value, error) {
 			if !s.Since(16) {
 				return numeric.PowerBefore16(a[0], a[1])
@@ -84,6 +88,12 @@ func floatPower(args []value.Value) (value.Value, error) {
 	}
 	extreme := isInf(x) || isInf(y)
 	return checkFloat(value.KindFloat8, libm.Pow(x, y), extreme, extreme || x == 0)
+}
+
+// isWholePower reports whether a float holds a power of whole numbers exactly, which leaves nothing to round.
+func isWholePower(args []value.Value) bool {
+	x, y := args[0].Float(), args[1].Float()
+	return x == math.Trunc(x) && y == math.Trunc(y) && y >= 0 && math.Abs(libm.Pow(x, y)) < 1<<53
 }
 
 func widthBucket(args []value.Value) (value.Value, error) {

@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/fanlight/fanlight/internal/sql/builtin/geodesic"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -43,38 +42,6 @@ func definePostGIS(r *registry) {
 	}
 	definePlaceDistances(r)
 }
-
-func definePlaceDistances(r *registry) {
-	r.aliases("st_distance <->", "(geometry, geometry) float8", planeBuild("").evalOf("st_distance"))
-	r.def("st_dwithin(geometry, geometry, float8) bool", planeBuild("").evalOf("st_dwithin"))
-	onEarth := func(declaration string, f func(a, b geodesic.Position, rest []value.Value) value.Value) {
-		r.def(declaration, ofTwo(value.ParsePlaceOnEarth, func(a, b value.Place, rest []value.Value) (value.Value, error) {
-			return f(geodesic.At(a.X, a.Y), geodesic.At(b.X, b.Y), rest), nil
-		}))
-	}
-	onEarth("<->(geography, geography) float8", func(a, b geodesic.Position, _ []value.Value) value.Value {
-		return value.Float8(geodesic.OnSphere(a, b))
-	})
-	onEarth("st_distancesphere(geometry, geometry) float8", func(a, b geodesic.Position, _ []value.Value) value.Value {
-		return roundedMetres(geodesic.OnSphere(a, b))
-	})
-	onEarth("st_distance(geography, geography, bool) float8", func(a, b geodesic.Position, rest []value.Value) value.Value {
-		if optional(rest, 0, value.True).IsTrue() {
-			return roundedMetres(geodesic.OnSpheroid(a, b))
-		}
-		return roundedMetres(geodesic.OnSphere(a, b))
-	})
-	onEarth("st_dwithin(geography, geography, float8, bool) bool", func(a, b geodesic.Position, rest []value.Value) value.Value {
-		// The sphere is within one percent, and decides all but the close cases.
-		metres, most := geodesic.OnSphere(a, b), rest[0].Float()
-		if optional(rest, 1, value.True).IsTrue() && metres >= 0.95*most && metres <= 1.05*most+1 {
-			metres = geodesic.OnSpheroid(a, b)
-		}
-		return value.Bool(metres <= most)
-	})
-}
-
-func roundedMetres(metres float64) value.Value { return value.Float8(math.Round(metres*1e8) / 1e8) }
 
 func makePlace(args []value.Value) (value.Value, error) {
 	return inSystem(value.Place{Point: value.Point{X: args[0].Float(), Y: args[1].Float()}}, args[2:])

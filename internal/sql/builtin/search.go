@@ -7,6 +7,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/sql/builtin/recent"
 	"github.com/fanlight/fanlight/internal/sql/builtin/textsearch"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/sql/value/lexeme"
@@ -47,8 +48,16 @@ func configurationNamed(s *value.Style, written string) (textsearch.Configuratio
 		return textsearch.Configuration{}, sqlerr.Unsupported("the text search configuration %s", value.Literal(written))
 	case name == "simple" && s.OtherSimple, name == "english" && s.OtherEnglish:
 		return textsearch.Configuration{}, sqlerr.Unsupported("the text search configuration %s, which was altered or shares its name with another,", name)
+	case name == "english" && s.UnreadEnglish:
+		return textsearch.Configuration{}, UnreadWords("the text search configuration english", "english.stop")
 	}
 	return textsearch.Configuration{English: name == "english", Style: s}, nil
+}
+
+// UnreadWords refuses what rests on a file of the server's that nodes could not read.
+func UnreadWords(what, file string) error {
+	return sqlerr.New(sqlerr.FeatureNotSupported, "%s is not supported, since the login that ran the setup may not read the server's %s. "+
+		"If nobody has added to that file, declare so with: %s", what, file, catalog.WordLists.Remedy())
 }
 
 // CheckDefaultSearch fails if f uses a default configuration that is not supported.
@@ -137,7 +146,7 @@ func defineSearch(r *registry) {
 	})
 	for name, rank := range map[string]rankFunc{"ts_rank": (*textsearch.Query).Rank, "ts_rank_cd": (*textsearch.Query).RankCovers} {
 		for _, args := range []string{"tsvector, tsquery", "tsvector, tsquery, int4", "float4[], tsvector, tsquery", "float4[], tsvector, tsquery, int4"} {
-			r.def(name+"("+args+") float4", rank.eval)
+			r.def(name+"("+args+") float4", rank.exactly).calling("ln").digits.sure = rank.isSure
 		}
 	}
 }
@@ -179,9 +188,22 @@ func headline(c textsearch.Configuration, args []value.Value) (value.Value, erro
 	return textOrError(c.Headline(args[0].Str(), q, options))
 }
 
-type rankFunc func(q *textsearch.Query, vector string, w textsearch.Weights, normalization int) (float32, error)
+type rankFunc func(q *textsearch.Query, vector string, w textsearch.Weights, normalization textsearch.Normalization) (float32, error)
 
-func (rank rankFunc) eval(args []value.Value) (_ value.Value, err error) {
+func (rank rankFunc) exactly(args []value.Value) (value.Value, error) { return rank.eval(args, 0) }
+
+// isSure reports whether a rank is the same for any last digit of its logarithms. As a float4, it nearly always is.
+func (rank rankFunc) isSure(args []value.Value) bool {
+	const lastDigits = 0x1p-51
+	if last := args[len(args)-1]; last.Kind() != value.KindInt || !textsearch.TakesLogarithm(int(last.Int())) {
+		return true
+	}
+	low, _ := rank.eval(args, -lastDigits) // The call itself has not failed.
+	high, _ := rank.eval(args, lastDigits)
+	return low.Float() == high.Float()
+}
+
+func (rank rankFunc) eval(args []value.Value, skew float64) (_ value.Value, err error) {
 	weights := textsearch.DefaultWeights
 	if args[0].Kind() == value.KindArray {
 		if weights, err = rankWeights(args[0]); err != nil {
@@ -193,7 +215,7 @@ func (rank rankFunc) eval(args []value.Value) (_ value.Value, err error) {
 	if err != nil {
 		return value.Null, err
 	}
-	result, err := rank(q, args[0].Str(), weights, int(optional(args, 2, value.Null).Int()))
+	result, err := rank(q, args[0].Str(), weights, textsearch.Normalization{Flags: int(optional(args, 2, value.Null).Int()), Skew: skew})
 	return value.Float4(result), err
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin/vectorsum"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -15,18 +16,18 @@ var vectorMeasures = map[string]int{
 	"<#>": vectorsum.InnerProduct, "inner_product": vectorsum.InnerProduct,
 }
 
-// AsBuilt has a distance between vectors or geometries add up as the build that gave a sample does. It leaves any other function alone.
-func (f *Func) AsBuilt(sample func(extension string) string) *Func {
-	built := *f
-	extension, name, _ := strings.Cut(f.Name, ".")
-	switch _, measures := vectorMeasures[name]; {
-	case extension == "vector" && measures:
-		built.Eval = measuring(name, vectorsum.BuildOf(sample(extension)))
-	case extension == "postgis" && planeBuild("").evalOf(name) != nil && f.Args[0].Understood() == value.GeometryType:
-		built.Eval = planeBuild(sample(extension)).evalOf(name)
-	default:
+const vectorSample = "vector"
+
+// summingAs has a distance between vectors add up as a database's build does. It leaves pgvector's other functions alone.
+func (f *Func) summingAs(name string, db *catalog.Catalog) *Func {
+	if _, measures := vectorMeasures[name]; !measures {
 		return f
 	}
+	built, build := *f, vectorsum.BuildOf(db.Sample(vectorSample))
+	if guessed := build.Completed(); *guessed != *build && db.Accepts(catalog.Math) {
+		build = guessed
+	}
+	built.Eval = measuring(name, build)
 	return &built
 }
 

@@ -48,8 +48,10 @@ type Catalog struct {
 	// ICU is the version of the root collation of the database's ICU, such as "153.120", if it has one.
 	// That of release 73 ends in ".73", and one that fails the setup's sample is "1.0".
 	ICU string `json:"icu,omitempty"`
-	// Samples has digests of what an extension computes, by its name. They tell one build of it from another.
+	// Samples has digests of what the math library and extensions compute. They tell one build or processor from another.
 	Samples map[string]string `json:"samples,omitempty"`
+	// Accepted has the name of each Library that is taken on trust.
+	Accepted map[string]bool `json:"accepted,omitempty" doubt:"settings"`
 	// Zones is how the database's time zones differ from the built-in ones. See value.PatchedZones.
 	Zones string `json:"zones,omitempty" doubt:"zones"`
 	// MixedZones names, in lower case, the zones whose rules have changed since the server started. A session
@@ -69,6 +71,9 @@ type Catalog struct {
 	Searches map[string]string `json:"searches,omitempty"`
 	// EditedSearches has those of them for which the server's files give other words than the ones that it came with.
 	EditedSearches map[string]bool `json:"edited_searches,omitempty"`
+	// UnreadSearches has those whose files nodes could not read, so that a word which was added would go unseen.
+	// It is empty on a managed service, where nobody can add one.
+	UnreadSearches map[string]bool `json:"unread_searches,omitempty"`
 	// SearchVersion changes whenever one of those configurations is altered, even if it is then restored.
 	SearchVersion string `json:"search_version,omitempty" doubt:"nobody"`
 	// These hold all else that is not built in and that a name can stand for, extensions' included.
@@ -106,6 +111,8 @@ type Collation struct {
 	CType string `json:"ctype,omitempty"`
 	// Version is that of the provider. The planner fills it in, from the catalog.
 	Version string `json:"-"`
+	// Trusted is filled in with it. It is set if the operator has accepted an order that nodes cannot verify.
+	Trusted bool `json:"-"`
 	// ID is set for the application's own, which conflicts even with another that orders alike.
 	ID uint32 `json:"id,omitempty"`
 	// OrBasic marks a pg_c_utf8 that may be ucs_basic, which the stand-in once stored alike. It conflicts with

@@ -82,12 +82,6 @@ func (c *Catalog) HeldTypes(opaque string) []value.Base {
 	return c.StyledTypes[opaque]
 }
 
-// Sample gives an extension's, or "".
-func (c *Catalog) Sample(extension string) string {
-	c.consult(extension)
-	return c.Samples[extension]
-}
-
 // StandardSearch gives the schema of one of Searches, or "".
 func (c *Catalog) StandardSearch(name string) string {
 	if c.consult(name); c.EditedSearches[name] {

@@ -36,6 +36,8 @@ type Style struct {
 	WordCase Folding
 	// These are set if the text search configuration of that name is not as PostgreSQL ships it.
 	OtherSimple, OtherEnglish bool
+	// UnreadEnglish is set if the stop words of that one are neither verified nor accepted.
+	UnreadEnglish bool
 	// SearchConfiguration is the default one, or empty for english.
 	SearchConfiguration string
 	// PatternLetters is the collation.Letters that like_regex follows, or empty for the simple ones.
@@ -240,6 +242,7 @@ func (s *Style) Differences(in Aspects) string {
 	note(Words, s.Alphabet != GlibcAlphabet, "%s letters", [...]string{"glibc's", "ASCII", "unknown"}[s.Alphabet])
 	note(SearchConfigurations, s.OtherSimple, "other simple")
 	note(SearchConfigurations, s.OtherEnglish, "other english")
+	note(SearchConfigurations, s.UnreadEnglish, "unread english")
 	note(DefaultSearch, s.SearchConfiguration != "", "search by %q", s.SearchConfiguration)
 	note(PathPatterns, s.PatternLetters != "", "patterns in %s", s.PatternLetters)
 	note(Thresholds, s.Thresholds != nil, "thresholds %v", s.Thresholds)

@@ -59,7 +59,7 @@ func (f *Fence) judgeAudit(found *finding, after *catalog.Catalog) *catalog.Doub
 	// Temporary objects and the server's files change these with no alarm. The look doubts their differences by name.
 	was, is := withoutMarks(found.before), withoutMarks(after)
 	is.Settings, is.RoleSettings, is.AskedSettings = was.Settings, was.RoleSettings, was.AskedSettings
-	is.StyledTypes, is.EditedSearches = was.StyledTypes, was.EditedSearches
+	is.StyledTypes, is.EditedSearches, is.UnreadSearches, is.Samples = was.StyledTypes, was.EditedSearches, was.UnreadSearches, was.Samples
 	missed := catalog.Differences(was, is)
 	if missed == nil {
 		return nil

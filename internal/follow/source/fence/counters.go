@@ -29,7 +29,7 @@ var (
 	untoldSQL, alteredEnumsSQL   = statement("untold"), statement("alteredenums")
 	workingSQL, lockedSQL        = statement("working"), statement("locked")
 	replacedSQL, supportsSQL     = statement("replaced"), statement("supports")
-	wordListsSQL                 = statement("wordlists")
+	wordListsSQL, sampledSQL     = statement("wordlists"), statement("sampled")
 	namedSQL, rewrittenSQL       = statement("named"), statement("rewritten")
 	unrenamedSQL, deadNamesSQL   = statement("unrenamed"), statement("deadnames")
 	versioned                    = regexp.MustCompile(`VERSIONED\{(\w+)\}`)

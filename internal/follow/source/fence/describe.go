@@ -53,7 +53,7 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 		if stamp.Known, _, err = readKnown(ctx, conn, nil); err != nil {
 			return err
 		}
-		if settings, err = describeSettings(ctx, conn); err != nil {
+		if settings, err = readFields(ctx, conn, settingsSQL); err != nil {
 			return err
 		}
 		read, err = readDescription(ctx, session, scope{all: true})
@@ -73,7 +73,7 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 	}
 	stamp.LoadedMicros = loaded.UnixMicro()
 	err = patiently(ctx, conn, func() (err error) {
-		if err = addEditedSearches(ctx, conn, settings); err != nil {
+		if err = (&libraryQuestion{server: stamp.Server}).ask(ctx, conn, settings); err != nil {
 			return err
 		}
 		if cat, err = read.assemble(&catalog.Catalog{OrderSecret: catalog.NewOrderSecret()}, stamp, settings); err == nil {

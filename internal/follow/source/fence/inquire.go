@@ -227,8 +227,8 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	var loaded loading
 	var settingsErr error
 	var beside sync.WaitGroup
-	wordLists := found.reloaded || found.describesAll()
-	askSettings := func() { settings, loaded, settingsErr = f.readSettings(ctx, found.reloaded, wordLists) }
+	libraries := found.libraryQuestion(f.watch.server)
+	askSettings := func() { settings, loaded, settingsErr = f.readSettings(ctx, found.reloaded, libraries) }
 	beside.Go(askSettings)
 	read, err := found.describe(ctx, conn)
 	_, endErr := conn.Exec(ctx, "ROLLBACK")

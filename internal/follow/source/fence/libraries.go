@@ -2,11 +2,16 @@ package fence
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/fanlight/fanlight/internal/sql/builtin/libm"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
+
+// callsMath matches an expression that may call the math library, also through an extension.
+var callsMath = regexp.MustCompile(`\b(a?(sin|cos|tan)[dh]?|atan2d?|cot|erfc?|exp|ln|log|log10|cbrt|pow|power|ts_rank(_cd)?|latitude|longitude|\w*(earth|distance|dwithin|gc_to_sec|sec_to_gc)\w*)\(|\^|<->|<@>`)
 
 // noteLibraries fills in the Libraries of each table that has a stored column which nodes compute.
 func noteLibraries(cat *catalog.Catalog) {
@@ -30,6 +35,7 @@ func noteLibraries(cat *catalog.Catalog) {
 				rows.Libraries += "other stop words\n"
 			}
 		}
+		rows.Libraries += mathOf(cat, expressions)
 		for line := range strings.Lines(cat.Zones) {
 			if strings.Contains(expressions, "'"+zoneOf(line)+"'") {
 				rows.Libraries += line
@@ -41,6 +47,16 @@ func noteLibraries(cat *catalog.Catalog) {
 			}
 		}
 	}
+}
+
+// mathOf lists the digests of the math library, if some expressions may call that.
+func mathOf(cat *catalog.Catalog, expressions string) (lines string) {
+	if callsMath.MatchString(expressions) {
+		for _, function := range libm.Sampled() {
+			lines += fmt.Sprintln(function, cat.Samples[libm.SampleName(function)])
+		}
+	}
+	return lines
 }
 
 // computedExpressions joins, in lower case, those of a table's stored columns that nodes compute.

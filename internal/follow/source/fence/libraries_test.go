@@ -40,6 +40,7 @@ func TestComputedColumnsAreComparedAgainUnderOtherLibraries(t *testing.T) {
 		{"ICU", func(c *catalog.Catalog) { c.ICU = "58.0" }, true, true, nil},
 		{"a minor release that changes nothing", func(c *catalog.Catalog) { c.Minor = otherMinor(c, true) }, true, false, nil},
 		{"one that changes right", func(c *catalog.Catalog) { c.Minor = otherMinor(c, false) }, true, true, nil},
+		{"math that it does not call", func(c *catalog.Catalog) { c.Samples = nil }, true, false, nil},
 		{"another zone", func(c *catalog.Catalog) { c.Zones += "asia/tokyo 0\n" }, false, false, []string{"asia/tokyo"}},
 		{"its zone", func(c *catalog.Catalog) { c.Zones += "asia/dubai 0\n" }, false, true, []string{"asia/dubai"}},
 		{"its zone, with a restart", func(c *catalog.Catalog) { c.Zones += "asia/dubai 0\n" }, true, true, nil},
@@ -68,6 +69,23 @@ func TestComputedColumnsAreComparedAgainUnderOtherLibraries(t *testing.T) {
 	r.start(old)
 	if got := r.findings(); got != "+teams" {
 		t.Errorf("after an upgrade, found %q", got)
+	}
+}
+
+// Stored values have the digits of the processor that computed them.
+func TestComputedSinesAreComparedAgainUnderOtherMath(t *testing.T) {
+	r := parallelRig(t)
+	r.exec(`CREATE FUNCTION same(int) RETURNS int IMMUTABLE RETURN $1; ALTER FUNCTION same OWNER TO clerk; CREATE INDEX ON teams (same(id));
+		ALTER TABLE teams ADD wave float8 GENERATED ALWAYS AS (sin(id)) STORED`)
+	r.findings()
+	old := r.account.catalog.Clone()
+	old.Samples = map[string]string{"math.sin": "another"}
+	noteLibraries(old)
+	old.Stamp.Server.StartedMicros--
+	r.start(old)
+	r.config.Head = afterAll
+	if r.tick(); r.account.catalog.TableNamed("public", "teams").Copying == 0 {
+		t.Error("the table is not copied again")
 	}
 }
 

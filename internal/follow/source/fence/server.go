@@ -17,19 +17,22 @@ func readServer(ctx context.Context, db querier) (s catalog.Server, err error) {
 	return s, err
 }
 
+const releaseSQL = "to_number(current_setting('server_version_num'), '999999')::int / 10000"
+
 func readRelease(ctx context.Context, db querier) (release int, err error) {
-	err = db.QueryRow(ctx, "SELECT to_number(current_setting('server_version_num'), '999999')::int / 10000").Scan(&release)
+	err = db.QueryRow(ctx, "SELECT "+releaseSQL).Scan(&release)
 	return release, err
 }
 
 // readSettings describes those of a login. After a reload, it also gives the time since which they have held.
-func (f *Fence) readSettings(ctx context.Context, reloaded, wordLists bool) (settings fields, loaded loading, err error) {
+// libraries is nil unless those may have changed.
+func (f *Fence) readSettings(ctx context.Context, reloaded bool, libraries *libraryQuestion) (settings fields, loaded loading, err error) {
 	if reloaded {
 		loaded.byOld = !renew(ctx, f.pool) // An open session takes up a reload too, apart from what holds from its login.
 	}
 	err = WithSpare(ctx, f.pool, func(spare *pgx.Conn) (err error) {
-		if settings, err = describeSettings(ctx, spare); err == nil && wordLists {
-			err = addEditedSearches(ctx, spare, settings)
+		if settings, err = readFields(ctx, spare, settingsSQL); err == nil && libraries != nil {
+			err = libraries.ask(ctx, spare, settings)
 		}
 		if err != nil || !reloaded {
 			return err

@@ -18,31 +18,35 @@ import (
 // stateBadFile is for a dictionary whose file cannot be opened.
 const stateBadFile = "F0000"
 
-// addEditedSearches completes the settings. conn is in no transaction, and keeps each file as it first read it.
-func addEditedSearches(ctx context.Context, conn *pgx.Conn, settings fields) error {
-	edited, err := readEditedSearches(ctx, conn)
+// addWordLists gives the catalog's EditedSearches and UnreadSearches. conn is in no transaction, and keeps each file as it first read it.
+func addWordLists(ctx context.Context, conn *pgx.Conn, settings fields) error {
+	var release int
+	var managed bool
+	if err := conn.QueryRow(ctx, "SELECT "+releaseSQL+", fanlight.is_managed()").Scan(&release, &managed); err != nil {
+		return err
+	}
+	edited, unread, err := readWordLists(ctx, conn, release)
 	if refusal, refused := errors.AsType[*pgconn.PgError](err); refused {
+		both := map[string]bool{"english": true, "unaccent": true}
 		switch code := refusal.Code; {
-		case sqlerr.Code(code) == sqlerr.InsufficientPrivilege: // A hardened database is taken to have the usual files.
-			err = nil
+		case sqlerr.Code(code) == sqlerr.InsufficientPrivilege: // A hardened database keeps a function from nodes.
+			unread, err = both, nil
 		case code == stateBadFile || strings.HasPrefix(code, "22"):
-			edited, err = map[string]bool{"english": true, "unaccent": true}, nil
+			edited, err = both, nil
 		}
 	}
-	settings["edited_searches"] = asJSON(edited)
+	if managed {
+		unread = nil
+	}
+	settings["edited_searches"], settings["unread_searches"] = asJSON(edited), asJSON(unread)
 	return err
 }
 
-// readEditedSearches gives catalog.Catalog.EditedSearches.
-func readEditedSearches(ctx context.Context, conn *pgx.Conn) (map[string]bool, error) {
-	release, err := readRelease(ctx, conn)
-	if err != nil {
-		return nil, err
-	}
+func readWordLists(ctx context.Context, conn *pgx.Conn, release int) (edited, unread map[string]bool, err error) {
 	var stops map[string]bool
 	var plain map[string]string
-	if err := conn.QueryRow(ctx, wordListsSQL, textsearch.StopWords(), unaccent.Sample(release)).Scan(&stops, &plain); err != nil {
-		return nil, err
+	if err := conn.QueryRow(ctx, wordListsSQL, textsearch.StopWords(), unaccent.Sample(release)).Scan(&stops, &plain, &unread); err != nil {
+		return nil, nil, err
 	}
 	edited, shipped := map[string]bool{}, setOf(textsearch.StopWords())
 	for word, stop := range stops {
@@ -55,5 +59,5 @@ func readEditedSearches(ctx context.Context, conn *pgx.Conn) (map[string]bool, e
 			edited["unaccent"] = true
 		}
 	}
-	return edited, nil
+	return edited, unread, nil
 }

@@ -70,13 +70,18 @@ func TestASearchIsRefusedIfTheServersWordListWasEdited(t *testing.T) {
 
 	r.exec("ALTER FUNCTION fanlight.listed_words OWNER TO clerk") // As if no superuser had run the setup.
 	r.findings()
+	r.audit()
+	r.wantServed(false, accents, stops)
+	r.wantServed(true, "SELECT id FROM notes WHERE to_tsvector('simple', a) @@ to_tsquery('simple', 'x')")
+	r.exec("CREATE ROLE rds_superuser")
+	r.findings()
+	r.audit()
+	r.wantServed(true, accents, stops)
 	edited("english.stop", "myself\n", "", func() { r.wantServed(false, stops) })
-	edited("unaccent.rules", "", "й\tи\n", func() { r.wantServed(false, accents) })
-	var wrong error
-	edited("english.stop", "", "acme\n", func() {
-		if r.findings(); r.account.catalog.StandardSearch("english") != "" {
-			wrong = errors.New("an added stop word goes unseen, unless a superuser ran the setup")
-		}
-	})
-	t.Run("an added stop word without a superuser", func(t *testing.T) { testkit.KnownBug(t, "known-36", wrong) })
+	r.exec(`DROP ROLE rds_superuser; SELECT fanlight.choose('{"accepted": ["word-lists"]}')`)
+	r.findings()
+	edited("unaccent.rules", "", "й\tи\n", func() { r.wantServed(false, accents); r.wantServed(true, stops) })
+	if !r.account.catalog.UnreadSearches["english"] {
+		t.Error("the server still counts as a managed service's")
+	}
 }

@@ -31,6 +31,9 @@ func listsStatement(options Options) (string, error) {
 	if options.Fixed != nil {
 		lists["fixed_settings"] = append([]string{}, slices.Sorted(maps.Keys(options.Fixed))...)
 	}
+	if options.Accepted != nil {
+		lists["accepted"] = append([]string{}, slices.Sorted(maps.Keys(options.Accepted))...)
+	}
 	text, err := json.Marshal(lists)
 	return "SET LOCAL fanlight.changes = " + literal(string(text)) + ";\n\n", err
 }
@@ -47,13 +50,16 @@ func literal(text string) string {
 	return "E'" + strings.NewReplacer(`\`, `\\`, `'`, `''`, "\n", `\n`).Replace(text) + "'"
 }
 
-// Apply gives a catalog the lists of settings that Install would.
+// Apply gives a catalog the lists that Install would.
 func (o Options) Apply(cat *catalog.Catalog) error {
 	if o.Claims != nil {
 		cat.SettingClaims = o.Claims
 	}
 	if o.Fixed != nil {
 		cat.FixedSettings = o.Fixed
+	}
+	if o.Accepted != nil {
+		cat.Accepted = o.Accepted
 	}
 	return catalog.CheckSettings(cat.SettingClaims, cat.FixedSettings)
 }

@@ -9,14 +9,14 @@ import (
 )
 
 var (
-	olderLists = Options{LeaveOut: []string{}, Claims: map[string]string{"app.user": "sub"}, Fixed: map[string]bool{"app.tenant": true}}
-	newerLists = Options{LeaveOut: []string{"public.secrets"}, Claims: map[string]string{"app.tenant": "org"}, Fixed: map[string]bool{"app.region": true}}
+	olderLists = Options{LeaveOut: []string{}, Claims: map[string]string{"app.user": "sub"}, Fixed: map[string]bool{"app.tenant": true}, Accepted: map[string]bool{"math": true}}
+	newerLists = Options{LeaveOut: []string{"public.secrets"}, Claims: map[string]string{"app.tenant": "org"}, Fixed: map[string]bool{"app.region": true}, Accepted: map[string]bool{"word-lists": true}}
 )
 
 func wantNewerLists(t *testing.T, db, when string) {
 	t.Helper()
-	const want = `secrets {"app.tenant": "org"} {"app.region": true}`
-	got := leftOut(t, db) + textOf(t, db, "SELECT concat(' ', s -> 'setting_claims', ' ', s -> 'fixed_settings') FROM fanlight.described_settings() s")
+	const want = `secrets {"app.tenant": "org"} {"app.region": true} {"word-lists": true}`
+	got := leftOut(t, db) + textOf(t, db, "SELECT concat(' ', s -> 'setting_claims', ' ', s -> 'fixed_settings', ' ', s -> 'accepted') FROM fanlight.described_settings() s")
 	if got != want {
 		t.Errorf("%s: got %s, want %s", when, got, want)
 	}

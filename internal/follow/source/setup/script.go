@@ -65,7 +65,7 @@ func UndoScript() string {
 
 // description creates all that the catalog document takes, apart from fanlight.reached.
 func description() string {
-	return concatenate("options", "printed", "types", "names", "unseen", "vanished", "coverage", "tables", "samples", "settings", "roles", "document")
+	return concatenate("options", "printed", "types", "names", "unseen", "vanished", "coverage", "tables", "samples", "managed", "settings", "roles", "document")
 }
 
 // begin starts each script. The only locks that one can wait for are on Fanlight's own objects.

@@ -36,6 +36,8 @@ type Options struct {
 	Claims map[string]string
 	// Fixed holds the custom settings whose defaults are meant for every subscriber. Nil keeps the list of an earlier run.
 	Fixed map[string]bool
+	// Accepted names each catalog.Library that is taken on trust. Nil keeps the list of an earlier run.
+	Accepted map[string]bool
 	// RequireCap fails, before anything is made, if the log that a slot keeps has no limit and cannot be given one.
 	RequireCap bool
 }
@@ -75,6 +77,9 @@ func Install(ctx context.Context, ownerURL string, options Options) (engineURL s
 	}
 	if err := reportSnapshotRace(ctx, conn); err != nil {
 		return "", err
+	}
+	if err := reportUnreadWords(ctx, conn); err != nil {
+		return "", fmt.Errorf("asking who may read the word lists: %w", err)
 	}
 	if err := reportFailover(ctx, conn); err != nil {
 		return "", fmt.Errorf("looking for standbys: %w", err)

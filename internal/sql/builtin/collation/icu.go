@@ -59,6 +59,9 @@ var icuReleases = map[string]icuRelease{
 	"":           {table: 78}, // The stand-in has no ICU.
 }
 
+// lastICU is the latest release that has a table.
+const lastICU = 78
+
 func icuReleaseOf(version string) icuRelease {
 	release, known := icuReleases[version]
 	switch major, minor := parseVersion(version); {
@@ -67,7 +70,7 @@ func icuReleaseOf(version string) icuRelease {
 	case major < 153 || major == 153 && minor > 32 && minor < 80:
 		return icuRelease{table: 60, unicode: 100, unsure: func(r rune, _ bool) bool { return r >= utf8.RuneSelf }}
 	default:
-		return icuRelease{table: 78, unicode: 170, unsure: func(_ rune, listed bool) bool { return !listed }}
+		return icuRelease{table: lastICU, unicode: 170, unsure: func(_ rune, listed bool) bool { return !listed }}
 	}
 }
 

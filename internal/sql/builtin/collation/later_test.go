@@ -1,30 +1,31 @@
 package collation
 
 import (
-	"bytes"
-	"errors"
+	"strings"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
-// ICU 73 moved the quotes, which are not in the setup's sample. A later release may move them back.
-func TestALaterICUIsNotTrustedWithWhatItMayHaveMoved(t *testing.T) {
-	compare := func(version string) (int, error) {
-		key, err := Order(catalog.Collation{Provider: "icu", Locale: "und", Version: version})
-		testkit.Check(t, err)
-		curly, curlyErr := key(nil, "’a")
-		straight, straightErr := key(nil, "'b")
-		return bytes.Compare(curly, straight), errors.Join(curlyErr, straightErr)
+// ICU 73 moved the quotes, which are not in the setup's sample. A later release may move anything.
+func TestALaterICUIsRefusedUnlessItIsAccepted(t *testing.T) {
+	for version, known := range map[string]bool{"": true, "58.0": true, "153.88": true, "153.120.73": true, "153.136": true, "153.200": false, "154.0": false, failedSample: false} {
+		for _, accepted := range []string{"math", "collations"} {
+			db := &catalog.Catalog{ICU: version, Accepted: map[string]bool{accepted: true}}
+			_, err := Order(Versioned(catalog.Collation{Provider: "icu", Locale: "und"}, db))
+			if served := known || accepted == "collations"; served != (err == nil) || !served && !strings.Contains(err.Error(), "fanlight setup --accept collations") {
+				t.Errorf("under %q with %s accepted, got %v", version, accepted, err)
+			}
+		}
 	}
-	before, _ := compare("153.120")
-	if after, _ := compare("153.120.73"); after == before {
-		t.Fatal("releases 72 and 73 order the quotes alike")
+}
+
+func TestALaterGlibcIsVerifiedOnlyByANodeThatRunsIt(t *testing.T) {
+	for releases, verified := range map[[2]string]bool{{"2.28", "2.43"}: true, {"2.50", "2.50"}: true, {"2.50", "2.43"}: false, {"2.43", "2.50"}: false, {"", "2.50"}: true} {
+		for locale, always := range map[string]bool{"en_US.UTF-8": false, "C.UTF-8": true} {
+			if where := unknownLibrary(catalog.Collation{Provider: "libc", Locale: locale, Version: releases[0]}, releases[1]); (where == "") != (verified || always) {
+				t.Errorf("%s with %v is refused %q", locale, releases, where)
+			}
+		}
 	}
-	var wrong error
-	if _, err := compare("153.200"); err == nil {
-		wrong = errors.New("they are ordered for an unknown release, which nothing has asked about them")
-	}
-	testkit.KnownBug(t, "known-38", wrong)
 }

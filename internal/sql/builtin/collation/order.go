@@ -22,6 +22,10 @@ func CheckLibrary(c catalog.Collation, glibc string) error {
 
 // Order gives a collation's KeyFunc, or nil if it orders text by its bytes.
 func Order(c catalog.Collation) (KeyFunc, error) {
+	if where := unknownLibrary(c, nodeGlibc); where != "" && !c.Trusted {
+		return nil, sqlerr.New(sqlerr.FeatureNotSupported, "ordering text in the locale %q is not supported %s, since a later release may have moved any character. "+
+			`Upgrade Fanlight, use COLLATE "C", or allow the order that nodes know with: %s`, c.Locale, where, catalog.Collations.Remedy())
+	}
 	var weigh KeyFunc
 	var err error
 	switch name, _, _ := strings.Cut(c.Locale, "."); {

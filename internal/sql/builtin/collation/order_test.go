@@ -123,7 +123,7 @@ func TestICUOrderFollowsTheRelease(t *testing.T) {
 
 func TestOnlyCharactersWhosePlaceIsNotKnownAreRefused(t *testing.T) {
 	icu := func(version string) KeyFunc {
-		key, err := Order(catalog.Collation{Provider: "icu", Locale: "en", Version: version})
+		key, err := Order(catalog.Collation{Provider: "icu", Locale: "en", Version: version, Trusted: true})
 		testkit.Check(t, err)
 		return key
 	}

@@ -22,6 +22,7 @@ func Versioned(c catalog.Collation, in *catalog.Catalog) catalog.Collation {
 	default:
 		c.Version = in.Glibc
 	}
+	c.Trusted = unknownLibrary(c, nodeGlibc) != "" && in.Accepts(catalog.Collations)
 	return c
 }
 
@@ -34,6 +35,23 @@ func fullFolding(marked string) value.Folding {
 		return value.LoneSigmaFolding
 	}
 	return value.FullFolding
+}
+
+// failedSample is the version that the setup gives a later ICU which does not act like the known ones.
+const failedSample = "1.0"
+
+// unknownLibrary names the release that keeps a node with some glibc from verifying a collation's order, if any does.
+// A release may move any character, and no sample could show that it has not.
+func unknownLibrary(c catalog.Collation, node string) string {
+	major, theirs := parseVersion(c.Version)
+	_, ours := parseVersion(node)
+	switch _, known := icuReleases[c.Version]; {
+	case c.Provider == "icu" && (c.Version == failedSample || !known && icuReleaseOf(c.Version).table == lastICU):
+		return "under a release of ICU that Fanlight does not know"
+	case c.Provider == "libc" && libcName.MatchString(c.Locale) && major == 2 && theirs != ours && max(theirs, ours) > lastGlibc:
+		return "with glibc " + c.Version + " on the database and " + node + " on the node"
+	}
+	return ""
 }
 
 // parseVersion gives zeros for what is no version.

@@ -31,9 +31,26 @@ const (
 	byItselfPlusOne
 )
 
-var ln = libm.Functions["ln"]
+// Normalization says what a rank is divided by.
+type Normalization struct {
+	Flags int
+	// Skew is a relative error to give each logarithm, which shows whether another C library could change the rank.
+	Skew float64
+}
 
-// nearness says how much two words count together, by their distance up to 100.
+// TakesLogarithm reports whether some flags ask for one.
+func TakesLogarithm(flags int) bool { return flags&(byLogOfLength|byLogOfWords) != 0 }
+
+// ln leaves a power of two as it is, since libraries agree on those.
+func (n Normalization) ln(count int) float64 {
+	log := libm.Functions["ln"](float64(count))
+	if count&(count-1) != 0 {
+		log *= 1 + n.Skew
+	}
+	return log
+}
+
+// nearness says how much two words count together, by their distance up to 100. No last digit of exp changes any of these.
 var nearness = sync.OnceValue(func() (table [101]float32) {
 	for distance := range table {
 		table[distance] = float32(1 / (1.005 + float64(0.05*libm.Functions["exp"](float64(distance)/1.5-2))))
@@ -42,7 +59,7 @@ var nearness = sync.OnceValue(func() (table [101]float32) {
 })
 
 // Rank is ts_rank.
-func (q *Query) Rank(vector string, w Weights, normalization int) (float32, error) {
+func (q *Query) Rank(vector string, w Weights, by Normalization) (float32, error) {
 	if vector == "" || q.root == nil {
 		return 0, nil
 	}
@@ -64,19 +81,19 @@ func (q *Query) Rank(vector string, w Weights, normalization int) (float32, erro
 	if rank < 0 {
 		rank = 1e-20
 	}
-	if normalization&byLogOfLength != 0 {
-		rank = float32(float64(rank) / (ln(float64(length(v)+1)) / ln(2)))
+	if by.Flags&byLogOfLength != 0 {
+		rank = float32(float64(rank) / (by.ln(length(v)+1) / math.Ln2))
 	}
-	if normalization&byLength != 0 {
+	if by.Flags&byLength != 0 {
 		rank /= float32(length(v))
 	}
-	if normalization&byWords != 0 {
+	if by.Flags&byWords != 0 {
 		rank /= float32(len(v))
 	}
-	if normalization&byLogOfWords != 0 {
-		rank = float32(float64(rank) / (ln(float64(len(v)+1)) / ln(2)))
+	if by.Flags&byLogOfWords != 0 {
+		rank = float32(float64(rank) / (by.ln(len(v)+1) / math.Ln2))
 	}
-	if normalization&byItselfPlusOne != 0 {
+	if by.Flags&byItselfPlusOne != 0 {
 		rank /= rank + 1
 	}
 	return rank, nil
@@ -182,7 +199,7 @@ type hit struct {
 }
 
 // RankCovers is ts_rank_cd. It counts the shortest stretches of the document that match by themselves.
-func (q *Query) RankCovers(vector string, w Weights, normalization int) (float32, error) {
+func (q *Query) RankCovers(vector string, w Weights, by Normalization) (float32, error) {
 	if q.root == nil {
 		return 0, nil
 	}
@@ -207,12 +224,12 @@ func (q *Query) RankCovers(vector string, w Weights, normalization int) (float32
 	} else if len(hits) == 0 {
 		return 0, nil
 	}
-	for i, divisor := range []float64{ln(float64(length(v) + 1)), float64(length(v)), covers / closeness, float64(len(v)), ln(float64(len(v)+1)) / ln(2)} {
-		if normalization&(1<<i) != 0 && (1<<i != bySpread || closeness > 0) {
+	for i, divisor := range []float64{by.ln(length(v) + 1), float64(length(v)), covers / closeness, float64(len(v)), by.ln(len(v)+1) / math.Ln2} {
+		if by.Flags&(1<<i) != 0 && (1<<i != bySpread || closeness > 0) {
 			rank /= divisor
 		}
 	}
-	if normalization&byItselfPlusOne != 0 {
+	if by.Flags&byItselfPlusOne != 0 {
 		rank /= rank + 1
 	}
 	return float32(rank), nil

@@ -1,6 +1,7 @@
 package vectorsum
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -62,10 +64,10 @@ var sampled = sync.OnceValue(func() (pairs [kinds][][2]value.Vector) {
 })
 
 // Pairs gives the texts of the vectors that a sample measures.
-func Pairs() (texts [][2][]byte) {
+func Pairs() (texts [][][]byte) {
 	for _, pairs := range sampled() {
 		for _, pair := range pairs {
-			texts = append(texts, [2][]byte{[]byte(pair[0].Value().Str()), []byte(pair[1].Value().Str())})
+			texts = append(texts, [][]byte{[]byte(pair[0].Value().Str()), []byte(pair[1].Value().Str())})
 		}
 	}
 	return texts
@@ -102,7 +104,7 @@ type Build [Measures][kinds]*summing
 
 var builds sync.Map // from a sample to a function that gives its build
 
-// BuildOf finds the build that gave a sample.
+// BuildOf finds the build that gave a sample. For an empty one that is GCC's for x86-64, and for catalog.Unsampled it knows no way.
 func BuildOf(sample string) *Build {
 	find, _ := builds.LoadOrStore(sample, sync.OnceValue(func() *Build { return findBuild(strings.Fields(sample)) }))
 	return find.(func() *Build)()
@@ -113,7 +115,7 @@ func findBuild(digests []string) *Build {
 	for i := range Measures * kinds {
 		measure, kind := i/kinds, i%kinds
 		fits := func(s summing, kind int) bool {
-			return len(digests) != Measures*kinds || s.digest(measure, kind) == digests[measure*kinds+kind]
+			return len(digests) == 0 || len(digests) == Measures*kinds && s.digest(measure, kind) == digests[measure*kinds+kind]
 		}
 		if at := slices.IndexFunc(ways, func(s summing) bool { return (kind != tailed || fits(s, whole)) && fits(s, kind) }); at >= 0 {
 			build[measure][kind] = new(ways[at])
@@ -122,11 +124,21 @@ func findBuild(digests []string) *Build {
 	return build
 }
 
+// Completed gives a build that adds as GCC's for x86-64 does where this one's way is not known.
+func (build *Build) Completed() *Build {
+	whole, usual := *build, BuildOf("")
+	for i := range Measures * kinds {
+		whole[i/kinds][i%kinds] = cmp.Or(build[i/kinds][i%kinds], usual[i/kinds][i%kinds])
+	}
+	return &whole
+}
+
 // Measure takes vectors of one size.
 func (build *Build) Measure(measure int, a, b value.Vector) (float64, error) {
 	way := build[measure][kindOf(len(a))]
 	if way == nil {
-		return 0, sqlerr.Unsupported("a distance between vectors of this size, which the database's build of pgvector adds up in an order that is not known,")
+		return 0, sqlerr.New(sqlerr.FeatureNotSupported, "a distance between vectors of this size is not supported, since the order in which the database's build of pgvector "+
+			"adds it up is not known. Let the nodes' role execute pgvector's distances, or allow other last digits with: %s", catalog.Math.Remedy())
 	}
 	return measures[measure](*way, a, b), nil
 }

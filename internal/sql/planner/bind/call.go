@@ -314,7 +314,7 @@ func (s *scope) apply(f *builtin.Func, args ...operand) operand {
 }
 
 func (b *Binder) collated(f *builtin.Func, args ...operand) *builtin.Func {
-	return b.styled(b.underCollation(f, args), args...)
+	return b.styled(b.underCollation(logical.Must(f.AsBuilt(b.catalog)), args), args...)
 }
 
 func (s *scope) setFunction(name string, args []operand) *query {

@@ -55,7 +55,7 @@ func (s *scope) callExtension(c *choice, args []operand, returns resolve.Type) (
 	for i := range args {
 		args[i].typ.Structured = false // The extension's own functions know the JSON form.
 	}
-	f := c.Of.extension.Func(typesOf(args), gives).AsBuilt(s.catalog.Sample)
+	f := c.Of.extension.Func(typesOf(args), gives)
 	return nil, s.unlessNull(s.typed(s.withPrefix(s.apply(f, args...)), returns), args)
 }
 

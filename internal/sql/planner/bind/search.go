@@ -23,6 +23,7 @@ func (b *Binder) readSearch(s *value.Style, aspects value.Aspects) {
 	}
 	if aspects&value.SearchConfigurations != 0 && b.catalog.Release != 0 {
 		s.OtherSimple, s.OtherEnglish = b.catalog.StandardSearch("simple") == "", b.catalog.StandardSearch("english") == ""
+		s.UnreadEnglish = b.catalog.HasUnverifiedWords("english")
 	}
 	if aspects&value.DefaultSearch != 0 {
 		text, known := b.lookUp("default_text_search_config")
@@ -79,6 +80,9 @@ func (b *Binder) readThresholds(s *value.Style) {
 func (b *Binder) unaccentSchema() string {
 	schema := b.catalog.StandardSearch("unaccent")
 	refuseIf(schema == "" && b.catalog.Release != 0, "unaccent, with a dictionary that was altered, moved or shares its name with another,")
+	if b.catalog.HasUnverifiedWords("unaccent") {
+		logical.Fail(builtin.UnreadWords("unaccent", "unaccent.rules"))
+	}
 	return schema
 }
 

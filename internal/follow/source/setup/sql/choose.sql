@@ -62,7 +62,7 @@ BEGIN
   END IF;
   SELECT jsonb_object_agg(list, CASE WHEN list = ANY (renewed) THEN to_jsonb(next_number)
     ELSE coalesce(present -> 'changed' -> list, CASE WHEN lists ? list THEN present -> 'number' END) END)
-  INTO changed FROM unnest('{left_out,settings,fixed_settings}'::text[]) list;
+  INTO changed FROM unnest('{left_out,settings,fixed_settings,accepted}'::text[]) list;
   RETURN jsonb_strip_nulls(jsonb_build_object('number', next_number, 'lists', lists, 'tables', coalesce(tables, '[]'), 'aliases', aliases,
     'home', fanlight.here(), 'since', CASE WHEN at_home THEN present -> 'since' ELSE to_jsonb(next_number) END, 'changed', changed));
 END $$;
@@ -80,7 +80,7 @@ DECLARE
 BEGIN
   IF present ? 'lost' AND NOT changes ? 'left_out' THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = 'a restore without comments has lost the options of the last setup: '
-      'give fanlight setup its --setting, --fixed-setting and --leave-out again, the last as "" if no table is to be left out';
+      'give fanlight setup its --setting, --fixed-setting, --accept and --leave-out again, the last as "" if no table is to be left out';
   END IF;
   SELECT due, fanlight.noted_tables(due) INTO chosen, noted FROM fanlight.next_record(present, changes) due; -- Both need one snapshot.
   SELECT min(name) INTO contested FROM jsonb_array_elements_text(chosen #> '{lists,fixed_settings}') name

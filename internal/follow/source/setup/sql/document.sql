@@ -107,7 +107,7 @@ BEGIN
   IF strpos(concat(document), fanlight.unprinted()) > 0 THEN
     RAISE lock_not_available USING MESSAGE = 'a migration has locked a table: try again when it has ended';
   END IF;
-  RETURN jsonb_strip_nulls(document || jsonb_build_object('tables', (
+  RETURN jsonb_strip_nulls(document || jsonb_build_object('unread_searches', fanlight.unread_searches(), 'tables', (
     SELECT jsonb_agg(t || jsonb_build_object('unsupported', refusal) ORDER BY id)
     FROM jsonb_array_elements(nullif(document -> 'tables', 'null')) t JOIN fanlight.coverage ON id = oidin(textout(t ->> 'id')))));
 END $$;

@@ -117,6 +117,6 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION fanlight.option(option_name text) RETURNS text[] LANGUAGE sql STABLE
-  RETURN CASE WHEN option_name IN ('left_out', 'settings', 'fixed_settings', 'uncapped')
+  RETURN CASE WHEN option_name IN ('left_out', 'settings', 'fixed_settings', 'accepted', 'uncapped')
     THEN ARRAY(SELECT jsonb_array_elements_text(fanlight.present_record() -> 'lists' -> option_name))
     ELSE fanlight.kept(option_name) END;

@@ -64,7 +64,7 @@ BEGIN
   END IF;
 END $$;
 
--- A record with each list of settings that a setup gave later in another. An earlier release noted no times, and among its lists the other's count.
+-- A record with each list of settings or of accepted libraries that a setup gave later in another. An earlier release noted no times, and among its lists the other's count.
 -- No setting may be both mapped and fixed, so one that would be stays in the later list.
 CREATE OR REPLACE FUNCTION fanlight.with_later_settings(kept jsonb, other jsonb) RETURNS jsonb LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
@@ -72,9 +72,9 @@ DECLARE
   list text;
   rest text[];
 BEGIN
-  FOREACH list IN ARRAY both_lists LOOP
+  FOREACH list IN ARRAY array_append(both_lists, 'accepted'::text) LOOP
     IF other -> 'changed' -> list > kept -> 'changed' -> list OR coalesce(kept -> 'changed' -> list, '0') = '0' THEN
-      rest := array_remove('{left_out,uncapped,settings,fixed_settings}'::text[], list);
+      rest := array_remove('{left_out,uncapped,settings,fixed_settings,accepted}'::text[], list);
       SELECT kept || jsonb_object_agg(part, coalesce(kept -> part, '{}') - list || coalesce(other -> part, '{}') - rest) INTO kept FROM unnest('{lists,changed}'::text[]) part;
     END IF;
   END LOOP;

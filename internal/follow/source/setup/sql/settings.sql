@@ -173,6 +173,7 @@ BEGIN
       'settings', (TABLE everyones) || coalesce((SELECT jsonb_object_agg(name, description) FROM logins), '{}'),
       'role_settings', (SELECT jsonb_object_agg(rolname, own) FROM pg_roles r
         JOIN (SELECT setrole, jsonb_object_agg(name, description) AS own FROM altered GROUP BY setrole) a ON r.oid = setrole),
+      'accepted', (SELECT jsonb_object_agg(name, true) FROM unnest(fanlight.option('accepted'::text)) name),
       'setting_claims', (SELECT jsonb_object_agg(setting, claim) FROM fanlight.mapped_settings),
       'asked_settings', (SELECT jsonb_object_agg(name, true) FROM unnest(claimed) name),
       'fixed_settings', (SELECT jsonb_object_agg(name, true) FROM unnest(fixed) name),
