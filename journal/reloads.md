@@ -57,7 +57,7 @@ So the test's running node now gets such a write. `TestAReloadHoldsFromTheNextWr
 - The choice of an operator was remembered from outside an `EXCEPTION` clause, so its use inside one noted nothing. This was found by reading.
 
 A view, table, function, operator or domain that got a namesake after the subscription began leaked nothing, whether that stayed or was dropped unseen.
-A namesake that is not followed, such as a materialized view, is not counted: PostgreSQL would give its rows, but Fanlight only an error.
+A namesake that is not followed, such as a materialized view, was not counted at first. [It is now](bugs/known-24.md).
 
 **The audit called every result wrong** if its own login had a `search_path`, which hides the server's. Its planner then refused all queries.
 `TestBenchFailsWhenResultsAreWrong` passed only when the one query that it falsifies was among the 20 faults that are logged, in 2 runs of 3.

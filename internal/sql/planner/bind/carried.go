@@ -3,6 +3,7 @@ package bind
 import (
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -59,6 +60,46 @@ func (s *scope) keyOf(r logical.Rel, read logical.Set) (key []expr) {
 		return logical.Exprs(columns)
 	}
 	return s.unranked(columns)
+}
+
+// inTurns is callOrder for the rounds of a loop, whose order is defined. It numbers the rows that keyOf cannot tell apart.
+// A query's rows are not numbered, since a limit would then have to read them all.
+func (s *scope) inTurns(rows logical.Query, round *query) (logical.Rel, []logical.Sort) {
+	if len(round.Order) == 0 || hasKeys(rows.Rel) {
+		return rows.Rel, s.callOrder(rows.Rel, rows.Order, round)
+	}
+	key := s.keyOf(rows.Rel, logical.SummarizeRel(round.Rel).Reads)
+	s.reuse(1, key...)
+	numbered := numberRows(rows.Rel, key, nil)
+	turns := logical.BreakTies(rows.Order, append(slices.Clip(key), numbered.Vars[0]), logical.Descends(rows.Order))
+	return numbered, slices.Concat(turns, round.Order)
+}
+
+// hasKeys reports whether keyOf gives each row of r a value of its own.
+func hasKeys(r logical.Rel) bool {
+	switch r := r.(type) {
+	case *logical.Scan:
+		return len(r.Table.Key) > 0
+	case *logical.Select:
+		return !slices.ContainsFunc(r.Items, func(item logical.Item) bool { return !hasKeys(item.Rel) })
+	case *logical.Compute:
+		return hasKeys(r.Input)
+	case *logical.Limit:
+		return hasKeys(r.Input)
+	case *logical.Window:
+		return hasKeys(r.Input)
+	case *logical.Group, *logical.Expand:
+		return true
+	}
+	return false
+}
+
+// numberRows counts, in an order, the rows that agree in some values.
+func numberRows(r logical.Rel, by []expr, order []logical.Sort) *logical.Window {
+	number := logical.Must(builtin.LookupWindow("row_number", nil, builtin.DefaultFrame))
+	return &logical.Window{
+		Input: r, By: by, Order: order, Calls: []plan.WindowCall{{Name: number.Name, Eval: number.Eval, Infallible: number.Infallible}}, Vars: logical.NewVars(1),
+	}
 }
 
 // handsOn reports whether all rows of a union are those of one relation, as with the unions that raise an error ahead of it.
@@ -182,10 +223,11 @@ func ordinals(r logical.Rel) (order []logical.Sort) {
 
 // turnKeys tell apart the rows on the left of a lateral join.
 func (s *scope) turnKeys(left source, reads logical.Set) []expr {
-	if s.encloses() {
-		return s.keyOf(left.rel, reads)
+	var keys []expr
+	if !s.encloses() {
+		keys = slices.Concat(logical.Each(left.entries, func(e *entry) []expr { return s.entryKeys(e, reads) })...)
 	}
-	return slices.Concat(logical.Each(left.entries, func(e *entry) []expr { return s.entryKeys(e, reads) })...)
+	return append(keys, s.keyOf(left.rel, reads)...)
 }
 
 // entryKeys tell apart the rows of an entry: by its key if the user may read that, or else by the

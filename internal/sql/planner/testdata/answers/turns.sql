@@ -20,6 +20,22 @@ CREATE FUNCTION stops(a text, b text) RETURNS SETOF text LANGUAGE plpgsql STABLE
 CREATE FUNCTION passages() RETURNS SETOF text LANGUAGE plpgsql STABLE AS $$ DECLARE r record; BEGIN FOR r IN SELECT id FROM trips WHERE site = 1 LOOP RETURN NEXT 'in'; RETURN NEXT 'out'; END LOOP; END $$
 ? SELECT ARRAY(SELECT * FROM passages())
 = array:text[] | {in,out,in,out}
+-- So do the rounds of rows that no key tells apart.
+CREATE TABLE taps (gate text); INSERT INTO taps VALUES ('a'), ('a'); GRANT SELECT ON taps TO authenticated
+CREATE FUNCTION twins() RETURNS SETOF text LANGUAGE plpgsql STABLE AS $$ DECLARE r record; BEGIN FOR r IN SELECT gate FROM taps LOOP RETURN NEXT 'in'; RETURN NEXT 'out'; END LOOP; END $$
+? SELECT ARRAY(SELECT * FROM twins())
+= array:text[] | {in,out,in,out}
+CREATE FUNCTION hidden_twins() RETURNS SETOF text LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$ DECLARE r record; BEGIN FOR r IN SELECT gate FROM taps ORDER BY gate DESC LOOP RETURN NEXT 'in'; RETURN NEXT 'out'; END LOOP; END $$
+? SELECT ARRAY(SELECT * FROM hidden_twins())
+= array:text[] | {in,out,in,out}
+CREATE FUNCTION sides() RETURNS SETOF text LANGUAGE plpgsql STABLE AS $$ DECLARE r record; BEGIN FOR r IN SELECT id FROM trips WHERE id = 1 UNION ALL SELECT id FROM trips WHERE id = 1 LOOP RETURN NEXT 'in'; RETURN NEXT 'out'; END LOOP; END $$
+? SELECT ARRAY(SELECT * FROM sides())
+= array:text[] | {in,out,in,out}
+CREATE FUNCTION listed() RETURNS SETOF text LANGUAGE plpgsql STABLE AS $$ DECLARE r record; BEGIN FOR r IN VALUES (1), (2) LOOP RETURN NEXT 'in'; RETURN NEXT 'out'; END LOOP; END $$
+? SELECT ARRAY(SELECT * FROM listed())
+= array:text[] | {in,out,in,out}
+? SELECT v.n FROM (SELECT site FROM trips ORDER BY site LIMIT 2) t, LATERAL (SELECT n FROM votes WHERE trip = t.site ORDER BY n LIMIT 2) v
+= n:integer | 2 | 4 | 2 | 4
 -- All readers of rows with a hidden key get them in one order.
 CREATE TABLE staff (id int PRIMARY KEY, name text, phone text); INSERT INTO staff VALUES (1, 'ann', '3'), (2, 'bob', '1'), (3, 'cy', '2')
 CREATE VIEW directory AS SELECT name, phone FROM staff; GRANT SELECT ON directory TO authenticated
