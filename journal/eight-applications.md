@@ -114,4 +114,4 @@ Those gave the right rows. The statements showed these faults, each of which now
 | An error in computing the text of an `EXECUTE` escaped its handler, or came from a condition that was not reached. | It was raised while planning, or by the condition that had been taken out of the text. | It is the statement's error, and only the whole text raises it. |
 
 Smaller ones: `DISTINCT` with `ORDER BY` of your own aggregate, `field(value)`, an untyped parameter in `JSON_ARRAY` or `JSON_OBJECT`, and a cast `ROW` under an operator class of its own.
-[A few rare errors](bugs/rare-errors.md) still differ.
+[A few rare errors](bugs/rare-errors.md) differed.

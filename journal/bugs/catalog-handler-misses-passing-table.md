@@ -33,6 +33,8 @@ PostgreSQL binds views and policies when they are made, and a query that names n
 types, functions of one argument, and columns. The reader tries those, 32 sorted names at a time. Planning refuses what the list does not cover, so a fault in finding the words cannot leak.
 That is a caught error for a name that is not spelled out (`U&"\0061"`), one for the name of an index or a sequence in another schema, and `f(row)` for a field of a subquery.
 
+Roles are not searched for, so `pg_has_role` beside a handler is refused unless both roles are constants that exist. No release served that function.
+
 A find is doubted by its name, in a form that 0.3.0's nodes follow. Schemas had no probe for one that came and went, and now their dead rows are counted.
 
 **Wrong guess:** that a type's dead row could be doubted like a relation's. An open `CREATE TABLE` leaves one under its name before any probe of `pg_class` fires, so all readers of another tenant's namesake would have been reset.

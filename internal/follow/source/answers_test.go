@@ -140,7 +140,7 @@ func outcome(rows []string, err error) []string {
 }
 
 // answer catches up, and runs a live query's plan on the copy.
-func (m *mirror) answer(sql string) (texts []string, err error) {
+func (m *mirror) answer(sql string, params ...*string) (texts []string, err error) {
 	m.catchUp()
 	pin := m.tables.PinHead()
 	defer pin.Release()
@@ -148,11 +148,14 @@ func (m *mirror) answer(sql string) (texts []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return m.run(pin.Snapshot(), q)
+	return m.run(pin.Snapshot(), q, params...)
 }
 
 func (m *mirror) run(tables access.Reader, q *plan.Query, params ...*string) (texts []string, err error) {
-	session := must(q.Subscriber(params, "authenticated", annsClaims, value.TimestampTZ(time.Now())))(m.t)
+	session, err := q.Subscriber(params, "authenticated", annsClaims, value.TimestampTZ(time.Now()))
+	if err != nil {
+		return nil, err
+	}
 	args, err := q.Arguments(session)
 	if err != nil {
 		return nil, err

@@ -4,25 +4,29 @@ import (
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
-	"github.com/fanlight/fanlight/internal/sql/planner"
 )
 
-func TestParametersOfTypesHeldAsText(t *testing.T) {
+func TestAParameterHasTheTypeThatPostgreSQLInfers(t *testing.T) {
 	t.Parallel()
-	m := follow(t, pgtest.Start(t).URL(), `CREATE DOMAIN positive AS int CHECK (VALUE > 0); CREATE TYPE entry AS (n positive, price numeric(4, 1), note text);
-		CREATE TABLE orders (id macaddr8 PRIMARY KEY, first entry); INSERT INTO orders VALUES ('0a00000000000001', (2, 1.5, 'a b'));
-		GRANT SELECT ON orders TO PUBLIC; CREATE FUNCTION amount(l entry) RETURNS numeric LANGUAGE sql STABLE AS 'SELECT l.n * l.price'`)
-	m.catchUp()
-	pin := m.tables.PinHead()
-	defer pin.Release()
-	for sql, texts := range map[string][]string{
-		"SELECT amount($1), $1, to_json($1), first = $1 FROM orders": {`( 2,1.46,"a b")`, "(,,)", "(0,1,x)", "(x,1,x)", "(1,2)"},
-		"SELECT id FROM orders WHERE id = $1":                        {"0A-00-00-00-00-00-00-01", "0a00000000000002"},
+	m := follow(t, pgtest.Start(t).URL(), `CREATE TABLE t (id int PRIMARY KEY, small int2, b bit(4)); GRANT SELECT ON t TO authenticated;
+		INSERT INTO t VALUES (1, 1, '1010'), (2, 2, '0001')`)
+	for sql, values := range map[string][]string{
+		"SELECT id FROM t WHERE $1::bit(4) = b AND $1 = b":                          {"1010", "xA", "101", "2"},
+		"SELECT $1::varbit(2), $1":                                                  {"xA", "b1"},
+		"SELECT id FROM t WHERE $1::bit(4) = b AND upper($1) = '1010'":              {"1010"},
+		"SELECT sum(id) OVER (ORDER BY id RANGE $1 PRECEDING) FROM t ORDER BY 1":    {"1", "3000000000"},
+		"SELECT sum(id) OVER (ORDER BY small RANGE $1 PRECEDING) FROM t ORDER BY 1": {"1", "40000"},
 	} {
-		q := must(planner.Live(pin.Snapshot().Catalog(), "authenticated", sql))(t)
-		for _, text := range texts {
-			want := outcome(m.databaseAnswer("PREPARE p AS " + sql + "; EXECUTE p('" + text + "')"))
-			wantEqual(t, sql+" with "+text, outcome(m.run(pin.Snapshot(), q, &text)), want)
+		for _, text := range values {
+			wantEqual(t, sql+" with "+text, outcome(m.answer(sql, &text)), outcome(m.databaseAnswerWith(sql, text)))
 		}
 	}
+}
+
+func (m *mirror) databaseAnswerWith(sql, param string) (texts []string, err error) {
+	result := pgtest.Connect(m.t, m.ownerURL).PgConn().ExecParams(m.t.Context(), sql, [][]byte{[]byte(param)}, nil, nil, nil).Read()
+	for _, row := range result.Rows {
+		texts = append(texts, rowText(row))
+	}
+	return texts, result.Err
 }

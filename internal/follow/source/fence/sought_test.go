@@ -18,14 +18,17 @@ func TestNoPlanRestsOnAnAbsenceThatIsNotSearchedFor(t *testing.T) {
 	r := parallelRig(t)
 	r.exec("CREATE SEQUENCE early.tickets; CREATE INDEX by_code ON teams (code)")
 	for query, refusal := range map[string]string{
-		`SELECT FROM U&"\0065mbargo"`:          "does not spell out",
-		`SELECT FROM U&"\0061udit".teams`:      "does not spell out",
-		`SELECT U&"\0068eld"(1)`:               "does not spell out",
-		"SELECT FROM by_code":                  "the index or sequence by_code",
-		"SELECT FROM tickets":                  "the index or sequence tickets",
-		`SELECT FROM "Embargo", audit.EMBARGO`: "",
-		"SELECT 1 LIKE 2":                      "",
-		"SELECT n(q) FROM (SELECT 1 AS n) q":   "",
+		`SELECT FROM U&"\0065mbargo"`:                         "does not spell out",
+		`SELECT FROM U&"\0061udit".teams`:                     "does not spell out",
+		`SELECT U&"\0068eld"(1)`:                              "does not spell out",
+		"SELECT FROM by_code":                                 "the index or sequence by_code",
+		"SELECT FROM tickets":                                 "the index or sequence tickets",
+		`SELECT FROM "Embargo", audit.EMBARGO`:                "",
+		"SELECT pg_has_role('ghost', 'member')":               "pg_has_role beside a handler",
+		"SELECT pg_has_role(code::name, 'member') FROM teams": "pg_has_role beside a handler",
+		"SELECT pg_has_role('staff', 'member')":               "",
+		"SELECT 1 LIKE 2":                                     "",
+		"SELECT n(q) FROM (SELECT 1 AS n) q":                  "",
 	} {
 		r.handle(query)
 		_, err := planner.Live(r.account.catalog, "authenticated", "SELECT handles()")

@@ -4,6 +4,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/fanlight/fanlight/internal/sql/builtin"
+	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -26,7 +27,10 @@ func (s *scope) castToBits(cast *pg.TypeCast) (operand, bool) {
 		length = int(modifier.GetAConst().GetIval().GetIval())
 		refuseIf(i > 0 || length < 1 || length > maxBits, "this length of a bit string")
 	}
-	o := s.expr(cast.GetArg())
+	o := s.inferred(s.expr(cast.GetArg()))
+	if _, isParam := o.expr.(*plan.Param); isParam && o.typ == unknownType {
+		o = s.coerce(o, to, builtin.Explicit)
+	}
 	from, target := s.rules.Base(s.typeOf(o)), s.database.identify(to, "")
 	if !s.converts(o, to, builtin.Explicit) {
 		fail(cannotCoerce, "cannot cast type %s to %s", s.spell(from), bare)

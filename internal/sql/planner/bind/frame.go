@@ -73,13 +73,17 @@ func (s *scope) frameKeys(def *pg.WindowDef) []expr {
 	default:
 		refuse("RANGE with an offset over type %s", key.typ)
 	}
+	exact := key.typ.Unmodified()
 	key = s.coerce(key, wide, builtin.Implicit)
 	keys := []expr{key.expr, key.expr, key.expr}
 	for side, node := range []*pg.Node{def.GetStartOffset(), def.GetEndOffset()} {
 		if node == nil {
 			continue
 		}
-		offset := s.expr(node)
+		offset := s.inferred(s.expr(node))
+		if offset.typ == unknownType && step == int8Type { // Of the integers that may be an offset, PostgreSQL prefers the key's.
+			offset = s.coerce(offset, exact, builtin.Implicit)
+		}
 		if !s.converts(offset, step, builtin.Implicit) {
 			refuse("RANGE with an offset of type %s here", offset.typ)
 		}

@@ -36,6 +36,9 @@ func (b *Binder) leaveUntyped(o operand) {
 // canonicalParam reads a parameter of a type that is held as its text, and prints it as PostgreSQL does.
 // It leaves as it is one that needs no such reading, or has a field that cannot be read.
 func (b *Binder) canonicalParam(o operand) operand {
+	if builtin.IsBits(o.typ) {
+		return o.as(call(builtin.ReadBits, o.expr))
+	}
 	if !o.typ.Composite || o.typ.Array {
 		return b.canonicalRange(o)
 	}

@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -78,6 +79,9 @@ func (s *scope) hasRole(args []operand) operand {
 			break
 		}
 	}
+	// A role that comes and goes between two looks of the log's reader is not noticed.
+	refuseIf(s.settings.catching && s.catalog.OnPostgreSQL() && (userErr != nil || roleErr != nil || errors.Is(invalid, errNoSuchRole)),
+		"pg_has_role beside a handler, unless both roles are constants that exist,")
 	switch {
 	case userErr != nil:
 		return s.amongRoles(args[0], invalid, func(name string) bool { return has(name, role.Str()) })
