@@ -52,6 +52,8 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 
 ## Latency and load
 
+- [after-a-bulk-update](after-a-bulk-update.md): Where the time goes after a bulk update
+- [catching-up](catching-up.md): Why a late node caught up slowly
 - [collector](collector.md): The garbage collector sets the p99
 - [cost-of-following](cost-of-following.md): What a node's CPU goes on
 - [costly-input](costly-input.md): Bounding what a query costs
@@ -62,8 +64,10 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [less-garbage](less-garbage.md): Less garbage, and cheaper visits
 - [monitor-thread](monitor-thread.md): A tenth of a node's CPU was Go's monitor thread
 - [one-costly-connection](one-costly-connection.md): One connection must not stall a node
+- [other-applications](other-applications.md): What slowed the other applications
 - [query-costs](query-costs.md): What each query costs
 - [scheduling](scheduling.md): Shards, runners and crews
+- [series](series.md): A burst to a hot row is routed once
 - [slice-after-lanes](slice-after-lanes.md): The main job after lanes, early heartbeats and the image
 - [socket-writes](socket-writes.md): Who writes to a client's socket
 - [visits](visits.md): What a visit costs
@@ -73,15 +77,20 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 ## SQL and plans
 
 - [collations](collations.md): Ordering text as the database does
+- [compact-plans](compact-plans.md): Compact plans for long PL/pgSQL helpers
 - [derived-columns](derived-columns.md): Derived columns, and other plans that read too much
 - [eight-applications](eight-applications.md): Eight more applications
+- [eleven-applications](eleven-applications.md): Eleven more applications, scored before any fix
 - [extension-types](extension-types.md): Ranges, and the types of extensions
 - [function-bodies](function-bodies.md): Running function bodies exactly
+- [hidden-orders](hidden-orders.md): Hidden rows tie by a keyed hash
+- [literals](literals.md): Literals become parameters
 - [loops-and-handlers](loops-and-handlers.md): PL/pgSQL's loops and EXCEPTION blocks
 - [materialized-views](materialized-views.md): Materialized views
 - [planner](planner.md): The planner: one pass down, with no projections and no statistics
 - [plans-by-cost](plans-by-cost.md): Plans by cost: measure them instead of estimating
 - [recursion](recursion.md): Keeping WITH RECURSIVE live
+- [recursive-functions](recursive-functions.md): Functions that call themselves
 - [resolving-names](resolving-names.md): What a name resolves to
 - [search-and-paths](search-and-paths.md): Text search and JSON paths
 - [search-sketches](search-sketches.md): An index for searches that has one entry for a row
@@ -95,7 +104,9 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [commits-beyond-memory](commits-beyond-memory.md): Commits beyond memory
 - [image-as-checkpoint](image-as-checkpoint.md): The image as the checkpoint
 - [inheritance](inheritance.md): Inheritance between a user's windows
+- [lookouts](lookouts.md): Keeping nothing for other tenants' rows
 - [partial-tables](partial-tables.md): Tables larger than memory
+- [rebuilding](rebuilding.md): Opening everyone's windows again
 - [shared-work](shared-work.md): Work that is done once for a node
 - [store-layout](store-layout.md): How the store holds versions
 - [unread-columns](unread-columns.md): Columns that a query does not read
@@ -106,6 +117,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 
 - [all-catalogs](all-catalogs.md): One table of all of PostgreSQL's catalogs
 - [audit](audit.md): How the audit knows the right answer
+- [cheaper-suite](cheaper-suite.md): A cheaper suite, and tests for a change
 - [cluster-simulation](cluster-simulation.md): The cluster's simulation
 - [differential-test](differential-test.md): Judging the judge
 - [earlier-measurements](earlier-measurements.md): Measurements of earlier builds

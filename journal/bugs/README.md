@@ -204,6 +204,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [flaky-running-sender](flaky-running-sender.md): A test could not read the state of a running sender
 - [flaky-socket-dir](flaky-socket-dir.md): A test needed a temporary directory that every account may write in
 - [flaky-timed-totals](flaky-timed-totals.md): The test of cost failed on a starved machine
+- [full-server-meets-reload](full-server-meets-reload.md): A reload on a full server, or a renewed authority, stopped all delivery
 - [gate-check-ignores-annotations](gate-check-ignores-annotations.md): `check` ignored roles and names
 - [gate-column-names-fill-memory](gate-column-names-fill-memory.md): Headings of empty results filled a node
 - [gate-comment-inside-keywords](gate-comment-inside-keywords.md): A comment inside `NOT IN` was a syntax error
@@ -434,6 +435,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [query-set-function-confirms-guess](query-set-function-confirms-guess.md): A set function's error confirmed a guess
 - [query-set-function-order-ranks-hidden-value](query-set-function-order-ranks-hidden-value.md): Orders ranked what a view or a function computes from hidden values
 - [query-unreached-branch-raises](query-unreached-branch-raises.md): A branch that is never reached raised its error
+- [rare-errors](rare-errors.md): A few rare queries get another error than PostgreSQL's, or none
 - [reader-large-migration-resets-policies](reader-large-migration-resets-policies.md): Under an owner's login, one large migration reset readers of tables with row security
 - [reassigned-setup](reassigned-setup.md): After `REASSIGN OWNED`, the setup's errors led nowhere
 - [record-column-after-takeover](record-column-after-takeover.md): A new column reset readers after a dropped one and a takeover
