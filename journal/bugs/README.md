@@ -435,7 +435,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [query-set-function-confirms-guess](query-set-function-confirms-guess.md): A set function's error confirmed a guess
 - [query-set-function-order-ranks-hidden-value](query-set-function-order-ranks-hidden-value.md): Orders ranked what a view or a function computes from hidden values
 - [query-unreached-branch-raises](query-unreached-branch-raises.md): A branch that is never reached raised its error
-- [rare-errors](rare-errors.md): A few rare queries get another error than PostgreSQL's, or none
+- [rare-errors](rare-errors.md): A few rare queries got another error than PostgreSQL's, or none
 - [reader-large-migration-resets-policies](reader-large-migration-resets-policies.md): Under an owner's login, one large migration reset readers of tables with row security
 - [reassigned-setup](reassigned-setup.md): After `REASSIGN OWNED`, the setup's errors led nowhere
 - [record-column-after-takeover](record-column-after-takeover.md): A new column reset readers after a dropped one and a takeover
