@@ -4,12 +4,13 @@ package hugepages
 
 import (
 	"os"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fanlight/fanlight/internal/base/memory"
 )
 
 func request(bytes int) {
@@ -22,7 +23,7 @@ func request(bytes int) {
 		return
 	}
 	start := advise(bytes)
-	debug.FreeOSMemory()
+	memory.Release()
 	go touchAhead(start, uintptr(bytes))
 }
 
@@ -33,9 +34,9 @@ func advise(bytes int) uintptr {
 	var room strings.Builder
 	room.Grow(bytes)
 	room.WriteByte(0)
-	memory := unsafe.Slice(unsafe.StringData(room.String()), bytes)
-	_ = unix.Madvise(memory[smallHeapBytes:], unix.MADV_HUGEPAGE) // Without the advice, pages are as usual.
-	return uintptr(unsafe.Pointer(unsafe.SliceData(memory)))
+	pages := unsafe.Slice(unsafe.StringData(room.String()), bytes)
+	_ = unix.Madvise(pages[smallHeapBytes:], unix.MADV_HUGEPAGE) // Without the advice, pages are as usual.
+	return uintptr(unsafe.Pointer(unsafe.SliceData(pages)))
 }
 
 // addressesAreLimited reports whether untouched memory counts towards a limit. Go never gives addresses back, so

@@ -3,9 +3,10 @@
 package large
 
 import (
-	"runtime"
 	"slices"
 	"unsafe"
+
+	"github.com/fanlight/fanlight/internal/base/memory"
 )
 
 // Bytes is the size from which a buffer is large.
@@ -18,7 +19,7 @@ func Grow(buffer []byte, bytes int) []byte {
 		return slices.Grow(buffer, bytes)
 	}
 	if bytes >= 4*Bytes {
-		runtime.GC()
+		memory.Collect()
 	}
 	return append(make([]byte, 0, len(buffer)+bytes), buffer...)
 }

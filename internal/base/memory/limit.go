@@ -2,7 +2,6 @@ package memory
 
 import (
 	"context"
-	"runtime"
 	"runtime/metrics"
 	"time"
 
@@ -79,7 +78,7 @@ func (n *Node) FollowHeap(ctx context.Context) {
 	var measured time.Time
 	for before := n.counted(); wait.Sleep(ctx, heapPoll) == nil; before = n.counted() {
 		if time.Since(measured) > staleHeap && n.isShort() {
-			runtime.GC()
+			Collect()
 		}
 		if metrics.Read(samples); samples[0].Value.Uint64() != cycles {
 			cycles, measured = samples[0].Value.Uint64(), time.Now()

@@ -1,4 +1,4 @@
-// Package memory is a node's one account of what it holds, and its queues for work that takes much.
+// Package memory is a node's one account of what it holds, its queues for work that takes much, and the owner of Go's collector.
 //
 // All uses draw on one limit: see Node.Bound. Within its bound, each use has a shortage fall on the payers who hold most.
 package memory

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/base/frugal"
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/changelog"
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
@@ -111,7 +111,7 @@ func (h *holding) keepSynced() error {
 
 func (c *Cluster) useTables(h *holding, tables *store.Store, workers *sync.WaitGroup) (err error) {
 	if tables == nil {
-		end := frugal.Begin()
+		end := memory.BeFrugal()
 		tables, err = h.Load(c.newMeter("loading the checkpoint").progress(h.ctx))
 		if end(); err != nil {
 			return err
@@ -146,7 +146,7 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 			c.config.Logger.Info("applying a large transaction", "position", last.Last.Position, "mib", last.Bytes()>>20)
 		}
 		if slices.ContainsFunc(batches, func(b *chain.Batch) bool { return !entry.Joinable(b.Parts) }) {
-			defer frugal.Begin()()
+			defer memory.BeFrugal()()
 		}
 		commits, err := applier.Apply(tables, batches)
 		if err != nil {

@@ -5,7 +5,6 @@ import (
 	"os"
 	"path"
 	"runtime"
-	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"strconv"
 	"strings"
@@ -38,7 +37,7 @@ func (c *Config) limitHeap() {
 	const marginShare, minMarginBytes, maxMarginShare, reserveShare = 16, 192 << 20, 4, 3
 	margin := min(max(MemoryLimit()/marginShare, minMarginBytes), MemoryLimit()/maxMarginShare)
 	heap := MemoryLimit() - margin - 2*c.cacheBytes()
-	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), heap))
+	memory.LimitHeap(heap)
 	// No commit can be refused, so clients never get the room for replaced rows. That is less where the tables were given most.
 	reserve := min(sharedMemory()/pastShare, max(heap-c.MaxTablesBytes, 0)/reserveShare)
 	c.Memory.SetLimit(memory.Limit{Bytes: heap, Reserve: reserve, Overdraft: margin / 2})
@@ -81,7 +80,7 @@ func MemoryLimit() int64 { return memoryLimit() }
 var memoryLimit = sync.OnceValue(findMemoryLimit)
 
 func findMemoryLimit() int64 {
-	limit := uint64(debug.SetMemoryLimit(-1))
+	limit := uint64(memory.HeapLimit())
 	for _, resource := range []int{syscall.RLIMIT_AS, syscall.RLIMIT_DATA} {
 		if own := (syscall.Rlimit{}); syscall.Getrlimit(resource, &own) == nil {
 			limit = min(limit, besideThreads(own.Cur, runtime.GOMAXPROCS(0)))

@@ -1,4 +1,4 @@
-// Package layers holds the test that imports run one way.
+// Package layers holds the tests that imports run one way, and that Go's collector has one owner.
 package layers
 
 import (

@@ -1,7 +1,6 @@
 package window
 
 import (
-	"github.com/fanlight/fanlight/internal/base/frugal"
 	"github.com/fanlight/fanlight/internal/base/memory"
 )
 
@@ -49,7 +48,7 @@ func (p *Pass) leave() {
 func (t *ticket) spareGarbage(config *Config) {
 	bound, working := int64(config.bound()), config.Memory.Used(memory.Working)
 	if t.endFrugality == nil && bound > 0 && working > bound/crowdedShare && working+config.Memory.Used(memory.Windows) > bound {
-		t.endFrugality = frugal.Begin()
+		t.endFrugality = memory.BeFrugal()
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/base/frugal"
 	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/lab/sqlgen"
 )
@@ -28,7 +27,7 @@ type crowd struct {
 func isFrugal() bool {
 	sample := []metrics.Sample{{Name: "/gc/gogc:percent"}}
 	metrics.Read(sample)
-	return sample[0].Value.Uint64() == frugal.Percent
+	return sample[0].Value.Uint64() == memory.FrugalPercent
 }
 
 func (h *harness) together(sets []*Set, kind Kind, work func(user int, job Job)) *crowd {

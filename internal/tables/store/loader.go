@@ -3,11 +3,11 @@ package store
 import (
 	"cmp"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
@@ -130,7 +130,7 @@ func (l *Loader) Finish() (*Store, error) {
 	}
 	s.weigh(l.schema, 0)
 	if rows >= collectRows {
-		runtime.GC()
+		memory.Collect()
 	}
 	return s, nil
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"github.com/fanlight/fanlight/internal/base/frugal"
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/changelog"
 	"github.com/fanlight/fanlight/internal/tables/image"
@@ -20,7 +20,7 @@ const streamFormat = 2
 
 // convertStream fills an image from a checkpoint in streamFormat.
 func convertStream(to image.Image, options Options, firstLine []byte, rest io.Reader) error {
-	defer frugal.Begin()()
+	defer memory.BeFrugal()()
 	var n note
 	if err := json.Unmarshal(firstLine, &n); err != nil {
 		return err
