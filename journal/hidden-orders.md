@@ -29,7 +29,7 @@ The reader draws the secret with a history's first catalog, and the stand-in wit
 | Partitions and heirs | The branch's number goes last. | First, it ranks the partition key. |
 | A policy | The plain key. | A hash would pick another row than PostgreSQL mostly does, and so show other rows. |
 | A scalar definer's function that the user may call | It is an enclosure wherever it is called. Without arguments, it keeps the plain key if a policy of the statement calls it too. | With the outermost salt, `WHERE team = my_team()` found nothing under a policy that says the same. |
-| `EXISTS`, `min` and `max` | The plain key, since no tie shows. | A hash costs an index. |
+| `EXISTS`, `min` and `max` | The plain key, since no tie shows, unless a row can [fail](bugs/error-ranks-hidden-key.md). | A hash costs an index. |
 | A 0.3.0 reader, which logs no secret | Each process draws its own. A resume on another node is then a reset. | An empty secret lets anyone compute the order of serial keys. To wait for the secret stalls views for a whole rolling upgrade. |
 | The audit on PostgreSQL, which is a reader of its own | It accepts any answer to a query whose own changes under 24 other secrets. | To fetch the nodes' secret needs a way to send it. |
 
@@ -49,5 +49,5 @@ The last was thought slow because its cast waits for the join. That guess was wr
 **Cost.** Unordered lists from views look shuffled, and each paged view of a hidden key has an index of its own. The queries that hash are reset once, when the first secret is logged.
 As on PostgreSQL, a row can move when its hidden key changes, and what a lateral subquery or an outer join gives for one hidden row stays together. Two functions that each take an unordered `LIMIT 1` may take different rows.
 
-**Tests.** `TestNoOrderFollowsWhatIsHidden` stacks generated layers on hidden rows and shows them in ten ways, under ten secrets. It wants the orders to differ, and not to correlate with the hidden one.
-`TestAllReadersOfHiddenRowsMeetThemInOneOrder` wants lists and pages of the same rows to pair. Both take `-order-seed`.
+**Tests.** `TestNoOrderFollowsWhatIsHidden` stacks generated layers on hidden rows and shows them in eleven ways, under ten secrets. It wants the orders to differ, and not to correlate with the hidden one.
+`TestAllReadersOfHiddenRowsMeetThemInOneOrder` wants lists and pages of the same rows to pair. Both take `-order-seed`. Six planted bugs each failed a test: no secret, no salt, and no hash for groups, recursions, a function's arguments or heirs.

@@ -37,8 +37,10 @@ func (a *attemptOp) pull(p *Pass, dst []change) ([]change, error) {
 	env := p.at(a.args, "")
 	noted := &failedSubplans{Subqueries: env.Subqueries}
 	a.dependent.owner, p.dependent, env.Subqueries = a, &a.dependent, noted
+	seeksLeast := p.seeksLeast
+	p.seeksLeast = false // Which error a handler gets decides a result, so it must not depend on the window that asks.
 	outcome, err := a.node.Caught.Eval(env)
-	env.Subqueries = noted.Subqueries
+	env.Subqueries, p.seeksLeast = noted.Subqueries, seeksLeast
 	if err = cmp.Or(p.broken, err); err == nil && noted.last != nil {
 		err = a.watch(p, noted.last)
 	}

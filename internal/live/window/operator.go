@@ -163,19 +163,21 @@ type expandOp struct {
 func (e *expandOp) pull(p *Pass, dst []change) ([]change, error) {
 	changes, err := e.input.pull(p, p.buffer())
 	defer p.recycle(changes)
-	for i := 0; i < len(changes) && err == nil; i++ {
+	for i, more := 0, err == nil; i < len(changes) && more; i++ {
+		var failure error
 		if old := changes[i].Old; old != "" {
-			err = e.node.Rows(p.at(e.args, old), func(row value.Row) error {
+			failure = e.node.Rows(p.at(e.args, old), func(row value.Row) error {
 				dst = push(dst, change{Old: row})
 				return p.examine(1)
 			})
 		}
-		if row := changes[i].New; row != "" && err == nil {
-			err = e.node.Rows(p.at(e.args, row), func(row value.Row) error {
+		if row := changes[i].New; row != "" && failure == nil {
+			failure = e.node.Rows(p.at(e.args, row), func(row value.Row) error {
 				dst = push(dst, change{New: row})
 				return p.produce(row)
 			})
 		}
+		more = p.goesOn(&err, failure)
 	}
 	return dst, err
 }

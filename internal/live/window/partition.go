@@ -82,9 +82,13 @@ func (o *partitionOp) pull(p *Pass, dst []change) ([]change, error) {
 	o.track(changes)
 	p.recycle(changes)
 	for _, t := range touched {
-		if dst, err = o.emit(p, dst, t); err != nil {
-			return nil, err
+		var failure error
+		if dst, failure = o.emit(p, dst, t); !p.goesOn(&err, failure) {
+			break
 		}
+	}
+	if err != nil {
+		return nil, err
 	}
 	o.track(dst[start:])
 	return dst, nil

@@ -109,12 +109,13 @@ func (l *level) descend(p *Pass, changes []change) ([]change, error) {
 		}
 	}
 	l.suspects = emptied(l.suspects)
+	var err error
 	for _, c := range changes {
-		if err := l.move(p, c, emit); err != nil {
-			return nil, err
+		if !p.goesOn(&err, l.move(p, c, emit)) {
+			break
 		}
 	}
-	return below, nil
+	return below, err
 }
 
 func (l *level) move(p *Pass, c change, emit func(change) error) error {

@@ -162,7 +162,7 @@ func (w *Window) compute(p *Pass, kind work, judge referee, inherit bool) (inher
 		b.window = w
 	}
 	err = p.run(w.set, kind, func() error {
-		if p.window = w; judge != nil {
+		if p.window, p.seeksLeast = w, w.choice.query.HidesOrder; judge != nil {
 			p.referee, p.allowance = judge, judge(0)
 		}
 		if err := p.hold(2 * len(w.key)); err != nil { // The key repeats the arguments.

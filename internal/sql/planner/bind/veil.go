@@ -98,6 +98,7 @@ func (s *scope) hideKey(t *catalog.Table, scan *logical.Scan, row []*logical.Var
 			v.Ungranted = v.Ungranted || !slices.Contains(row, v)
 		}
 	}
+	s.hidesOrder = s.hidesOrder || slices.ContainsFunc(scan.Vars, func(v *logical.Var) bool { return v.Hidden != nil || v.Ungranted })
 }
 
 // unranked gives the ties for some columns that are no table's key.

@@ -33,7 +33,8 @@ func (s *scope) limit(r *logical.Limit, want request) stream {
 	}
 	r = s.limitBranches(r)
 	order := s.guarded(r)
-	in := s.relation(r.Input, request{need: want.need.With(logical.Keys(order)...), identified: true, limited: r.Count != nil, order: order, anyTie: r.AnyTie})
+	anyTie := r.AnyTie && !s.failsOnHiddenRow(r.Input)
+	in := s.relation(r.Input, request{need: want.need.With(logical.Keys(order)...), identified: true, limited: r.Count != nil, order: order, anyTie: anyTie})
 	order = breakTies(order, in.identity)
 	in = s.provide(in, want.need, logical.Keys(order))
 	f := s.over(nil)

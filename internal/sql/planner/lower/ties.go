@@ -23,6 +23,13 @@ func withoutHashes(identity []expr) []expr {
 	return columns
 }
 
+// failsOnHiddenRow reports whether something in r can fail on a row whose order is hidden. Where a limit stops would then show.
+func (l *Lowerer) failsOnHiddenRow(r logical.Rel) bool {
+	hidden := logical.SetOf(r.Exposed())
+	maps.DeleteFunc(hidden, func(v *logical.Var, _ bool) bool { return v.Hidden == nil && !v.Ungranted })
+	return len(hidden) > 0 && logical.MayFailOnSomeRows(r)
+}
+
 // identityOf gives what tells a scan's rows apart.
 func identityOf(r *logical.Scan, want request) []expr {
 	if want.anyTie || bounded(r) {
