@@ -12,6 +12,7 @@ import (
 
 	"github.com/alecthomas/kong"
 	"github.com/fanlight/fanlight/internal/base/hugepages"
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/follow/cluster"
 	"github.com/fanlight/fanlight/internal/live/summary"
 	"github.com/fanlight/fanlight/internal/live/window"
@@ -161,6 +162,7 @@ func (c *nodeCommand) Validate() error {
 
 func (c *nodeCommand) Run(ctx context.Context) error {
 	hugepages.Request(cluster.MemoryLimit())
+	go memory.PaceCollector(ctx)
 	slog.SetLogLoggerLevel(c.LogLevel)
 	if c.LogFormat == "text" {
 		return node.Run(ctx, c.config())

@@ -3,6 +3,7 @@ package memory
 import (
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"sync"
 )
 
@@ -12,29 +13,73 @@ import (
 // FrugalPercent is the collector's headroom while memory is short. Rows have no pointers, so the further cycles cost little.
 const FrugalPercent = 20
 
+// noCollection is the headroom at which only HeapLimit sets off a collection.
+const noCollection = -1
+
 // headroom is how far garbage may grow the heap before a collection, as a percentage of what is alive.
-var headroom struct {
-	sync.Mutex
-	frugal, usualPercent int
+var headroom wishes
+
+// wishes decide the headroom. Frugality comes first, since it protects the node.
+type wishes struct {
+	mu sync.Mutex
+	// frugal counts the callers of BeFrugal. pacedPercent is what the pacer wants, or zero.
+	frugal, pacedPercent int
+	// usualPercent is GOGC, as it was when there was last no wish.
+	usualPercent int
 }
 
-// BeFrugal keeps garbage from doubling the heap, until end is called.
+// change never turns the collector off, since Go then waits for a cycle that is under way.
+func (w *wishes) change(do func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.noteUsual()
+	do()
+	switch {
+	case w.frugal > 0:
+		debug.SetGCPercent(FrugalPercent)
+	case w.pacedPercent > 0:
+		debug.SetGCPercent(w.pacedPercent)
+	default:
+		debug.SetGCPercent(w.usualPercent)
+	}
+}
+
+// noteUsual needs mu.
+func (w *wishes) noteUsual() {
+	if w.frugal == 0 && w.pacedPercent == 0 {
+		w.usualPercent = currentPercent()
+	}
+}
+
+func (w *wishes) state() (usualPercent int, frugal bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.noteUsual()
+	return w.usualPercent, w.frugal > 0
+}
+
+// pace sets the pacer's wish. With noCollection, it returns once no cycle is marking, and nobody else waits for that.
+func (w *wishes) pace(percent int) {
+	w.change(func() { w.pacedPercent = percent })
+	if percent != noCollection {
+		return
+	}
+	debug.SetGCPercent(noCollection)
+	if _, frugal := w.state(); frugal {
+		w.change(func() {})
+	}
+}
+
+func currentPercent() int {
+	sample := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+	metrics.Read(sample)
+	return int(int64(sample[0].Value.Uint64()))
+}
+
+// BeFrugal keeps garbage from doubling the heap, until end is called. It overrides Postpone.
 func BeFrugal() (end func()) {
-	h := &headroom
-	h.Lock()
-	defer h.Unlock()
-	h.frugal++
-	if h.frugal == 1 {
-		h.usualPercent = debug.SetGCPercent(FrugalPercent)
-	}
-	return func() {
-		h.Lock()
-		defer h.Unlock()
-		h.frugal--
-		if h.frugal == 0 {
-			debug.SetGCPercent(h.usualPercent)
-		}
-	}
+	headroom.change(func() { headroom.frugal++ })
+	return func() { headroom.change(func() { headroom.frugal-- }) }
 }
 
 // Collect returns once all that is garbage now has been freed. It takes a core for as long as marking lasts.
@@ -48,7 +93,7 @@ func HeapLimit() int64 { return debug.SetMemoryLimit(-1) }
 
 // LimitHeap never raises HeapLimit.
 func LimitHeap(bytes int64) {
-	headroom.Lock()
-	defer headroom.Unlock()
+	headroom.mu.Lock()
+	defer headroom.mu.Unlock()
 	debug.SetMemoryLimit(min(HeapLimit(), bytes))
 }

@@ -147,6 +147,8 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 		}
 		if slices.ContainsFunc(batches, func(b *chain.Batch) bool { return !entry.Joinable(b.Parts) }) {
 			defer memory.BeFrugal()()
+		} else if slices.ContainsFunc(batches, func(b *chain.Batch) bool { return len(b.Parts) > 0 }) {
+			memory.Postpone()
 		}
 		commits, err := applier.Apply(tables, batches)
 		if err != nil {
@@ -167,6 +169,7 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 		}
 		return nil
 	}, func(parts []*entry.Part) error {
+		memory.Postpone()
 		tables.FetchAhead(parts)
 		c.consumer.Foresee(tables.Stage(parts))
 		return nil
