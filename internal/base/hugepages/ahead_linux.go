@@ -7,10 +7,13 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fanlight/fanlight/internal/base/memory"
 )
 
 // The first touch of a huge page clears it, and a virtual machine's host may have to find it first. That can
-// take 6 ms, and a large commit would meet a dozen such pages in a row. So they are touched ahead of the heap's growth.
+// take 6 ms, and a large commit would meet a dozen such pages in a row. So they are touched ahead of the heap's growth,
+// and what such a commit uses up is made good after it.
 
 const (
 	pageBytes  = 2 << 20
@@ -32,6 +35,9 @@ func touchAhead(start, bytes uintptr) {
 			used += uintptr(s.Value.Uint64())
 		}
 		for pages := touched.advance(used, bytes); pages.from < pages.to; pages.from += pageBytes {
+			if memory.IsPostponed() && touched.stopAt(pages.from) {
+				break
+			}
 			// That changes no content, so it does not matter what Go has there.
 			address := (start + pages.from) &^ (pageBytes - 1)
 			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, max(address, start), pageBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
@@ -43,6 +49,15 @@ func touchAhead(start, bytes uintptr) {
 
 // span is some offsets in the heap.
 type span struct{ from, to uintptr }
+
+// stopAt leaves the pages from an offset for the next advance, unless less than a quarter of them lie before it.
+func (s *span) stopAt(offset uintptr) bool {
+	if offset-s.from < (s.to-s.from)/4 {
+		return false
+	}
+	s.to = offset
+	return true
+}
 
 // advance takes the bytes in use, and gives what is to be touched now. Once those have fallen, as after a collection,
 // Go may return any of the rest to the kernel, so all is touched again as they rise.

@@ -15,3 +15,15 @@ func TestOnlyWhatTheHeapIsAboutToReachIsTouched(t *testing.T) {
 		}
 	}
 }
+
+func TestAPauseLeavesOnlyTheFurtherPagesAndOnlyForLater(t *testing.T) {
+	const mib, limit = 1 << 20, 4096 << 20
+	var touched span
+	touched.advance(800*mib, limit)
+	if touched.stopAt(824*mib) || !touched.stopAt(826*mib) {
+		t.Error("a quarter of 800 to 900 MiB does not end at 825")
+	}
+	if got := touched.advance(800*mib, limit); got != (span{826 * mib, 900 * mib}) {
+		t.Errorf("afterwards it touches %d to %d, want 826 to 900", got.from/mib, got.to/mib)
+	}
+}
