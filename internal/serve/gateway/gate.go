@@ -223,5 +223,5 @@ func (s *socket) extendDeadline(by time.Duration) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.deadline = s.deadline.Add(by)
-	return s.TCPConn.SetReadDeadline(s.deadline)
+	return s.applyDeadline()
 }

@@ -80,6 +80,7 @@ type Gateway struct {
 	config            Config
 	metrics           *metrics
 	poller            *poller
+	alarms            alarms
 	gate              *gate
 	reading, printing *places
 	load              atomic.Pointer[Load]

@@ -46,7 +46,7 @@ func (s *socket) deadlineIn(within time.Duration) error {
 	if s.deadline = time.Now().Add(within); !s.patience.limit.IsZero() && s.patience.limit.Before(s.deadline) {
 		s.deadline = s.patience.limit
 	}
-	return s.TCPConn.SetReadDeadline(s.deadline)
+	return s.applyDeadline()
 }
 
 // untaken is the output that the other end has yet to acknowledge.
