@@ -13,6 +13,9 @@ import (
 // Any other text that Parse refuses gives a value of KindFailed, so that its row can still be kept, found
 // and deleted. Two of those are equal only if their texts are, and they show nothing of the text.
 func Stored(t Type, text string) Value {
+	if v, ok := storedPlainly(&t, text); ok {
+		return v
+	}
 	if t.ReadAtUse() {
 		t = Of(BaseText)
 	}
@@ -21,6 +24,39 @@ func Stored(t Type, text string) Value {
 		return Failed(sqlerr.Unsupported("the stored value with the digest %x", sha256.Sum256([]byte(text))))
 	}
 	return v
+}
+
+// storedPlainly is a short cut for the commonest types. The general way to their parsers takes longer than they do.
+func storedPlainly(t *Type, text string) (v Value, ok bool) {
+	if t.Array {
+		return Null, false
+	}
+	var err error
+	switch t.Base {
+	case BaseText, BaseVarchar:
+		v, err = Text(text), CheckText(text)
+	case BaseBool:
+		v, err = parseBool(text)
+	case BaseInt4:
+		v, err = parseInt(*t, text, 32)
+	case BaseInt8:
+		v, err = parseInt(*t, text, 64)
+	case BaseFloat8:
+		v, err = parseFloat(*t, text, 64)
+	case BaseNumeric:
+		v, err = parseNumeric(text)
+	case BaseUUID:
+		v, err = parseUUID(text)
+	case BaseDate:
+		return parseCanonicalMoment(KindDate, text)
+	case BaseTimestamp:
+		return parseCanonicalMoment(KindTimestamp, text)
+	case BaseTimestampTZ:
+		return parseCanonicalMoment(KindTimestampTZ, text)
+	default:
+		return Null, false
+	}
+	return v, err == nil
 }
 
 // The least interval has no positive twin, and the last microseconds of time round up to beyond it.
