@@ -23,7 +23,7 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 	tx.begin(before, e.Position)
 	defer tx.end()
 	if len(e.Parts) > 0 {
-		defer func() { tx.stage = stage{} }()
+		defer tx.stage.tidy()
 	}
 	if err := s.prepare(e); err != nil {
 		tx.endRewriting(before)
@@ -93,7 +93,7 @@ func (s *Store) write(d *draft) *view {
 	tx.sharedBytes += v.writeVersions(d.changes, tx.position, horizon)
 	s.writeIndexes(v, d.changes, horizon)
 	if s.hasImage && !isNew { // A new table is saved whole.
-		s.noteUnsaved(v, d.changes)
+		s.noteUnsaved(v, d)
 	}
 	if s.hasImage && !v.tally.equal(d.tally) {
 		v.pastTallies = append(v.pastTallies, pastTally{tx.position, v.tally})
@@ -153,6 +153,8 @@ type transaction struct {
 type draft struct {
 	table catalog.TableID
 	ops   []*entry.Op
+	// staged stands for ops, if the changes come from guesses.
+	staged []*guesses
 	// pending has those before ops, if the table is to be rewritten.
 	pending pendingOps
 	// outgrown has it rewritten even without ops.
@@ -176,7 +178,7 @@ func (tx *transaction) end() {
 	for i := range tx.drafts {
 		d := &tx.drafts[i]
 		d.ops, d.changes, d.bytes = recycle(d.ops), recycle(d.changes), 0
-		d.pending, d.outgrown, d.clashed = pendingOps{}, false, false
+		d.staged, d.pending, d.outgrown, d.clashed = nil, pendingOps{}, false, false
 	}
 	if cap(tx.scratch.entries) > 2*recycledItems || cap(tx.scratch.text) > recycledItems*longKeyBytes {
 		tx.scratch = batch{}
@@ -205,16 +207,36 @@ func (s *Store) prepare(e *entry.Entry) error {
 	if head := s.Head(); e.Position <= head {
 		return fmt.Errorf("the tables are already at %s", head)
 	}
-	tx, staged := &s.tx, e.Parts
+	tx := &s.tx
 	tx.draftOutgrown()
 	tx.rewriting.tables = append(tx.rewriting.tables, s.overflowing(e)...)
+	if !tx.draftStaged(e) {
+		if err := s.draftOps(e); err != nil {
+			return err
+		}
+	}
+	for i := range tx.drafts {
+		d := &tx.drafts[i]
+		err := tx.settle(d)
+		if tx.overflows(d, err) {
+			err = tx.settle(d)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) draftOps(e *entry.Entry) error {
+	tx := &s.tx
 	for ops, err := range e.Runs() {
 		if e.Packed() && err == nil {
-			staged, err = nil, s.makeRoom()
+			err = s.makeRoom()
 		}
 		for i := 0; i < len(ops) && err == nil; i++ {
 			if ops[i].Kind == entry.Replay {
-				staged, err = nil, s.replay(&ops[i])
+				err = s.replay(&ops[i])
 			} else {
 				err = tx.add(&ops[i])
 			}
@@ -224,21 +246,17 @@ func (s *Store) prepare(e *entry.Entry) error {
 		}
 		tx.ops += len(ops)
 	}
-	for i := range tx.drafts {
-		d := &tx.drafts[i]
-		err := tx.settle(d, staged)
-		if tx.overflows(d, err) {
-			err = tx.settle(d, nil)
-		}
-		if err != nil {
-			return err
-		}
-	}
 	return nil
 }
 
-// settle gives a draft its changes and its tally. Its ops are those of the staged parts, if there are any.
-func (tx *transaction) settle(d *draft, staged []*entry.Part) (err error) {
+// settle gives a draft its changes and its tally.
+func (tx *transaction) settle(d *draft) (err error) {
+	if d.staged != nil && !tx.rewrites(d) && tx.stage.net(tx.schema.views[d.table], d) {
+		return tx.assess(d)
+	}
+	if err := tx.unstage(d); err != nil {
+		return err
+	}
 	if tx.rewrites(d) {
 		if len(d.ops) > 0 || d.pending.number != 0 || d.outgrown {
 			err = tx.rewrite(d)
@@ -246,10 +264,8 @@ func (tx *transaction) settle(d *draft, staged []*entry.Part) (err error) {
 		d.tally = tx.schema.views[d.table].tally
 		return err
 	}
-	if tx.schema != tx.before || !tx.stage.net(tx.schema, d, staged) {
-		if err := tx.net(d, true); err != nil {
-			return err
-		}
+	if err := tx.net(d, true); err != nil {
+		return err
 	}
 	return tx.assess(d)
 }
@@ -348,7 +364,7 @@ func (tx *transaction) setCatalog(c *catalog.Catalog) error {
 
 // insertAll replaces the ops of a draft that has its changes with an insert of each row that they leave in the table.
 func (tx *transaction) insertAll(d *draft) error {
-	d.ops = nil
+	d.ops, d.staged = nil, nil
 	insert := func(row value.Row) { d.ops = append(d.ops, &entry.Op{Kind: entry.Insert, New: row}) }
 	replaced := map[value.Row]int{}
 	tx.schema.views[d.table].hideSerials(d.changes)
@@ -417,10 +433,25 @@ func (d *draft) arrivedBytes(v *view) int64 {
 }
 
 func (d *draft) appendChanges(dst []entry.TableChange) []entry.TableChange {
-	for _, c := range d.changes {
-		dst = append(dst, entry.TableChange{Table: d.table, Same: c.same, Change: entry.Change{Old: c.old, New: c.new}})
-	}
+	start := len(dst)
+	dst = slices.Grow(dst, len(d.changes))[:start+len(d.changes)]
+	inPieces(len(d.changes), listing{d, dst[start:]}, listing.run)
 	return dst
+}
+
+type listing struct {
+	from *draft
+	to   []entry.TableChange
+}
+
+func (l listing) run(start, end int) {
+	for i := start; i < end; i++ {
+		l.to[i] = l.from.changes[i].listed(l.from.table)
+	}
+}
+
+func (c *change) listed(table catalog.TableID) entry.TableChange {
+	return entry.TableChange{Table: table, Same: c.same, Change: entry.Change{Old: c.old, New: c.new}}
 }
 
 // reshaped lists, in order, the tables whose rows differ between two schemas by more than changes.

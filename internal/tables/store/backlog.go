@@ -84,7 +84,7 @@ func (s *Store) writeBacklogOf(table catalog.TableID) error {
 	if err := s.writeSlice(d); err != nil || !tx.rewrites(d) {
 		return err
 	}
-	return tx.settle(d, nil)
+	return tx.settle(d)
 }
 
 // backlogPage gives up to limit of a table's oldest rows in the backlog. They follow last, if that is a row.

@@ -16,6 +16,9 @@ type looseSlab struct {
 	number uint32 // none until then
 }
 
+// joined reports whether the slab is its table's. That may retire it, so the rows of later commits are copied out of it.
+func (l *looseSlab) joined() bool { return l.number != none }
+
 // looseRows is where the guesses on one table put their new rows.
 type looseRows struct {
 	bytes int
@@ -32,7 +35,7 @@ func (l *looseRows) put(c *change) {
 	if l.bytes <= looseFromBytes {
 		return
 	}
-	if l.last == nil || l.last.filled+bytes > maxSlabBytes {
+	if l.last == nil || l.last.joined() || l.last.filled+bytes > maxSlabBytes {
 		l.last = &looseSlab{bytes: make([]byte, maxSlabBytes), number: none}
 	}
 	record := l.last.bytes[l.last.filled:][:bytes]
@@ -49,7 +52,7 @@ func (s *slabs) placeFor(c *change) place {
 	if l == nil {
 		return s.reserve(len(c.new))
 	}
-	if l.number == none {
+	if !l.joined() {
 		l.number = s.add(l.bytes)
 		s.usage[l.number].used = maxSlabBytes
 		s.usedBytes += maxSlabBytes

@@ -72,7 +72,7 @@ func (s *Store) writeSlice(d *draft) error {
 	if tx.rewrites(d) {
 		return tx.filePending(d)
 	}
-	if err := tx.settle(d, nil); tx.overflows(d, err) {
+	if err := tx.settle(d); tx.overflows(d, err) {
 		return tx.filePending(d)
 	} else if err != nil {
 		return err

@@ -1,12 +1,10 @@
 package store
 
 import (
-	"cmp"
 	"slices"
 
-	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/format/entry"
-	"github.com/fanlight/fanlight/internal/tables/store/tree"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 const (
@@ -22,10 +20,11 @@ const (
 // A transaction keeps the rows that it has changed locked, so nearly all of these guesses hold when
 // it commits. Apply checks each, and makes the few others again.
 type stage struct {
-	guesses map[*entry.Part][]guess
+	parts map[*entry.Part]*stagedPart
 	// claimed has the rows that are guessed at. A second op on one of them gets no guess.
 	claimed map[*header]struct{}
-	ops     int
+	// ops counts all that have come, and endedOps those whose commit has too.
+	ops, endedOps int
 	// bytes is about what their new rows take, and full is set once either is too much.
 	bytes  int64
 	full   bool
@@ -33,13 +32,12 @@ type stage struct {
 	usedAt int64 // Store.seconds at the last part
 }
 
-// guess is the effect of one update or delete. It holds until the old row's header is disowned, which
-// is when the row is changed, deleted or moved.
-type guess struct {
-	op   *entry.Op
-	view *view // nil if there is no guess
-	change
-	header *header
+// stagedPart is a part's ops by their tables.
+type stagedPart struct {
+	tables []*guesses
+	ops    int
+	// ordered is set if an op's place among those on other tables matters.
+	ordered bool
 }
 
 // Stage does the lookups and the copying for parts whose transaction has not committed yet, so that later commits
@@ -50,12 +48,13 @@ func (s *Store) Stage(parts []*entry.Part) (expected []entry.TableChange) {
 	s.writer.Lock()
 	defer s.writer.Unlock()
 	st, current := &s.tx.stage, s.schema.Load()
-	if st.usedAt = s.seconds.Load(); st.guesses == nil {
-		st.guesses, st.claimed, st.loose = map[*entry.Part][]guess{}, map[*header]struct{}{}, map[*table]*looseRows{}
+	if st.usedAt = s.seconds.Load(); st.parts == nil {
+		st.parts, st.claimed, st.loose = map[*entry.Part]*stagedPart{}, map[*header]struct{}{}, map[*table]*looseRows{}
 	}
-	var fresh [][]guess
+	var fresh []*guesses
+	count := 0
 	for _, part := range parts {
-		if _, staged := st.guesses[part]; staged {
+		if st.parts[part] != nil {
 			continue
 		}
 		ops, err := part.Ops()
@@ -63,27 +62,34 @@ func (s *Store) Stage(parts []*entry.Part) (expected []entry.TableChange) {
 		if st.full = st.ops > maxStagedOps || st.bytes > s.commitBytes/2; err != nil || st.full {
 			break // Joining the parts finds the error again.
 		}
-		guesses := make([]guess, len(ops))
-		for i := range ops {
-			guesses[i].op = &ops[i]
-		}
-		st.guesses[part], fresh = guesses, append(fresh, guesses)
+		st.parts[part] = current.byTable(ops)
+		fresh, count = append(fresh, st.parts[part].tables...), count+len(ops)
 	}
-	onEveryCore(len(fresh), func(i int) { current.guessRuns(fresh[i]) })
-	for _, guesses := range fresh {
-		expected = slices.Grow(expected, len(guesses))
-		for i := range guesses {
-			g := &guesses[i]
-			st.claim(g)
-			if g.view != nil && g.old != "" {
-				st.looseRowsOf(g.view.table).put(&g.change)
-				expected = append(expected, entry.TableChange{Table: g.op.Table, Same: g.same, Change: entry.Change{Old: g.old, New: g.new}})
-			} else if v := current.views[g.op.Table]; g.op.Kind == entry.Insert && v != nil && v.check(g.op) == nil && v.isWhole(g.op.New) {
-				expected = append(expected, entry.TableChange{Table: g.op.Table, Change: entry.Change{New: g.op.New}})
-			}
-		}
+	onEveryCore(len(fresh), func(i int) { fresh[i].guessAll() })
+	expected = slices.Grow(expected, count)
+	for _, g := range fresh {
+		st.keep(g)
+		expected = g.appendExpected(expected)
 	}
 	return expected
+}
+
+func (sc *schema) byTable(ops []entry.Op) *stagedPart {
+	p, tables := &stagedPart{ops: len(ops)}, map[catalog.TableID]*guesses{}
+	var g *guesses
+	for i := range ops {
+		op := &ops[i]
+		if g == nil || g.table != op.Table {
+			g = tables[op.Table]
+		}
+		if g == nil {
+			g = &guesses{table: op.Table, view: sc.views[op.Table]}
+			tables[op.Table], p.tables = g, append(p.tables, g)
+		}
+		g.ops = append(g.ops, op)
+		p.ordered = p.ordered || op.Kind != entry.Insert && op.Kind != entry.Update && op.Kind != entry.Delete
+	}
+	return p
 }
 
 // updatedBytes is about the size of the rows that ops update. The log leaves large values out unless they change.
@@ -109,88 +115,108 @@ func (st *stage) looseRowsOf(t *table) *looseRows {
 	return rows
 }
 
-// claim withdraws a guess if its row has one already.
-func (st *stage) claim(g *guess) {
-	if before := len(st.claimed); g.view != nil {
-		if st.claimed[g.header] = struct{}{}; len(st.claimed) == before {
-			g.view = nil
+// keep claims the rows of new guesses, and withdraws those that cannot have theirs.
+func (st *stage) keep(g *guesses) {
+	var loose *looseRows
+	for i, h := range g.headers {
+		if !st.claim(h) {
+			g.headers[i] = nil
+			continue
 		}
+		if loose == nil {
+			loose = st.looseRowsOf(g.view.table)
+		}
+		loose.put(&g.changes[i])
 	}
 }
 
-// guessRuns makes the guesses for each run of ops on one table that are deletes, or updates that keep
-// their key.
-func (sc *schema) guessRuns(guesses []guess) {
-	for len(guesses) > 0 {
-		table := guesses[0].op.Table
-		v, count := sc.views[table], 0
-		for count < len(guesses) && guesses[count].op.Table == table && v.canGuess(guesses[count].op) {
-			count++
+// claim reports whether there is a row, and it had no guess yet.
+func (st *stage) claim(h *header) bool {
+	before := len(st.claimed)
+	if h != nil {
+		st.claimed[h] = struct{}{}
+	}
+	return len(st.claimed) > before
+}
+
+// take removes a commit's parts. It gives their guesses and counts their ops, if all are there and none is ordered.
+func (st *stage) take(parts []*entry.Part) (all []*guesses, ops int) {
+	ordered := false
+	for _, part := range parts {
+		p := st.parts[part]
+		if p == nil {
+			st.endedOps = st.ops // Nobody knows how many of them were its own.
+			return nil, 0
 		}
-		if count > 0 {
-			v.guess(guesses[:count])
-		}
-		guesses = guesses[max(count, 1):]
+		delete(st.parts, part)
+		all, ops, ordered = append(all, p.tables...), ops+p.ops, ordered || p.ordered
+	}
+	if st.endedOps += ops; ordered {
+		return nil, 0
+	}
+	return all, ops
+}
+
+// tidy follows a commit that had parts. The guesses for others stay while they are most of all, since their transactions
+// may be open. But they may also have been rolled back, and then they keep their rows from being guessed at again.
+func (st *stage) tidy() {
+	if st.full || 2*st.endedOps >= st.ops {
+		*st = stage{}
 	}
 }
 
-func (v *view) canGuess(op *entry.Op) bool {
-	return v != nil && !v.primary.keyless && (op.Kind == entry.Delete || op.Kind == entry.Update && op.Old == "") && v.check(op) == nil
-}
-
-func (v *view) guess(guesses []guess) {
-	b := batch{entries: make([]tree.Entry, len(guesses))}
-	for i := range guesses {
-		b.entries[i].Key = v.primary.key(&b, v, cmp.Or(guesses[i].op.Old, guesses[i].op.New), none)
-	}
-	changes := make([]change, len(guesses))
-	v.find(b.entries, changes)
-	for i := range changes {
-		c, op := &changes[i], guesses[i].op
-		if v.replay(op, op.New == "" || v.isWhole(op.New), &c.new, &c.new) == nil {
-			guesses[i] = guess{op: op, view: v, change: *c, header: v.slabs.header(c.oldPlace)}
-			guesses[i].compare()
-		}
-	}
-}
-
-// net gives a draft its changes from the guesses for the parts of an entry that leaves the schema as
-// it is. It reports whether each of the draft's ops had a guess, for a row of its own. If not, the
-// draft is left with no changes.
-func (st *stage) net(current *schema, d *draft, parts []*entry.Part) (guessed bool) {
-	if len(parts) == 0 || st.full {
+// draftStaged starts the drafts of an entry with its guesses in place of its ops, and reports whether it could.
+func (tx *transaction) draftStaged(e *entry.Entry) bool {
+	all, ops := tx.stage.take(e.Parts)
+	lacksTable := func(g *guesses) bool { return tx.schema.views[g.table] == nil }
+	if ops == 0 || ops != len(e.Ops) || slices.ContainsFunc(all, lacksTable) {
 		return false
 	}
-	if guessed = st.appendChanges(current, d, parts); !guessed {
-		d.changes = recycle(d.changes)
+	for _, g := range all {
+		d := tx.draft(g.table)
+		d.staged = append(d.staged, g)
 	}
-	return guessed
+	tx.ops = ops
+	return true
 }
 
-func (st *stage) appendChanges(current *schema, d *draft, parts []*entry.Part) bool {
-	v, ops := current.views[d.table], 0
-	d.changes = slices.Grow(d.changes, len(d.ops))
-	for _, part := range parts {
-		guesses := st.guesses[part]
-		for i := range guesses {
-			if i+2*lookAhead < len(guesses) {
-				prefetch.Of(guesses[i+2*lookAhead].header).Fetch()
-			}
-			g := &guesses[i]
-			if g.view != v && g.op.Table != d.table {
-				continue
-			}
-			if g.view != v || g.header.version() == none {
-				g.view = nil
-				current.guessRuns(guesses[i : i+1])
-				if st.claim(g); g.view == nil {
-					return false
-				}
-			}
-			if ops++; g.old != "" {
-				d.changes = append(d.changes, g.change)
+// unstage gives a draft its ops in place of its guesses.
+func (tx *transaction) unstage(d *draft) error {
+	staged := d.staged
+	d.staged = nil
+	for _, g := range staged {
+		for _, op := range g.ops {
+			if err := tx.add(op); err != nil {
+				return err
 			}
 		}
 	}
-	return ops == len(d.ops)
+	return nil
+}
+
+// net gives a draft its changes from its guesses. It reports whether each op had one, for a row of its own. If not, the
+// draft is left with no changes.
+func (st *stage) net(v *view, d *draft) (guessed bool) {
+	starts, ops, effects := make([]int, len(d.staged)), 0, 0
+	for i, g := range d.staged {
+		if g.view != v || g.mixed {
+			return false
+		}
+		starts[i], ops = ops, ops+len(g.ops)
+	}
+	d.changes = slices.Grow(d.changes, ops)[:ops]
+	onEveryCore(len(starts), func(i int) { d.staged[i].mend(d.changes[starts[i]:]) })
+	for _, g := range d.staged {
+		for _, i := range g.renewed {
+			if !st.claim(g.headers[i]) {
+				d.changes = recycle(d.changes)
+				return false
+			}
+		}
+		effects += g.effects
+	}
+	if effects < ops {
+		d.changes = slices.DeleteFunc(d.changes, func(c change) bool { return c.old == "" })
+	}
+	return true
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,22 +19,29 @@ func BenchmarkStagedBulk(b *testing.B) {
 	}
 	s.hasImage = true
 	otherWork := make([]byte, 128<<20)
+	var staging time.Duration
 	for b.Loop() {
 		b.StopTimer()
 		ops := make([]entry.Op, changed)
 		for i, n := range rand.Perm(rows)[:changed] {
 			ops[i] = update(job(n, statuses[min(n%83, 3)], 1+rand.Int64N(1e9)))
 		}
-		e := &entry.Entry{Position: s.Head() + 1, CommitMicros: s.NowMicros() + 50, Ops: ops, Parts: entry.Split(ops)}
+		e := &entry.Entry{Position: s.Head() + 1, CommitMicros: s.NowMicros() + 50, Parts: entry.Split(ops)}
 		s.history.owedOps = 0 // Other commits would have seen to that.
 		runtime.GC()
-		s.Stage(e.Parts)
+		began := time.Now()
+		for parts := range slices.Chunk(e.Parts, 2) {
+			s.Stage(parts)
+		}
+		staging += time.Since(began)
 		for i := 0; i < len(otherWork); i += 64 {
 			otherWork[i]++
 		}
 		b.StartTimer()
+		e.Ops, _ = entry.Join(e.Parts)
 		if _, err := s.Apply(e); err != nil {
 			b.Fatal(err)
 		}
 	}
+	b.ReportMetric(staging.Seconds()*1000/float64(b.N), "ms-staging")
 }

@@ -30,7 +30,7 @@ func TestStagingChangesNoOutcome(t *testing.T) {
 		"a row is made as it'll be":  {[]entry.Op{later(1)}, []entry.Op{later(1)}, []entry.Op{later(3)}, true},
 		"a row comes later":          {[]entry.Op{later(100)}, []entry.Op{insert(100)}, []entry.Op{later(3)}, true},
 		"a row is replaced":          {[]entry.Op{later(1)}, []entry.Op{remove(1), insert(100), insert(1)}, []entry.Op{later(3)}, true},
-		"the table is emptied":       {[]entry.Op{later(1)}, []entry.Op{{Kind: entry.Truncate, Table: jobs}, insert(1), insert(3)}, []entry.Op{later(3)}, true},
+		"the table is emptied":       {[]entry.Op{later(1)}, []entry.Op{{Kind: entry.Truncate, Table: jobs}, insert(1), insert(3)}, []entry.Op{later(3)}, false},
 		"a row is gone":              {[]entry.Op{later(1)}, []entry.Op{remove(1)}, []entry.Op{later(3)}, false},
 		"a row comes twice":          {[]entry.Op{update(job(1, "started", 1))}, nil, []entry.Op{later(1)}, false},
 		"twice, and changed between": {[]entry.Op{update(job(1, "started", 1))}, []entry.Op{update(job(1, "done", 2))}, []entry.Op{later(1)}, false},
@@ -84,10 +84,10 @@ func TestTheGuessesOfATransactionThatNeverCommitsAreDropped(t *testing.T) {
 	stage(1)
 	commitAt(t, s, 2, stagedSeconds*time.Second)
 	stage(2)
-	if commitAt(t, s, 3, 2*stagedSeconds*time.Second); len(s.tx.stage.guesses) != 2 {
-		t.Errorf("a transaction that is still arriving has guesses for %d of 2 parts", len(s.tx.stage.guesses))
+	if commitAt(t, s, 3, 2*stagedSeconds*time.Second); len(s.tx.stage.parts) != 2 {
+		t.Errorf("a transaction that is still arriving has guesses for %d of 2 parts", len(s.tx.stage.parts))
 	}
-	if commitAt(t, s, 4, 3*stagedSeconds*time.Second); s.tx.stage.guesses != nil {
+	if commitAt(t, s, 4, 3*stagedSeconds*time.Second); s.tx.stage.parts != nil {
 		t.Error("the guesses are kept")
 	}
 }
@@ -153,5 +153,39 @@ func TestRowsThatWereCopiedEarlyAreReadAndMovedLikeOthers(t *testing.T) {
 	verify()
 	if waste := v.slabs.usedBytes - v.slabs.currentBytes; waste < 0 || waste > maxSlabBytes {
 		t.Errorf("%d bytes are wasted", waste)
+	}
+}
+
+// The small transaction's rows share a loose slab with the large one's. The table takes that slab, retires it and reuses its number.
+func TestGuessesOutlastTheCommitOfASmallerTransaction(t *testing.T) {
+	const rows, few = 12_000, 100
+	s, want := seeded(t, rows, 0), make([]value.Row, rows)
+	updates := func(from, to int, state string) (ops []entry.Op) {
+		for n := from; n < to; n++ {
+			want[n] = job(n, state, 1)
+			ops = append(ops, update(want[n]))
+		}
+		return ops
+	}
+	stage := func(ops []entry.Op) *entry.Entry {
+		e := &entry.Entry{Ops: ops, Parts: []*entry.Part{entry.NewPart(ops)}}
+		s.Stage(e.Parts)
+		return e
+	}
+	apply := func(e *entry.Entry) {
+		e.Position, e.CommitMicros, s.tx.sides = s.Head()+1, s.NowMicros(), nil
+		if _, err := s.Apply(e); err != nil || cap(s.tx.sides) > 0 {
+			t.Fatalf("the guesses of %d ops were not used: %v", len(e.Ops), err)
+		}
+	}
+	large := stage(updates(few, rows-few, "started"))
+	apply(stage(updates(0, few, "started")))
+	for range 3 {
+		commitOps(t, s, updates(0, few, "open")...)
+	}
+	last := stage(updates(rows-few, rows, "started"))
+	apply(&entry.Entry{Ops: append(large.Ops, last.Ops...), Parts: append(large.Parts, last.Parts...)})
+	if !slices.Equal(allRows(t, s, jobs), want) || s.tx.stage.parts != nil {
+		t.Error("the rows differ, or the stage is kept")
 	}
 }

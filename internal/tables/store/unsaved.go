@@ -25,13 +25,29 @@ const (
 type unsaved struct{ chunks [][]byte }
 
 func (u *unsaved) add(at lsn.Position, key string) {
-	last, bytes := len(u.chunks)-1, 8+binary.MaxVarintLen32+len(key)
+	last := u.roomFor(8 + binary.MaxVarintLen32 + len(key))
+	*last = append(binary.AppendUvarint(binary.LittleEndian.AppendUint64(*last, uint64(at)), uint64(len(key))), key...)
+}
+
+// addAll adds the keys of another list, whose own positions it overwrites.
+func (u *unsaved) addAll(at lsn.Position, other unsaved) {
+	for _, chunk := range other.chunks {
+		for rest := chunk; len(rest) > 0; _, _, rest = nextUnsaved(rest) {
+			binary.LittleEndian.PutUint64(rest, uint64(at))
+		}
+		last := u.roomFor(len(chunk))
+		*last = append(*last, chunk...)
+	}
+}
+
+// roomFor gives the last chunk, which has room for some bytes.
+func (u *unsaved) roomFor(bytes int) *[]byte {
+	last := len(u.chunks) - 1
 	if last < 0 || cap(u.chunks[last])-len(u.chunks[last]) < bytes {
 		size := minChunkBytes << min(len(u.chunks), 8)
 		u.chunks, last = append(u.chunks, make([]byte, 0, max(min(size, maxChunkBytes), bytes))), last+1
 	}
-	chunk := binary.LittleEndian.AppendUint64(u.chunks[last], uint64(at))
-	u.chunks[last] = append(binary.AppendUvarint(chunk, uint64(len(key))), key...)
+	return &u.chunks[last]
 }
 
 func nextUnsaved(chunk []byte) (at lsn.Position, key string, rest []byte) {
@@ -82,12 +98,18 @@ func (u *unsaved) dropBefore(place unsavedPlace) {
 	}
 }
 
-// noteUnsaved lists the keys of changes that have been written.
-func (s *Store) noteUnsaved(v *view, changes []change) {
-	tx := &s.tx
+// noteUnsaved lists the keys of a draft that has been written.
+func (s *Store) noteUnsaved(v *view, d *draft) {
+	tx, changes := &s.tx, d.changes
 	if slices.Contains(tx.sliced, v.definition.ID) && v.partial.Load() == nil {
 		v.unlistedAt = tx.position
 		v.unsaved.add(tx.position, anyKey)
+		return
+	}
+	if d.staged != nil {
+		for _, g := range d.staged {
+			v.unsaved.addAll(tx.position, g.keys)
+		}
 		return
 	}
 	note := func(c *change, row value.Row) {

@@ -1,0 +1,118 @@
+package store
+
+import (
+	"cmp"
+
+	"github.com/fanlight/fanlight/internal/base/prefetch"
+	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/tables/store/tree"
+)
+
+// guesses is what one part would do to one table. A guess is the effect of one update or delete. It holds while the view is
+// current, and until the old row's header is disowned, which is when the row is changed, deleted or moved.
+//
+// Different guesses may be made and mended at once, while nothing writes the table.
+type guesses struct {
+	table catalog.TableID
+	view  *view // nil if the catalog had no such table
+	// Op i has change i, which is empty if it has no effect. Its header is nil if there is no guess.
+	ops     []*entry.Op
+	changes []change
+	headers []*header
+	// mixed is set if some op is of a kind that gets no guess.
+	mixed bool
+	// keys has those of the changes that are not empty, and effects counts them.
+	keys    unsaved
+	effects int
+	// renewed lists the guesses that mend has made again. Their rows are not claimed yet.
+	renewed []int
+}
+
+func (v *view) canGuess(op *entry.Op) bool {
+	return v != nil && !v.primary.keyless && (op.Kind == entry.Delete || op.Kind == entry.Update && op.Old == "") && v.check(op) == nil
+}
+
+// guessAll makes one for each delete, and each update that keeps its key.
+func (g *guesses) guessAll() {
+	g.changes, g.headers = make([]change, len(g.ops)), make([]*header, len(g.ops))
+	for start, end := 0, 0; start < len(g.ops); start = end + 1 {
+		for end = start; end < len(g.ops) && g.view.canGuess(g.ops[end]); {
+			end++
+		}
+		if end > start {
+			g.guess(start, end)
+		}
+		g.mixed = g.mixed || end < len(g.ops)
+	}
+	if !g.mixed {
+		g.listKeys()
+	}
+}
+
+// guess makes those for some ops, from the rows at the head.
+func (g *guesses) guess(start, end int) {
+	v, ops, changes := g.view, g.ops[start:end], g.changes[start:end]
+	b := batch{entries: make([]tree.Entry, len(ops))}
+	for i, op := range ops {
+		b.entries[i].Key = v.primary.key(&b, v, cmp.Or(op.Old, op.New), none)
+	}
+	clear(changes)
+	v.find(b.entries, changes)
+	for i, op := range ops {
+		c := &changes[i]
+		if v.replay(op, op.New == "" || v.isWhole(op.New), &c.new, &c.new) != nil {
+			*c, g.headers[start+i] = change{}, nil
+			continue
+		}
+		g.headers[start+i] = v.slabs.header(c.oldPlace)
+		c.compare()
+	}
+}
+
+func (g *guesses) listKeys() {
+	var scratch batch
+	g.keys, g.effects = unsaved{}, 0
+	for i := range g.changes {
+		if c := &g.changes[i]; c.old != "" { // It was found by the key of the new row.
+			scratch.text = scratch.text[:0]
+			g.keys.add(0, g.view.primary.key(&scratch, g.view, c.old, c.slot))
+			g.effects++
+		}
+	}
+}
+
+// appendExpected appends the changes that it has guessed, and those of inserts.
+func (g *guesses) appendExpected(dst []entry.TableChange) []entry.TableChange {
+	for i, op := range g.ops {
+		if c := &g.changes[i]; g.headers[i] != nil && c.old != "" {
+			dst = append(dst, c.listed(g.table))
+		} else if op.Kind == entry.Insert && g.view != nil && g.view.check(op) == nil && g.view.isWhole(op.New) {
+			dst = append(dst, entry.TableChange{Table: g.table, Change: entry.Change{New: op.New}})
+		}
+	}
+	return dst
+}
+
+// mend makes again the guesses that no longer hold, and copies all changes to dst. None may be mixed.
+func (g *guesses) mend(dst []change) {
+	otherKeys := false
+	for i, h := range g.headers {
+		if i+2*lookAhead < len(g.headers) {
+			prefetch.Of(g.headers[i+2*lookAhead]).Fetch()
+		}
+		c := &g.changes[i]
+		if h == nil || h.version() == none {
+			hadEffect := c.old != ""
+			g.guess(i, i+1)
+			g.renewed, otherKeys = append(g.renewed, i), otherKeys || hadEffect != (c.old != "")
+		}
+		if c.loose != nil && c.loose.joined() {
+			c.loose = nil
+		}
+	}
+	if otherKeys {
+		g.listKeys()
+	}
+	copy(dst, g.changes)
+}
