@@ -25,6 +25,18 @@ func Joinable(parts []*Part) bool {
 // Packed reports whether the entry's ops are only in its parts.
 func (e *Entry) Packed() bool { return len(e.Ops) == 0 && len(e.Parts) > 0 }
 
+// Join gives an entry its ops, if it is Unjoined.
+func (e *Entry) Join() error {
+	if !e.Unjoined {
+		return nil
+	}
+	ops, err := Join(e.Parts)
+	if err == nil {
+		e.Ops, e.Unjoined = ops, false
+	}
+	return err
+}
+
 // Writes reports whether the entry has any op.
 func (e *Entry) Writes() bool { return len(e.Ops)+len(e.Parts) > 0 }
 

@@ -14,8 +14,8 @@ import (
 )
 
 // Apply commits an entry, which becomes visible all at once, and gives its net effect. It copies the
-// entry's rows. An error means that the entry does not follow from the tables, and leaves them as
-// they were.
+// entry's rows, and may join its parts. An error means that the entry does not follow from the tables, and
+// leaves them as they were.
 func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 	s.writer.Lock()
 	defer s.writer.Unlock()
@@ -209,11 +209,8 @@ func (s *Store) prepare(e *entry.Entry) error {
 	}
 	tx := &s.tx
 	tx.draftOutgrown()
-	tx.rewriting.tables = append(tx.rewriting.tables, s.overflowing(e)...)
-	if !tx.draftStaged(e) {
-		if err := s.draftOps(e); err != nil {
-			return err
-		}
+	if err := s.draftEntry(e); err != nil {
+		return err
 	}
 	for i := range tx.drafts {
 		d := &tx.drafts[i]
@@ -226,6 +223,23 @@ func (s *Store) prepare(e *entry.Entry) error {
 		}
 	}
 	return nil
+}
+
+// draftEntry gives each table's draft its guesses, or else its ops.
+func (s *Store) draftEntry(e *entry.Entry) error {
+	tx := &s.tx
+	if tx.draftStaged(e) {
+		tx.rewriting.tables = append(tx.rewriting.tables, s.overflowing(e, tx.ops)...)
+		for _, part := range e.Parts {
+			part.Repack() // The log keeps it.
+		}
+		return nil
+	}
+	if err := e.Join(); err != nil {
+		return err
+	}
+	tx.rewriting.tables = append(tx.rewriting.tables, s.overflowing(e, len(e.Ops))...)
+	return s.draftOps(e)
 }
 
 func (s *Store) draftOps(e *entry.Entry) error {

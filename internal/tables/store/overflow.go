@@ -68,9 +68,10 @@ func (s *Store) tooLargeToCopy(v *view) bool {
 }
 
 // overflowing picks the tables that an entry must rewrite, so that the others' changes fit in memory.
-func (s *Store) overflowing(e *entry.Entry) (tables []catalog.TableID) {
+// ops is their number, or 0 if the entry is packed and nobody has counted them.
+func (s *Store) overflowing(e *entry.Entry, ops int) (tables []catalog.TableID) {
 	r := &s.residence
-	if !s.canRewrite() || !e.Packed() && int64(len(e.Ops)*2*(draftOpBytes+r.widestRowBytes)) <= s.commitBytes {
+	if !s.canRewrite() || (ops > 0 || !e.Packed()) && int64(ops*2*(draftOpBytes+r.widestRowBytes)) <= s.commitBytes {
 		return nil
 	}
 	views, bytes := s.schema.Load().views, map[catalog.TableID]int64{}

@@ -48,7 +48,7 @@ func (s *Store) Prefetch(entries []*entry.Entry) {
 // collect stops where the tables may no longer be as the schema has them.
 func (p *prefetcher) collect(current *schema, entries []*entry.Entry) {
 	for _, e := range entries {
-		if len(p.rows)+len(e.Ops) > prefetchOps {
+		if e.Packed() || len(p.rows)+len(e.Ops) > prefetchOps {
 			return
 		}
 		for i := range e.Ops {

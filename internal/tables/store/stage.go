@@ -169,7 +169,7 @@ func (st *stage) tidy() {
 func (tx *transaction) draftStaged(e *entry.Entry) bool {
 	all, ops := tx.stage.take(e.Parts)
 	lacksTable := func(g *guesses) bool { return tx.schema.views[g.table] == nil }
-	if ops == 0 || ops != len(e.Ops) || slices.ContainsFunc(all, lacksTable) {
+	if ops == 0 || !e.Unjoined && ops != len(e.Ops) || slices.ContainsFunc(all, lacksTable) {
 		return false
 	}
 	for _, g := range all {

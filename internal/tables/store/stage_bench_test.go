@@ -26,7 +26,7 @@ func BenchmarkStagedBulk(b *testing.B) {
 		for i, n := range rand.Perm(rows)[:changed] {
 			ops[i] = update(job(n, statuses[min(n%83, 3)], 1+rand.Int64N(1e9)))
 		}
-		e := &entry.Entry{Position: s.Head() + 1, CommitMicros: s.NowMicros() + 50, Parts: entry.Split(ops)}
+		e := &entry.Entry{Position: s.Head() + 1, CommitMicros: s.NowMicros() + 50, Parts: entry.Split(ops), Unjoined: true}
 		s.history.owedOps = 0 // Other commits would have seen to that.
 		runtime.GC()
 		began := time.Now()
@@ -38,7 +38,6 @@ func BenchmarkStagedBulk(b *testing.B) {
 			otherWork[i]++
 		}
 		b.StartTimer()
-		e.Ops, _ = entry.Join(e.Parts)
 		if _, err := s.Apply(e); err != nil {
 			b.Fatal(err)
 		}

@@ -112,13 +112,8 @@ func (w *twins) commit(tx int) {
 	}
 	w.guessing.FetchParts(w.open[tx])
 	w.guessing.Stage(w.open[tx])
-	e := &entry.Entry{Parts: w.open[tx]}
-	for _, part := range e.Parts {
-		ops, _ := part.Peek()
-		e.Ops = append(e.Ops, ops...)
-	}
+	w.apply(&entry.Entry{Parts: w.open[tx], Unjoined: true})
 	w.open[tx] = nil
-	w.apply(e)
 }
 
 func (w *twins) migrate() {

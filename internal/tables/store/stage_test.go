@@ -175,7 +175,7 @@ func TestGuessesOutlastTheCommitOfASmallerTransaction(t *testing.T) {
 	apply := func(e *entry.Entry) {
 		e.Position, e.CommitMicros, s.tx.sides = s.Head()+1, s.NowMicros(), nil
 		if _, err := s.Apply(e); err != nil || cap(s.tx.sides) > 0 {
-			t.Fatalf("the guesses of %d ops were not used: %v", len(e.Ops), err)
+			t.Fatalf("the guesses were not used at %s: %v", e.Position, err)
 		}
 	}
 	large := stage(updates(few, rows-few, "started"))
@@ -184,7 +184,10 @@ func TestGuessesOutlastTheCommitOfASmallerTransaction(t *testing.T) {
 		commitOps(t, s, updates(0, few, "open")...)
 	}
 	last := stage(updates(rows-few, rows, "started"))
-	apply(&entry.Entry{Ops: append(large.Ops, last.Ops...), Parts: append(large.Parts, last.Parts...)})
+	apply(&entry.Entry{Parts: slices.Concat(large.Parts, last.Parts), Unjoined: true})
+	if ops, _ := last.Parts[0].Peek(); &ops[0] == &last.Ops[0] {
+		t.Error("a part keeps its ops")
+	}
 	if !slices.Equal(allRows(t, s, jobs), want) || s.tx.stage.parts != nil {
 		t.Error("the rows differ, or the stage is kept")
 	}

@@ -167,6 +167,20 @@ func (b *Batch) Bytes() int {
 
 // Entries decodes the entries into an arena. The largest stay packed.
 func (b *Batch) Entries(arena *entry.Arena) ([]*entry.Entry, error) {
+	entries, err := b.UnjoinedEntries(arena)
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range entries {
+		if err := e.Join(); err != nil {
+			return nil, fmt.Errorf("the entry at %s: %w", e.Position, err)
+		}
+	}
+	return entries, nil
+}
+
+// UnjoinedEntries is Entries for tables that have staged the parts. It leaves all of those packed.
+func (b *Batch) UnjoinedEntries(arena *entry.Arena) ([]*entry.Entry, error) {
 	body, parts := b.body, b.Parts
 	if b.plainBytes > 0 {
 		body = make([]byte, b.plainBytes)
@@ -180,9 +194,7 @@ func (b *Batch) Entries(arena *entry.Arena) ([]*entry.Entry, error) {
 		e, err := arena.Decode(body[start:])
 		if first := len(parts) - item.parts; err == nil && item.parts > 0 {
 			e.Parts, parts = parts[first:], parts[:first]
-			if entry.Joinable(e.Parts) {
-				e.Ops, err = entry.Join(e.Parts)
-			}
+			e.Unjoined = entry.Joinable(e.Parts)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("the entry at %s: %w", item.Position, err)

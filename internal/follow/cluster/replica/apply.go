@@ -68,12 +68,14 @@ func (a *Applier) apply(tables *store.Store, batch *chain.Batch) error {
 	if batch.Prev.Position != head && applied == 0 {
 		return fmt.Errorf("they are at %s, and it continues from %s", head, batch.Prev.Position)
 	}
+	decode := batch.Entries
 	if applied == 0 && len(batch.Parts) > 0 && entry.Joinable(batch.Parts) {
 		tables.FetchParts(batch.Parts)
 		tables.Stage(batch.Parts) // The last ones come with their commit.
+		decode = batch.UnjoinedEntries
 	}
 	defer a.arena.Reset()
-	entries, err := batch.Entries(&a.arena)
+	entries, err := decode(&a.arena)
 	if err != nil {
 		return err
 	}
