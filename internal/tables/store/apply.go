@@ -91,7 +91,7 @@ func (s *Store) write(d *draft) *view {
 		horizon = tx.position // No earlier position has the table, so its entries need no intervals.
 	}
 	tx.sharedBytes += v.writeVersions(d.changes, tx.position, horizon)
-	s.writeIndexes(v, d.changes, horizon)
+	s.writeIndexes(v, d.changes, d.same(), horizon)
 	if s.hasImage && !isNew { // A new table is saved whole.
 		s.noteUnsaved(v, d)
 	}
@@ -153,8 +153,9 @@ type transaction struct {
 type draft struct {
 	table catalog.TableID
 	ops   []*entry.Op
-	// staged stands for ops, if the changes come from guesses.
+	// staged stands for ops, if the changes come from guesses. Only then is sum theirs.
 	staged []*guesses
+	sum    changeSum
 	// pending has those before ops, if the table is to be rewritten.
 	pending pendingOps
 	// outgrown has it rewritten even without ops.
@@ -428,7 +429,18 @@ func (d draft) hasLargeRow() bool {
 	return false
 }
 
+// same gives columns that all changes leave alone.
+func (d *draft) same() entry.ColumnSet {
+	if d.staged == nil {
+		return 0
+	}
+	return ^d.sum.changed
+}
+
 func (d *draft) supersededBytes() (bytes int) {
+	if d.staged != nil {
+		return d.sum.oldBytes
+	}
 	for i := range d.changes {
 		bytes += len(d.changes[i].old)
 	}

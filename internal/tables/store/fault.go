@@ -109,7 +109,11 @@ func (t tally) countUnreadable(changes []change) tally {
 // assess finds what a draft's changes do to its table's faults.
 func (tx *transaction) assess(d *draft) error {
 	v := tx.schema.views[d.table]
-	if d.tally = v.tally.countUnreadable(d.changes); v.exact {
+	d.tally = v.tally
+	if d.staged == nil || d.sum.unreadable || len(v.tally.unreadable) > 0 {
+		d.tally = v.tally.countUnreadable(d.changes)
+	}
+	if v.exact {
 		more, err := tx.addedClashes(v, d.changes)
 		if err != nil {
 			return err

@@ -22,11 +22,25 @@ type guesses struct {
 	headers []*header
 	// mixed is set if some op is of a kind that gets no guess.
 	mixed bool
-	// keys has those of the changes that are not empty, and effects counts them.
-	keys    unsaved
-	effects int
+	// keys has those of the changes that are not empty.
+	keys unsaved
+	// sum is set by mend.
+	sum changeSum
 	// renewed lists the guesses that mend has made again. Their rows are not claimed yet.
 	renewed []int
+}
+
+// changeSum says enough of some changes to spare a commit most passes over them. It leaves out the empty ones.
+type changeSum struct {
+	count, oldBytes int
+	// changed has the columns that some change may have touched.
+	changed    entry.ColumnSet
+	unreadable bool
+}
+
+func (s *changeSum) add(other changeSum) {
+	s.count, s.oldBytes = s.count+other.count, s.oldBytes+other.oldBytes
+	s.changed, s.unreadable = s.changed|other.changed, s.unreadable || other.unreadable
 }
 
 func (v *view) canGuess(op *entry.Op) bool {
@@ -72,12 +86,11 @@ func (g *guesses) guess(start, end int) {
 
 func (g *guesses) listKeys() {
 	var scratch batch
-	g.keys, g.effects = unsaved{}, 0
+	g.keys = unsaved{}
 	for i := range g.changes {
 		if c := &g.changes[i]; c.old != "" { // It was found by the key of the new row.
 			scratch.text = scratch.text[:0]
 			g.keys.add(0, g.view.primary.key(&scratch, g.view, c.old, c.slot))
-			g.effects++
 		}
 	}
 }
@@ -109,6 +122,9 @@ func (g *guesses) mend(dst []change) {
 		}
 		if c.loose != nil && c.loose.joined() {
 			c.loose = nil
+		}
+		if c.old != "" {
+			g.sum.add(changeSum{1, len(c.old), ^c.same, c.unreadable})
 		}
 	}
 	if otherKeys {

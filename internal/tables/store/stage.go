@@ -197,7 +197,7 @@ func (tx *transaction) unstage(d *draft) error {
 // net gives a draft its changes from its guesses. It reports whether each op had one, for a row of its own. If not, the
 // draft is left with no changes.
 func (st *stage) net(v *view, d *draft) (guessed bool) {
-	starts, ops, effects := make([]int, len(d.staged)), 0, 0
+	starts, ops := make([]int, len(d.staged)), 0
 	for i, g := range d.staged {
 		if g.view != v || g.mixed {
 			return false
@@ -206,6 +206,7 @@ func (st *stage) net(v *view, d *draft) (guessed bool) {
 	}
 	d.changes = slices.Grow(d.changes, ops)[:ops]
 	onEveryCore(len(starts), func(i int) { d.staged[i].mend(d.changes[starts[i]:]) })
+	d.sum = changeSum{}
 	for _, g := range d.staged {
 		for _, i := range g.renewed {
 			if !st.claim(g.headers[i]) {
@@ -213,9 +214,9 @@ func (st *stage) net(v *view, d *draft) (guessed bool) {
 				return false
 			}
 		}
-		effects += g.effects
+		d.sum.add(g.sum)
 	}
-	if effects < ops {
+	if d.sum.count < ops {
 		d.changes = slices.DeleteFunc(d.changes, func(c change) bool { return c.old == "" })
 	}
 	return true

@@ -80,10 +80,14 @@ func (t *table) indexList() []*index { return *t.indexes.Load() }
 func (t *table) meanRowBytes() int { return int(max(t.rowBytes.Load(), 0) / max(t.rows.Load(), 1)) }
 
 // writeIndexes makes changes, whose versions are written, visible from the transaction's position on.
-func (s *Store) writeIndexes(v *view, changes []change, horizon lsn.Position) {
+// All leave the columns in same alone.
+func (s *Store) writeIndexes(v *view, changes []change, same entry.ColumnSet, horizon lsn.Position) {
 	at := s.tx.position
 	for _, ix := range v.indexList() {
-		edits := ix.edits(v, changes, at, &s.tx.scratch)
+		var edits []tree.Entry
+		if !same.Covers(ix.uses()) {
+			edits = ix.edits(v, changes, at, &s.tx.scratch)
+		}
 		if s.outgrows(v, ix, edits) {
 			v.dropIndexes(func(other *index) bool { return other == ix })
 			continue
