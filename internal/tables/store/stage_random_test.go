@@ -42,6 +42,9 @@ func (w *twins) row(n int, toasted bool) value.Row {
 	} else {
 		values[title] = value.Text(strings.Repeat("x", []int{1, 1, loneBytes - 500, loneBytes}[w.IntN(4)]))
 	}
+	if n == 0 && w.IntN(2) == 0 {
+		values[jobColumns-1] = value.Failed(errWideRow)
+	}
 	return value.NewRow(append(values, make([]value.Value, w.IntN(1+w.added))...)...)
 }
 
@@ -67,9 +70,11 @@ func (w *twins) apply(entries ...*entry.Entry) {
 		w.guessing.tx.sides = nil // Only netting needs them.
 		var changes [2][]entry.TableChange
 		var failures [2]error
+		var reshaped, superseded [2]int
 		for i, s := range []*Store{w.guessing, w.plain} {
 			c, err := s.Apply(e)
 			failures[i] = err // A transaction may change a row that it has deleted.
+			reshaped[i], superseded[i] = len(c.Reshaped), s.tx.supersededBytes
 			changes[i] = slices.SortedFunc(slices.Values(c.Changes), func(a, b entry.TableChange) int {
 				return cmp.Or(cmp.Compare(a.Old, b.Old), cmp.Compare(a.New, b.New))
 			})
@@ -77,19 +82,29 @@ func (w *twins) apply(entries ...*entry.Entry) {
 		if !slices.Equal(changes[0], changes[1]) || (failures[0] == nil) != (failures[1] == nil) {
 			w.t.Fatalf("at %s, guesses gave %d changes that are not the right %d: %v", e.Position, len(changes[0]), len(changes[1]), failures)
 		}
+		if reshaped[0] != reshaped[1] || superseded[0] != superseded[1] {
+			w.t.Fatalf("at %s, guesses reshaped %v tables, and superseded %v bytes", e.Position, reshaped, superseded)
+		}
 		if len(changes[0]) > 0 && cap(w.guessing.tx.sides) == 0 {
 			w.guessed++
 		}
-		var inserts []entry.Op
-		for _, c := range changes[1] {
-			if c.New == "" {
-				inserts = append(inserts, entry.Op{Kind: entry.Insert, Table: jobs, New: c.Old})
-			}
-		}
-		if inserts != nil {
+		if inserts := w.insertsOfMissing(); inserts != nil {
 			w.apply(&entry.Entry{Ops: inserts})
 		}
 	}
+}
+
+func (w *twins) insertsOfMissing() (inserts []entry.Op) {
+	var present [twinJobs]bool
+	for _, row := range allRows(w.t, w.plain, jobs) {
+		present[row.Value(id).Int()] = true
+	}
+	for n := range present {
+		if !present[n] {
+			inserts = append(inserts, insert(w.row(n, false)))
+		}
+	}
+	return inserts
 }
 
 func (w *twins) addPart(tx int) {
