@@ -2,7 +2,7 @@
 
 Topic: Latency and load
 
-*From commit 1015f4a9, which never landed. None of its code is in the tree.*
+*From commit 1015f4a9, which never landed. Its drafts were [built again in another way](staged-commit.md).*
 
 ## Problem
 

@@ -38,7 +38,7 @@ In each of these cases the commit is routed row by row, as before.
 
 - Changes of key are not foreseen. Nor are routes on derived columns: a user writes their formulas, and the log's writer would run them.
   A table needs 256 changes, at least half of them foreseen, and only its 16 commonest forms are grouped.
-- The first large commit uses up the guesses of all open transactions. After a rollback the store makes no second guess at the same rows, until a large commit or 10 s have passed.
+- A large commit uses up the guesses of all open transactions on its table, [unless they are far larger](staged-commit.md). After a rollback the store makes no second guess at the same rows, until as many ops have been committed in parts, or 10 s have passed.
 
 What sieves kept of a group stayed in the log with its commit, uncounted. Now the group has only a weak pointer to it, so a collection frees it, and at worst
 has it computed again. An allowance that is counted in advance would have ended the sharing for whoever came after it was used up.
@@ -58,7 +58,7 @@ The first guess, that routes in rear lanes were not counted, was wrong: all lane
 
 ## Trying to break it
 
-*From commit 1015f4a9, which never landed. None of its code is in the tree.*
+*From commit 1015f4a9, which never landed. Only the first test is in the tree.*
 
 A model that had written neither the forecast nor [drafting ahead](drafting-ahead.md) found no wrong answer in them. The random writer's entries nearly always insert, so the older random tests seldom used a guess. Two new ones do:
 

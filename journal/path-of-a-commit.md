@@ -37,7 +37,7 @@ We expected the indexes to be most of it. Timers inside `Apply` gave them 1 ms. 
 
 By the profiles, the keys alone fell from 11.8 ms to 0.4, and writing versions from 10 to 6. Loose slabs also let [the forecast](forecast.md) compare rows by their addresses.
 
-A loose slab assumes that a row's header names no version until its commit, and that the stage ends with that commit. Rows of failed guesses and of other transactions
+A loose slab assumes that a row's header names no version until its commit, and that [only one commit uses it](staged-commit.md). Rows of failed guesses and of other transactions
 are then waste like any other, and a test moves the rows out of such slabs.
 
 A large commit's vacuum used to fall on the commits right behind it, a sixteenth on each. In the benchmark one such round took 4 ms. It is now spread over about a second.
