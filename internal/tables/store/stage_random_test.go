@@ -117,7 +117,9 @@ func (w *twins) addPart(tx int) {
 	}
 	part := entry.NewPart(ops)
 	w.open[tx] = append(w.open[tx], part)
-	w.guessing.FetchAhead([]*entry.Part{part})
+	if w.IntN(2) == 0 {
+		w.guessing.FetchParts([]*entry.Part{part})
+	}
 	w.guessing.Stage([]*entry.Part{part})
 }
 
