@@ -29,7 +29,7 @@ A new kind of op would have raised the stored format and the peer protocol, and 
 
 A commit with only a receipt makes no entry. Readers must agree on which commits do, or an old reader that takes over finds a fork and resets everyone. Its receipt rides with the next entry, at the latest the heartbeat that the wait brings forward. That also keeps these commits out of the fence.
 
-For a transaction that is sent early, the decoder keeps a receipt even if a savepoint is rolled back: a receipt names the transaction, and the manual says to take it just before the commit.
+For a transaction that is sent early, the decoder at first kept a receipt even if a savepoint was rolled back. [That was a wrong answer](bugs/receipt-outlives-savepoint.md).
 
 ## Asking
 

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"maps"
+	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
-	"github.com/fanlight/fanlight/internal/format/receipt"
 )
 
 // The messages that protocol version 2 adds, to send a transaction in blocks before it commits.
@@ -34,6 +34,8 @@ type earlyTransaction struct {
 	size   extent
 	starts map[uint32]extent
 	lastID uint32
+	// receiptsAt has the number of changes before each receipt. PostgreSQL does not say which subtransaction's one is.
+	receiptsAt []int
 }
 
 type extent struct{ bytes, changes int }
@@ -41,13 +43,16 @@ type extent struct{ bytes, changes int }
 // sentFrom takes an unknown start to be before any migration.
 func (t *earlyTransaction) sentFrom() lsn.Position { return max(t.began, 1) }
 
-// takeBack drops a subtransaction's changes. All that follow them are from subtransactions of that one.
+// takeBack drops a subtransaction's changes and receipts. All that follow them are from subtransactions of that one.
 func (t *earlyTransaction) takeBack(id uint32) {
 	if start, ok := t.starts[id]; ok {
 		t.keep(start.changes)
 		maps.DeleteFunc(t.starts, func(_ uint32, at extent) bool { return at.bytes >= start.bytes })
 		t.size, t.lastID = start, 0
 	}
+	// A receipt between the last change that stays and the first that went may be on either side of the savepoint.
+	kept, unsure := slices.BinarySearch(t.receiptsAt, t.size.changes)
+	t.receiptsAt, t.receipts = t.receiptsAt[:kept], receipts{t.receipts.ids[:kept], t.receipts.missing || unsure}
 }
 
 // EarlyBytes is about the memory of the transactions that have not ended, as of their last blocks.
@@ -65,13 +70,13 @@ func (d *Decoder) Arriving() (sentFrom lsn.Position, bytes int) {
 	return d.block.sentFrom(), d.block.size.bytes
 }
 
-// These are about the memory for a subtransaction's start, or for a run on a shelf.
-const startBytes, runBytes = 64, 384
+// These are about the memory for a receipt, a subtransaction's start, and a run on a shelf.
+const receiptBytes, startBytes, runBytes = 24, 64, 384
 
 func (d *Decoder) countEarlyBytes() {
 	d.earlyBytes, d.earlySent = 0, 0
 	for _, tx := range d.early {
-		d.earlyBytes += tx.heldBytes + len(receipt.ID{})*len(tx.receipts.ids) + startBytes*len(tx.starts) + runBytes*len(tx.runs)
+		d.earlyBytes += tx.heldBytes + receiptBytes*len(tx.receiptsAt) + startBytes*len(tx.starts) + runBytes*len(tx.runs)
 		d.earlySent += tx.bytes
 	}
 }
@@ -151,6 +156,9 @@ func (d *Decoder) feedBlock(message []byte) error {
 	err := d.add(&tx.transaction, plain)
 	plain[0] = last
 	tx.size = extent{tx.size.bytes + len(message), tx.count}
+	if len(tx.receipts.ids) > len(tx.receiptsAt) {
+		tx.receiptsAt = append(tx.receiptsAt, tx.count)
+	}
 	if tx.shelf == nil && len(tx.messages) >= earlyChunkBytes {
 		tx.endRun(d.catalog.Load())
 	}

@@ -2,6 +2,7 @@ package decode
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -51,6 +52,58 @@ func TestAReceiptGoesWithItsCommitOrTheNextEntry(t *testing.T) {
 	}
 	if want := []string{"20 false 1", "50 false 2 4", "60 false 3", "70 false"}; !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+// Each step is a change, a receipt, a savepoint, or its release or rollback. A receipt comes with the whole transaction's ID.
+func TestAReceiptGoesWithItsSavepoint(t *testing.T) {
+	type savepoint struct {
+		id             uint32
+		receipts, subs int
+	}
+	var certain int
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		messages := block(1, 1, beatMessage)
+		open, subs, drawn, afterLastRollback := []savepoint{{id: 1}}, []uint32(nil), byte(0), 0
+		var want []receipt.ID
+		for step := range uint32(25) {
+			switch last := open[len(open)-1]; random.IntN(6) {
+			case 0, 1:
+				framed := block(1, 0, beatMessage)
+				framed[1] = within(last.id, beatMessage)
+				messages = append(messages, framed...)
+			case 2:
+				drawn++
+				messages, want = append(messages, block(1, 0, receiptOf(drawn))...), append(want, receipt.ID{drawn})
+			case 3:
+				open, subs = append(open, savepoint{2 + step, len(want), len(subs)}), append(subs, 2+step)
+			case 4:
+				open = open[:max(1, len(open)-1)]
+			case 5:
+				if last.id == 1 {
+					continue
+				}
+				for _, id := range slices.Concat(subs[last.subs+1:], []uint32{last.id}) {
+					messages = append(messages, streamAbort(1, id))
+				}
+				open, subs, want, afterLastRollback = open[:len(open)-1], subs[:last.subs], want[:last.receipts], last.receipts
+			}
+		}
+		e := entriesOnPostgreSQL(t, messages, [][]byte{streamCommit(1, 20)})[0]
+		lacks := func(ids []receipt.ID) func(receipt.ID) bool {
+			return func(id receipt.ID) bool { return !slices.Contains(ids, id) }
+		}
+		if !e.ReceiptsMissing {
+			afterLastRollback = 0
+			certain += min(1, int(drawn)-len(want))
+		}
+		if slices.ContainsFunc(e.Receipts, lacks(want)) || slices.ContainsFunc(want[afterLastRollback:], lacks(e.Receipts)) {
+			t.Fatalf("seed %d: got %v, with some missing: %t, want %v", seed, e.Receipts, e.ReceiptsMissing, want)
+		}
+	}
+	if certain == 0 {
+		t.Error("it was never sure that a receipt was rolled back")
 	}
 }
 

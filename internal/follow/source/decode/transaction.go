@@ -23,8 +23,7 @@ type transaction struct {
 	// known is set if it ends at or before the decoder's head.
 	known, replicated bool
 	// matters is set unless it has only others' logical messages, which make no entry.
-	matters bool
-	// receipts outlast a savepoint of an early transaction, since PostgreSQL does not say whose a message is.
+	matters  bool
 	receipts receipts
 	// relations, unless nil, holds those that were described inside it.
 	relations map[uint32]*relation
