@@ -37,8 +37,10 @@ type Ledger struct {
 	floor, head lsn.Position
 	// firstMicros and nowMicros are the times of the first and the last of the primary's own commits that it saw.
 	firstMicros, nowMicros int64
-	pages                  []*page
-	count                  int
+	// replicatedMicros is the latest time of a commit from another server, by that one's clock. Its receipts do not come with it.
+	replicatedMicros int64
+	pages            []*page
+	count            int
 }
 
 // page has the receipts of consecutive entries.
@@ -58,10 +60,10 @@ func (l *Ledger) Add(entries []*entry.Entry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, e := range entries {
-		if !e.Replicated {
-			if l.nowMicros = e.CommitMicros; l.firstMicros == 0 {
-				l.firstMicros = e.CommitMicros
-			}
+		if e.Replicated {
+			l.replicatedMicros = max(l.replicatedMicros, e.CommitMicros)
+		} else if l.nowMicros = e.CommitMicros; l.firstMicros == 0 {
+			l.firstMicros = e.CommitMicros
 		}
 		if l.head = e.Position; e.ReceiptsMissing {
 			l.floor = e.Position
@@ -106,7 +108,8 @@ func (l *Ledger) Find(r receipt.Receipt, through lsn.Position) receipt.Finding {
 		}
 	}
 	// A receipt from before the first commit may be of a server whose rows were moved here, with any position.
-	if through <= l.head && r.After >= l.floor && l.firstMicros != 0 && r.UnixMillis > l.firstMicros/1000 {
+	// So may one from before a commit that was replicated.
+	if through <= l.head && r.After >= l.floor && l.firstMicros != 0 && r.UnixMillis > max(l.firstMicros, l.replicatedMicros)/1000 {
 		return receipt.Finding{Outcome: receipt.Absent}
 	}
 	return receipt.Finding{Outcome: receipt.Unknown}

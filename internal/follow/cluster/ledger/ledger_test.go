@@ -86,6 +86,10 @@ func TestWhatItCannotKnow(t *testing.T) {
 	if got := outcome(4, 200); got != receipt.Unknown {
 		t.Errorf("a write to the server from before a move is %d", got)
 	}
+	l.Add([]*entry.Entry{{Position: 210, CommitMicros: 8500, Replicated: true}, {Position: 220, CommitMicros: 7000, Replicated: true}})
+	if before, after := outcome(8, 220), outcome(9, 220); before != receipt.Unknown || after != receipt.Absent {
+		t.Errorf("a write from before a replicated commit is %d, and one from after it %d", before, after)
+	}
 }
 
 // BenchmarkAdd is a minute's worth of 20,000 commits a second, each with a receipt.
