@@ -76,6 +76,8 @@ type Client struct {
 	subscriptions map[uint32]*Subscription
 	lastID        uint32
 	waiters       []*waiter
+	putOff        int  // how often releaseWaiters has been called since the waiters were last judged
+	makingUp      bool // set while a timer is due to judge them
 	lastInquiry   uint32
 	interrupted   time.Time // when it last turned live again, entered another history or found a write lost, as after a failover
 	askingAgain   bool

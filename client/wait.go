@@ -15,6 +15,12 @@ const askAgainAfter = 50 * time.Millisecond
 // formerPrimaryTime is how long after a promotion nodes may still get heartbeats from the former primary.
 const formerPrimaryTime = 2 * time.Second
 
+// Each wait brings records of its own. So a record pays for looking at only waitersPerRecord, and a timer does the rest.
+const (
+	waitersPerRecord = 16
+	releaseWithin    = 10 * time.Millisecond
+)
+
 // ErrLostPosition ends a wait for a position that the database no longer has, as after a failover to a standby that was behind.
 var ErrLostPosition = &Error{Code: "08007", Message: "the database lacks this position, so a failover may have lost the write"}
 
@@ -88,7 +94,22 @@ func (c *Client) hasReached(position Position) bool {
 }
 
 func (c *Client) releaseWaiters() {
-	if c.err != nil {
+	if c.putOff++; c.putOff*waitersPerRecord >= len(c.waiters) {
+		c.judgeWaiters()
+	} else if !c.makingUp {
+		c.makingUp = true
+		time.AfterFunc(releaseWithin, func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			if c.makingUp = false; c.putOff > 0 {
+				c.judgeWaiters()
+			}
+		})
+	}
+}
+
+func (c *Client) judgeWaiters() {
+	if c.putOff = 0; c.err != nil {
 		return
 	}
 	c.waiters = slices.DeleteFunc(c.waiters, func(w *waiter) bool {

@@ -11,6 +11,9 @@ import { clearTimer, type Moment, now, plus, setTimer, since, type Timer } from 
 const askAgainAfterMs = 50;
 /** For so long after a promotion, nodes may still get heartbeats from the former primary. */
 const formerPrimaryMs = 2000;
+/** Each wait brings records of its own. So a record pays for looking at only this many, and a timer does the rest. */
+const waitersPerRecord = 16;
+const settleWithinMs = 10;
 
 /**
  * How fresh the client is, for one wait. The node is asked again at each stage. Early, only a commit that is found counts,
@@ -54,6 +57,9 @@ export class Waits {
   readonly #waiters = new Set<Waiter>();
   #timer: Timer | undefined;
   #lastID = 0;
+  /** How often `settle` was put off, and the timer that makes up for it. */
+  #putOff = 0;
+  #makeUp: Timer | undefined;
 
   /** `reached` hears that some are about to resolve. */
   constructor(
@@ -95,15 +101,25 @@ export class Waits {
     for (const waiter of this.#waiters) {
       if (waiter.inquiry?.id !== finding.id) continue;
       waiter.inquiry.finding = finding;
-      if (finding.outcome !== committed) continue;
-      waiter.position = finding.position;
-      if (finding.position > this.results.place.position) this.connection.send(awaitPosition(finding.position));
+      if (finding.outcome === committed) {
+        waiter.position = finding.position;
+        if (finding.position > this.results.place.position) this.connection.send(awaitPosition(finding.position));
+      }
+      break;
     }
     this.settle();
   }
 
   settle(): void {
     if (this.#waiters.size === 0) return;
+    if (++this.#putOff * waitersPerRecord >= this.#waiters.size) this.#settleAll();
+    else this.#makeUp ??= setTimer(() => this.#settleAll(), settleWithinMs);
+  }
+
+  #settleAll(): void {
+    clearTimer(this.#makeUp);
+    this.#makeUp = undefined;
+    this.#putOff = 0;
     const { results } = this;
     const { freshness } = results;
     const reached: Waiter[] = [];
@@ -131,7 +147,8 @@ export class Waits {
   /** Leaves no timer running. With an error, it rejects all. */
   stop(error?: Error): void {
     clearTimer(this.#timer);
-    this.#timer = undefined;
+    clearTimer(this.#makeUp);
+    this.#timer = this.#makeUp = undefined;
     if (error) for (const waiter of this.#waiters) waiter.settle(error);
   }
 

@@ -175,6 +175,26 @@ for (const event of ["a broken connection", "a new history"]) {
   });
 }
 
+test("the work for many waits at once grows only with their number", async (t) => {
+  const world = fakeWorld(t);
+  const client = world.client();
+  const count = 400;
+  let done = 0;
+  for (let i = 0; i < count; i++) void client.waitFor(`0/1.1.${String(i).padStart(36, "0")}`).then(() => done++);
+  await world.pass(10);
+  const node = Object.assign(world.sockets.at(-1)!, { standing: readyFlag | receiptsFlag }).accept();
+  node.step();
+  await world.pass(20);
+  const { freshness } = client.results;
+  const covers = freshness.covers.bind(freshness);
+  let looks = 0;
+  freshness.covers = (moment) => ++looks > 0 && covers(moment);
+  for (const { id } of node.inquiries) node.find(id, committed, 1);
+  await world.pass(20);
+  assert.equal(done, count);
+  assert.ok(looks < 100 * count, `${looks} looks`);
+});
+
 test("what is neither a receipt nor a position is refused at once", async (t) => {
   const world = fakeWorld(t);
   for (const bad of ["0/1.5", "<html>", undefined, { receipt: "0/1" }]) {
