@@ -6,7 +6,7 @@
 
 **Cause.** Three refusals counted as a revocation, whatever their reason. And the client learned whose rows to show only from the function's answer.
 
-**Fix.** In both clients, a refusal for expiry never counts against a token function. The node's message decides, because a phone's clock may be hours off, and nodes of every release word it alike. The option `lastToken` stands in until the function answers.
+**Fix.** In both clients, a refusal for expiry never counts against a token function. The node's message decides, because a phone's clock may be hours off, and nodes of every release word it alike. The option `lastToken` [names the user](last-token-signs-in.md) until the function answers.
 
 **Options that lost.** The store could remember the last user, which needs no option. But the next person at that browser would see those rows until their own token came. A client with a fixed token could keep its rows too, but it can never renew, so its expiry is the end of the session and the rows go.
 

@@ -16,8 +16,8 @@ export interface ConnectionOptions {
   /** A JWT, or a function that gives one. The function is called again before its token expires, and if a node refuses it. */
   token: string | TokenSource;
   /**
-   * The last token that the function gave this user in an earlier run, even if it has expired. It stands in until the
-   * function gives one, so saved rows show while that hangs or fails. Forget it when the user signs out.
+   * The last token that the function gave this user in an earlier run, even if it has expired. It says whose saved rows
+   * to show while the function hangs or fails, and is sent to no node. Forget it when the user signs out.
    */
   lastToken?: string | null | undefined;
   /** For a runtime with no WebSocket of its own, such as Node.js 20. */
@@ -55,12 +55,14 @@ export class Connection {
     private readonly owner: ConnectionOwner,
   ) {
     this.nodes = new Nodes([options.url ?? []].flat());
-    this.tokens = new Tokens(options.token, options.lastToken, (token) => {
+    this.tokens = new Tokens(options.token, (token) => {
       this.send(refresh(token));
       owner.results.onOutdated?.();
       this.takeClaims(claimsOf(token));
     });
-    owner.results.claims = claimsOf(this.tokens.token);
+    const { lastToken } = options;
+    if (lastToken && typeof lastToken !== "string") throw new TypeError("lastToken is not a JWT");
+    owner.results.claims = claimsOf(this.tokens.token || lastToken || "");
     this.Socket = options.WebSocket ?? globalThis.WebSocket;
   }
 

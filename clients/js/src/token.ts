@@ -36,23 +36,16 @@ export class Tokens {
   private lastRefused = { token: "", at: never };
   private acceptedAt: Moment = never;
   private lifetimeMs = 0;
-  /** Set until the function is first asked, if the token is from an earlier run. */
-  private inherited = false;
   private timer: Timer | undefined;
   private readonly timeouts = new Set<Timer>();
 
   constructor(
     given: string | TokenSource,
-    last: string | null | undefined,
     private readonly changed: (token: string) => void,
   ) {
     if (typeof given === "function") this.source = given;
     else if (typeof given === "string" && given) this.token = given;
     else throw new TypeError("no token: want a JWT, or a function");
-    if (!last) return;
-    if (typeof last !== "string") throw new TypeError("lastToken is not a JWT");
-    this.token ||= last;
-    this.inherited = true;
   }
 
   /** Gives the token that a new socket begins with. */
@@ -65,15 +58,10 @@ export class Tokens {
   /** Makes sure that there is a token. One that ran out while the device slept is not worth a handshake. */
   async ensure(): Promise<void> {
     const expired = this.lifetimeMs > 0 && since(this.acceptedAt, now()) >= this.lifetimeMs;
-    const { source, inherited } = this;
-    this.inherited = false;
-    if (source && (!this.token || expired)) await this.fetch(source);
-    // Nothing waits for this, since it may hang while a node is in reach.
-    else if (source && inherited) this.fetch(source).catch(() => {});
+    if (this.source && (!this.token || expired)) await this.fetch(this.source);
   }
 
   set(token: string): void {
-    this.inherited = false;
     if (token === this.token) return;
     this.token = token;
     this.setAt = now();

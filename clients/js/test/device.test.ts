@@ -66,6 +66,7 @@ for (const seed of [1, 2, 3]) {
         let node = await answer();
         for (let tenths = 0; !node && tenths < 200; tenths++) node = await answer();
         assert.ok(node, `run ${run}: the client never came back`);
+        node.history = BigInt(7 + workspace);
         node.pong();
         node.acceptToken();
         node.step(reset(node.ids.at(-1)!, ["1", whose]));

@@ -92,6 +92,8 @@ export class FakeSocket {
   readonly inquiries: { id: number; receipt: string; history: bigint; position: bigint }[] = [];
   /** The flags of its pongs. */
   standing = 1;
+  /** The one that it begins with. */
+  history = 7n;
   private hasHistory = false;
   private restored = 0n;
 
@@ -151,7 +153,7 @@ export class FakeSocket {
   /** Advances the position by one. With no items it is only progress. */
   step(...items: Item[]): void {
     this.batch((out) => {
-      if (!this.hasHistory) progress(out.byte(3).fixed64(7n));
+      if (!this.hasHistory) progress(out.byte(3).fixed64(this.history));
       if (this.restored) out.byte(3).fixed64(this.restored);
       this.hasHistory = true;
       this.restored = 0n;

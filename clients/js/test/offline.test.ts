@@ -157,6 +157,43 @@ test("the last token's rows go when the function gives another user's", async (t
   assert.deepEqual([(await world.connect()).token, shown(list)], [tokenOf("bob"), "loading"]);
 });
 
+test("the last token signs nobody in, and the function is asked, one call at a time, until it gives one", async (t) => {
+  const world = await device(t);
+  const before = world.sockets.length;
+  const calls: { resolve(token: string): void; reject(error: Error): void }[] = [];
+  const token = () => new Promise<string>((resolve, reject) => calls.push({ resolve, reject }));
+  const list = world.client({ token, lastToken: ann, storage: offlineStorage({ store: world.tab() }) }).subscribe(jobs);
+  for (const count of [1, 2, 3]) {
+    calls.at(-1)?.reject(new Error("503"));
+    await world.pass(2500);
+    assert.deepEqual([calls.length, world.sockets.length - before, shown(list)], [count, 0, "stale boiler"]);
+  }
+  const fresh = tokenOf("ann", { exp: 2 });
+  calls.at(-1)!.resolve(fresh);
+  const node = await world.connect();
+  node.step(insert(node.ids[0]!, 0, ["2", "roof"]));
+  assert.deepEqual([node.token, shown(list)], [fresh, "live roof boiler"]);
+});
+
+for (const [history, left] of [
+  [7n, []],
+  [8n, ["boiler"]],
+] as const) {
+  test(`rows saved under other URLs go with a save from the same cluster only: history ${history}`, async (t) => {
+    const world = await device(t);
+    const visit = async (token: string) => {
+      const client = world.client({ url: "ws://b", token, storage: offlineStorage({ store: world.tab() }) });
+      client.subscribe(jobs);
+      await world.pass(10);
+      const node = Object.assign(await world.connect(), { history });
+      node.step(end(node.ids[0]!, "42501"));
+      await world.pass(100);
+      return ["boiler"].filter(world.has);
+    };
+    assert.deepEqual([await visit(tokenOf("bob")), await visit(ann)], [["boiler"], left]);
+  });
+}
+
 test("claims are told apart by every digit, and not by their order", () => {
   const owners = ["9007199254740992", "9007199254740993", '"9007199254740993"', '"#9007199254740993"'].map((tenant) =>
     claimsOf(jwt(`{"tenant":${tenant}}`)),

@@ -44,6 +44,16 @@ const queues = new WeakMap<Store, Promise<unknown>>();
 
 type PrintedPlace = [history: string, position: string, commitMicros: number];
 
+interface PlaceEntry {
+  at: number;
+  /** Both name the user, but `user` only within the shelf's cluster. */
+  user?: string;
+  person?: string;
+  checksum: number;
+  place: PrintedPlace;
+  since?: PrintedPlace;
+}
+
 const checksum = (text: string) => crc32(new TextEncoder().encode(text));
 const printPlace = (place: Place) => [`${place.history}`, `${place.position}`, place.commitMicros];
 const parsePlace = ([history, position, commitMicros]: PrintedPlace): Place => ({
@@ -142,7 +152,7 @@ export class Shelf {
     await this.#write(owner, !!atOnce, async () => {
       if (!news && (await this.#isOvertaken(claims, place))) return;
       await (atOnce ?? put());
-      await this.#evict(claims);
+      await this.#evict(claims, place);
     });
   }
 
@@ -242,9 +252,7 @@ export class Shelf {
     await this.store.setItems!(entries.map(([key, value]) => [this.#prefix + key, value]));
   }
 
-  async #getPlace(
-    owner: string,
-  ): Promise<{ at: number; user?: string; checksum: number; place: PrintedPlace; since?: PrintedPlace } | undefined> {
+  async #getPlace(owner: string): Promise<PlaceEntry | undefined> {
     const text = await this.#get(`place/${owner}`);
     try {
       return JSON.parse(text);
@@ -257,6 +265,7 @@ export class Shelf {
     const entry = {
       at: Date.now(),
       user: userOf(claims, this.cluster),
+      person: userOf(claims),
       checksum: this.#checksum,
       place: printPlace(place),
     };
@@ -272,16 +281,18 @@ export class Shelf {
     return new Set(keys.flatMap((key) => key.split("/")[3] ?? []));
   }
 
-  async #evict(spared: Claims): Promise<void> {
+  async #evict(spared: Claims, { history }: Place): Promise<void> {
     const owners = await this.#owners();
     owners.delete(this.#ownerOf(spared));
-    // Version 0.3.0 named no cluster. Nothing would take revoked rows out of what it saved.
-    if (owners.delete(ownerOf(spared))) await this.#erase(ownerOf(spared));
-    const others = [...owners];
-    if (others.length < maxOwners) return;
-    const dated = await Promise.all(
-      others.map(async (owner) => ({ owner, at: (await this.#getPlace(owner))?.at ?? 0 })),
-    );
+    const dated: { owner: string; at: number }[] = [];
+    for (const owner of owners) {
+      const its = await this.#getPlace(owner);
+      // Nothing would take revoked rows out of what this user saved from this cluster under other URLs. Version 0.3.0 named none.
+      const moved =
+        its?.person === userOf(spared) && its.user !== userOf(spared, this.cluster) && its.place[0] === `${history}`;
+      if (moved || owner === ownerOf(spared)) await this.#erase(owner);
+      else dated.push({ owner, at: its?.at ?? 0 });
+    }
     for (const { owner } of dated.sort((a, b) => b.at - a.at).slice(maxOwners - 1)) await this.#erase(owner);
   }
 }
