@@ -5,13 +5,13 @@ Topic: Latency and load
 ## Problem
 
 Every later commit waits while the 40,000-row update is applied and routed. At `slice` that took about 13 and 4 ms, and each ms made about 230 deliveries late.
-Routing took 25 ms when [the forecast](forecast.md) was lost. The aim was 5 ms for both, and **it is missed:** applying alone takes 7.5 ms in its benchmark.
+Routing took 25 ms when [the forecast](forecast.md) was lost. The aim was 5 ms for both, and **it is missed:** applying alone takes 7.5 ms in its benchmark. A design that has not landed takes 3.2.
 
 Figures are from Go benchmarks on three cores of a busy machine, with the builds taking turns three times. No run at `slice` has compared them.
 
 ## A forecast that was ended by others
 
-Guesses do not wait for the fence, so they overtake commits that changed their rows just before. Main let a forecast outlast 32 small ones. That count has no basis: it grows with the fence's delay.
+Guesses do not wait for the fence, so they overtake commits that changed their rows just before. A forecast used to outlast 32 small ones. That count has no basis: it grows with the fence's delay.
 One such commit of 256 changes also ended it, and so did the commit of any other foreseen transaction, on any table.
 
 Now each table's forecast ends by itself: when a commit uses it, when others have changed half of its rows, or after 10 idle seconds. A commit may use it only with a change for every four guesses that are left.
@@ -55,6 +55,29 @@ Two more ideas had two runs each, and were dropped. Numbering and writing togeth
 `TestGuessesAmidEvictionsMigrationsAndRestarts` gives the same entries to a store that guesses and one that does not, and compares commits, rows and the image.
 We planted ten bugs. It, or a smaller test, failed without the check of the header, of the view, of a renewed claim or of a joined slab, with stale keys, with either sum wrong, and with either of the forecast's old rules.
 The tenth goes on filling a joined slab, which only costs a copy.
+
+## Versions that are written while it is open
+
+*From commit 18a9a8c2, which has not landed: it could give wrong answers, and no independent tester has had it.*
+
+A guessed update gets its version at once, which leads its slot and begins at a position that no reader has. Readers are unchanged, and only `find` must skip it. Whoever changes the row first overwrites the slot, and fails the guess.
+The commit stamps its position on each version, and the head publishes them. Later commits retire the replaced rows, a part each. The new rows lie in ordinary slabs, which the table's memory counts, so loose slabs go.
+
+| ms | at the commit | left for later commits | staging |
+|---|---|---|---|
+| the tree | 7.0, 7.1, 7.5 | | 52, 52, 53 |
+| with that | **3.2, 3.2, 3.4** | 4.4, 4.4, 4.8 | 61, 58, 60 |
+
+So it moves the work, and adds some. We had expected a gain of 1.5 ms, before we saw that retiring can wait: the commit had claimed those rows, so no other guess relies on their headers.
+We did not build one stamp that all versions share. It would add a branch to every read, to save one pass.
+
+The store's tests pass, and `TestStress` and those of staging also with the race detector. They caught four of five planted bugs. Before it lands, it needs:
+
+- A test for the fifth, which frees a version while a reader may hold it.
+- A bound on the parts that wait to be retired. A commit retires two for each of its own, which is too few if all commits are large and on many tables. It also does that before its own work.
+- A guard in `unlink`: a deleted row's slot may lie in a pool's released chunk, which reads as version 0.
+- A measure of reads. They take one more step for each guessed row, and these versions have no `far`.
+- Runs on PostgreSQL, under faults and at `slice`.
 
 ## Not done
 
