@@ -146,18 +146,17 @@ func (r *Recursive) Ties() []Expr {
 }
 
 // TiesOf gives an item's ties within the join. The numbers of a list that stored text spells out would rank a hidden column
-// that is looked up in it. A list that the caller supplies tells them nothing that single calls would not.
+// that any condition compares with them. A list that the caller supplies tells them nothing that single calls would not.
 func (r *Select) TiesOf(item Item, ties []Expr) []Expr {
-	_, isList := item.Rel.(*Values)
-	if _, isFunction := item.Rel.(*Expand); item.Outer || len(ties) == 0 || !isList && !isFunction {
+	if item.Outer || len(ties) == 0 || !isList(item.Rel) {
 		return ties
 	}
 	if sum := SummarizeRel(item.Rel); sum.Input || len(sum.Reads) > 0 {
 		return ties
 	}
-	own, linked := Exprs(item.Rel.Exposed()), Set{}
+	own, linked := SetOf(item.Rel.Exposed()), Set{}
 	for _, e := range r.Where {
-		if test, ok := e.(*plan.Compare); ok && test.Op == plan.Equal && (slices.Contains(own, test.Left) || slices.Contains(own, test.Right)) {
+		if Summarize(e).Reads.Meets(own) {
 			linked = linked.With(e)
 		}
 	}
@@ -169,6 +168,23 @@ func (r *Select) TiesOf(item Item, ties []Expr) []Expr {
 		}
 	}
 	return ties
+}
+
+// isList reports whether a relation's rows come from no table.
+func isList(r Rel) bool {
+	switch r := r.(type) {
+	case *Values, *Expand:
+		return true
+	case *Compute:
+		return isList(r.Input)
+	case *Limit:
+		return isList(r.Input)
+	case *Select:
+		return !slices.ContainsFunc(r.Items, func(item Item) bool { return !isList(item.Rel) })
+	case *Union:
+		return !slices.ContainsFunc(r.Branches, func(branch Branch) bool { return !isList(branch.Rel) })
+	}
+	return false
 }
 
 // HidesBranch reports whether the branch that a row is in could tell what the user may not read of it.
