@@ -135,7 +135,7 @@ help, as the host takes free pages back. So a node is slower in its first four m
 
 ## Keeping it from a large commit
 
-*From commit 1015f4a9, which never landed. None of its code is in the tree.*
+*From commit 1015f4a9, which never landed. The tree has its pause of huge pages, and [another way to postpone](#one-owner-and-no-cycle-during-a-large-transaction).*
 
 **Problem.** At `slice`, a collection that met the 40,000-row update added 210 to 370 core-ms to it, and touching huge pages 75 to 215. The update's own allocations tend to set off both.
 So did `chat`'s one commit for all users.
@@ -191,3 +191,67 @@ Not cut: the garbage, which was 29 MB/s. About two fifths is from the workload's
 Nor resident memory, which is twice the live heap and a little more. With 3.2 GiB live, 5 GiB would take a cycle more than twice as often.
 
 [Catching up](catching-up.md) has why a cycle made nodes so late.
+
+## One owner, and no cycle during a large transaction
+
+**Problem.** A cycle that met the 40,000-row update made about 8,000 more deliveries late at `slice`. Six packages forced cycles or set the collector's limits, so one more wish could have undone another.
+All now go through `base/memory`, and `lab/layers` reads the source for other calls.
+
+| way to postpone | why not, or why |
+|---|---|
+| A quarter more headroom, as in 1015f4a9 | Go's two-minute cycle still starts. The cycle that was put off starts at no chosen time, which may be the next update. |
+| No collector of Go's, and every cycle forced by a poll | Nothing would slow a storm of allocations before the heap's limit. |
+| Off, under a lower limit on the heap | Go returns memory to the system near that limit, and collects without end if the transaction's rows reach it. |
+| Off while busy, and one forced cycle afterwards if it is due | Chosen. |
+
+`Postpone` is called for each part of a large transaction, at its commit, and for a commit that reaches about 1,024 users. For 500 ms the collector is off, except that:
+
+- The heap's limit stays, and Go enforces it with no help from our poll. A frugal wish, and the account's own collections, come first.
+- A hold ends after 10 s, at three quarters of the limit, or once the garbage is a quarter or 128 MiB over the usual. So a transaction without end only gives the collector that much more headroom.
+
+**Wrong beliefs.** The earlier attempt held that Go never says whether it is marking, and that each change of the headroom stops all goroutines. In Go 1.26 a change takes only the heap's lock,
+and turning the collector off returns when marking has ended. So the forced cycle repeats none. That wait must not happen under the lock that `BeFrugal` takes.
+The headroom is raised for the forced cycle, since Go would otherwise start one first with none left.
+
+### Measured
+
+All runs are of `slice` with `history=3` on the stand-in, with 12,500 users at 4,000 tx/s. The node, the stand-in and the load shared 4 cores of a busy machine, and variants alternated.
+They were not audited. One further run with all the changes was, and had none of 21,404 results wrong.
+
+For postponing, the update came every 4 s, and the node had `GOGC=30`, so that each run of 41 s had 6 to 8 cycles. **That makes a meeting far likelier than it is at `slice`.**
+
+| three runs, ten updates each | as Go has it | postponed |
+|---|---|---|
+| updates whose last delivery took over 240 ms | 5, 2, 2 | 0, 0, 2 |
+| last delivery, ms: median and mean | 164, 201 | 164, 179 |
+| p99, ms | 290, 188, 261 | 144, 173, 369 |
+| peak memory, MB | 1,607 to 1,659 | 1,675 to 1,709 |
+
+It removes slow updates, and leaves the others alone. The third postponed run was slow throughout, with a median delay of 7.1 ms against 2.1 to 2.7. We suspect the machine, and did not show that.
+
+**The pause of huge pages** was measured with postponing on and the usual headroom, over six updates a run. The last delivery's median was 144 ms without it and 143 with it, and its mean 158 and 136.
+The p99 was 130, 189 and 179 against 115, 143 and 151. That is better in each pair, but within what runs differ by. Peak memory was 50 to 150 MB higher in each pair, which we cannot explain.
+
+### Idle mark workers stay
+
+Only Go's two-minute cycle has none. Starting such a cycle takes a private function of the runtime, and a linker flag that `go install` would not pass.
+Waiting for it takes room for two minutes of garbage, or 3.5 GB at 29 MB/s, and a node's target is 5 GiB in all.
+
+A scratch build did call that function, every 2 s, with no update in the load:
+
+| three runs of 16 s | with idle workers | without |
+|---|---|---|
+| marking lasts, ms | about 200 to 240 | about 320 to 470 |
+| p99, ms | 14.7, 12.9, 13.9 | 12.7, 14.7, 16.3 |
+| p99.9, ms | 21, 22, 21 | 29, 39, 622 |
+| the node's cores | 0.92, 0.90, 1.01 | 0.85, 0.88, 0.90 |
+
+With no forced cycles the p99 was 13.4, 8.2 and 10.8. So this is the third trial that shows no gain, against one at 20,000 tx/s that showed 1,800 fewer late deliveries a cycle.
+A longer cycle is also likelier to be under way when an update begins. To try it at full load with no new code, set `GOGC=200`.
+
+### What is left
+
+A cycle that began just before a transaction's first part still runs. One did in an early run, and that update took 271 ms against 109 to 165.
+Running cycles early, right after an update, would make that rarer and cycles more frequent. By our estimate the two cancel, so only one that has used nine tenths of its headroom is brought forward.
+
+Not measured: the full load, PostgreSQL, and a node with a third of its CPU taken away.
