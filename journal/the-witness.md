@@ -102,6 +102,8 @@ The way back alone takes 4 of those 5 ms. The two shared checks, whose job and r
 
 The reader receives **the whole server's log,** with indexes, whole pages and other databases. That matters where traffic is paid for. We did not measure the second sender's CPU.
 
+At 15,000 commits a second, a bare reader took 0.25 core against 0.21, in one profile each. The difference is in Go's scheduler and poller, and scanning the log does not show.
+
 ## Wrong guesses
 
 - That a joined witness leaves no unanswered change before its start. A migration that is in the stream excuses itself, since it holds up the commits behind it in its turn. Commits were safe, but a
