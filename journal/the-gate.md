@@ -35,8 +35,8 @@ A history is made in advance. Each transaction takes its ID, takes its lock, log
 The witness starts late, stalls or is lost. Rounds and glances fail, and gates are replaced. A commit that passes must be visible, and each migration and reload before it must be known or in doubt.
 200 seeds take a second or two.
 
-We planted 27 bugs, each by an overlay of one line. The seeds find 20. Two need a moment that 600 seeds did not reach, and have tests of their own.
-The other five remove a check that another one repeats, and nothing fails.
+We planted 29 bugs, each by an overlay of one line. The seeds find 21. Two need a moment that 600 seeds did not reach, and have tests of their own.
+The other six remove a check that another one repeats, and nothing fails.
 
 ## Measured
 

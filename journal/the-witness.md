@@ -28,7 +28,7 @@ The witness reads the header of every record, and two sorts of record whole. It 
 - **In a round, a running transaction without a change is harmless** as far as the witness has read. So a migration costs a look, and no search for the transactions beside it.
 
 A witness knows nothing of what lies before its start. It is *joined* once a round has found each running transaction uncommitted up to there. To make that immediate, it starts
-where those were last known to be open, up to 16 MiB back. Otherwise the old searches find out once. A search of the log needs the witness's seat, and ends it first.
+where those were last known to be open, up to 16 MiB back. Otherwise the old searches find out once. The end of each of those *elders* takes a round. A search of the log needs the witness's seat, and ends it first.
 
 **Falling back takes no decision.** The witness only adds a proof, so one that is silent or lost proves nothing, and ticks and the census go on as before. Time decides only what is worth
 asking. After 10 ms behind the stream it is late, and commits stop waiting for it. After 3 s it is dismissed, since it may be taking a narrow link from the stream. The next comes after 0.25 s to a minute.
@@ -110,3 +110,6 @@ At 15,000 commits a second, a bare reader took 0.25 core against 0.21, in one pr
   glance that saw it was taken for settled. Seed 19 of the simulation found that.
 - That glances must be sent ahead for distance to be paid once. On a busy stream, those that earlier commits ask for do as well. It matters only for a quiet one.
 - That the witness need give its sender up only when none is free. With one free, a backup takes that for a moment, fails on its second and exits, so no count ever saw zero. A tester had 5 of 5 backups fail.
+- **That a transaction which the searches have excused has no commit record so far.** One that only makes a new name is excused while it waits for its standby, since that matters only once it has ended.
+  A tester cut the witness then. The next one started past the record, and `SELECT answer()` was refused for up to 10 s after the migration had ended. The simulation had no such migration, and has now.
+  The end of any transaction that was running when the witness was joined now takes a round. A savepoint that was open then looks ended to a snapshot, so commits need ticks until it is released.

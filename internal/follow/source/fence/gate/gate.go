@@ -190,7 +190,11 @@ func (g *Gate) Glanced(glance *Glance) {
 	if g.counting.census != nil {
 		g.count(glance)
 	}
-	if g.calm != nil {
+	switch {
+	case !g.witnessVouches():
+	case g.witness.seesElder(glance.Activity):
+		g.roundOwed = true
+	default:
 		g.witness.noteGlance(glance)
 	}
 }
@@ -226,6 +230,7 @@ func (g *Gate) Suspects(t *Tick) []uint32 {
 func (g *Gate) EndRound(t *Tick, calm bool, now time.Time) (moveLog bool) {
 	g.answered, g.roundAt = t, now
 	g.witness.forgetAnswered(t)
+	g.witness.forgetElders(t)
 	g.applyTestimony(t)
 	if calm {
 		g.calm = t

@@ -19,7 +19,7 @@ type possibleMigration struct {
 	// heldAt is when it was first found to hold up commits past that, the last of which is at heldUp. It is zero until then.
 	heldAt time.Time
 	heldUp lsn.Position
-	// doubted is set if it was last excused with a doubt. Otherwise it has no commit record before harmless, or none that matters.
+	// doubted is set if it was last excused with a doubt. Otherwise it has no commit record before harmless, or none that matters until it ends.
 	doubted bool
 }
 

@@ -25,6 +25,8 @@ type transaction struct {
 	migration, streamed, longRecord, rolledBack bool
 	// inert is set if it wrote to an inert catalog at its end. A migration wrote to another when it had its lock.
 	inert bool
+	// newName is set for a migration that no answer depends on yet. That counts only from its end.
+	newName bool
 	// position is the end of its last record. That is written at flushed, which is after it is visible if it is asynchronous.
 	position lsn.Position
 	flushed  time.Duration
@@ -64,6 +66,7 @@ func newPrimary(random *rand.Rand, mix traffic) *primary {
 		t := &transaction{id: firstID + uint32(len(p.byID)), begun: at, locked: at + upTo(random, 100*time.Microsecond)}
 		t.migration, t.streamed, t.rolledBack = has(mix.migrations), !has(mix.unstreamed), has(mix.rollbacks)
 		t.streamed = t.streamed && !t.rolledBack && (!t.migration || has(0.5))
+		t.newName = t.migration && has(0.3)
 		t.longRecord = t.migration || has(mix.unstreamed/4)
 		work, flush, standby, tell := time.Millisecond, 500*time.Microsecond, 100*time.Microsecond, 50*time.Microsecond
 		if has(mix.lingering) {

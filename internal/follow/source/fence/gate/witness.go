@@ -35,8 +35,11 @@ type witness struct {
 	// joined is set once rounds have answered for all changes up to from, apart from those that the stream has.
 	// proven is set once it has cleared a commit, which comes after those.
 	joined, proven bool
-	// elder lists the transactions that were running when it was joined. It has seen all that later ones wrote.
-	elder []uint32
+	// elder lists the transactions that were running when it was joined, and at the last round. It has seen all of later ones.
+	// An elder may have logged a change before from, if that matters only once it has ended, as a new name does. So its end
+	// takes a round. elderEnding is set if the last round's snapshot saw one that still had its lock.
+	elder       []uint32
+	elderEnding bool
 
 	// chased is a position that the stream had at chasedAt, and the witness has yet to reach. It is zero if there is none.
 	chased   lsn.Position
@@ -120,6 +123,17 @@ func (w *witness) forgetAnswered(t *Tick) {
 	w.changes = slices.DeleteFunc(w.changes, func(c physical.Change) bool { return c.End <= t.Written && !t.Runs(c.Transaction) })
 }
 
+// forgetElders drops those that had wholly ended at the latest tick.
+func (w *witness) forgetElders(t *Tick) {
+	w.elder = slices.DeleteFunc(w.elder, func(id uint32) bool { return !t.Runs(id) })
+	w.elderEnding = w.seesElder(t.Snapshot.Activity(0))
+}
+
+// seesElder reports whether a snapshot takes one for ended. It does so for a subtransaction from the start.
+func (w *witness) seesElder(snapshot Activity) bool {
+	return slices.ContainsFunc(w.elder, func(id uint32) bool { return !snapshot.Runs(id) })
+}
+
 func (w *witness) noteGlance(glance *Glance) {
 	w.seen = glance
 	if w.proven && len(w.unsettled) < maxUnsettled {
@@ -170,14 +184,15 @@ func (g *Gate) applyTestimony(t *Tick) {
 		}
 	}
 	if !w.joined && all && w.from != 0 && w.from <= t.Written {
-		w.joined, w.elder = true, t.Running
+		w.joined, w.elder = true, slices.Clone(t.Running)
+		w.forgetElders(t)
 	}
 	t.complete = g.migrations.completeUpTo(&t.Activity)
 }
 
 // witnessVouches reports whether the catalog is as the last round found it, up to the witness's first change.
 func (g *Gate) witnessVouches() bool {
-	return g.witness.joined && g.calm != nil && !g.chores.AfterEachCommit
+	return g.witness.joined && g.calm != nil && !g.witness.elderEnding && !g.chores.AfterEachCommit
 }
 
 // witnessServes reports whether it is also worth waiting for.
