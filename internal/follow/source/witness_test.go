@@ -67,7 +67,7 @@ func TestAWitnessUnderTLSClearsCommitsBesideAnOpenMigration(t *testing.T) {
 	m := follow(t, server.URL()+"?sslmode=verify-full&sslrootcert="+certificate, notes)
 	m.verify()
 	m.stream.Close()
-	must(pgtest.Connect(t, m.ownerURL).Exec(t.Context(), "BEGIN; CREATE ROLE visitor"))(t)
+	must(pgtest.Connect(t, m.ownerURL).Exec(t.Context(), "BEGIN; SAVEPOINT s; CREATE ROLE visitor"))(t)
 	check(t, m.connect())
 	m.observe = func(e *entry.Entry) {
 		if doubt := lastCatalog(m.catalog(), e).Doubt; doubt != nil && doubt.Everyone {

@@ -73,12 +73,12 @@ type Connections struct {
 	Replication *pgconn.Config
 
 	config Config
-	// seat configures the connection that holds a seat.
-	seat       *pgx.ConnConfig
-	dialBeside pgconn.DialFunc
-	limiter    *limiter
-	passwords  passwords
-	silence    silence.Judge
+	// seat configures the connection that holds a seat. seatBeside lets other logins go on meanwhile, since heartbeats may need one.
+	seat, seatBeside *pgx.ConnConfig
+	dialBeside       pgconn.DialFunc
+	limiter          *limiter
+	passwords        passwords
+	silence          silence.Judge
 	// polling makes the statements of a node that has one place take turns.
 	polling *semaphore.Weighted
 	pin     atomic.Pointer[pin]
@@ -147,12 +147,14 @@ func (c *Connections) configureLogins(pooled *pgx.ConnConfig, open prometheus.Ga
 	c.Name = fmt.Sprintf("%.*s", maxName, fmt.Sprintf("%s %+q", name, c.config.Node))
 	login.RuntimeParams["application_name"] = c.Name
 
-	c.seat = pooled.Copy()
+	c.seat, c.seatBeside = pooled.Copy(), pooled.Copy()
 	c.limitLogins(login, false)
 	c.limitLogins(&c.seat.Config, true)
+	c.limitLogins(&c.seatBeside.Config, false)
 	c.passwords.url, c.passwords.first, c.passwords.alternate = c.config.URL, login.Password, c.config.AlternatePassword
 	c.passwords.offer(login)
 	c.passwords.offer(&c.seat.Config)
+	c.passwords.offer(&c.seatBeside.Config)
 }
 
 // listHosts takes the URL's configuration before anything meters or limits its logins.

@@ -75,7 +75,7 @@ func (c *Connections) logInToReplicate(ctx context.Context) (*pgconn.PgConn, err
 	if err != nil {
 		return nil, err
 	}
-	return c.logInSeated(ctx, config)
+	return c.logInSeated(ctx, config, c.seat)
 }
 
 // ReplicateBeside opens the reader's second replication connection to PostgreSQL, on the server of its stream.
@@ -91,7 +91,7 @@ func (c *Connections) ReplicateBeside(ctx context.Context) (*pgconn.PgConn, erro
 		if !c.Hosts.AimAtChosen(config) {
 			return nil, ErrOtherServer
 		}
-		return c.logInSeated(ctx, config)
+		return c.logInSeated(ctx, config, c.seatBeside)
 	})
 }
 
@@ -100,7 +100,7 @@ func (c *Connections) logIn(ctx context.Context, config *pgconn.Config) (*pgconn
 	return pgconn.ConnectConfig(ctx, config)
 }
 
-func (c *Connections) logInSeated(ctx context.Context, config *pgconn.Config) (*pgconn.PgConn, error) {
+func (c *Connections) logInSeated(ctx context.Context, config *pgconn.Config, seatLogin *pgx.ConnConfig) (*pgconn.PgConn, error) {
 	if c.config.Private {
 		return c.logIn(ctx, config)
 	}
@@ -115,15 +115,14 @@ func (c *Connections) logInSeated(ctx context.Context, config *pgconn.Config) (*
 	defer leave()
 	config.AfterNetConnect = func(ctx context.Context, _ *pgconn.Config, socket net.Conn) (_ net.Conn, err error) {
 		leave() // The URL may allow several attempts.
-		seat, err = c.takeSeat(ctx, strings.TrimPrefix(name, NodePrefix))
+		seat, err = c.takeSeat(ctx, seatLogin.Copy(), strings.TrimPrefix(name, NodePrefix))
 		return socket, err
 	}
 	return c.logIn(ctx, config)
 }
 
 // takeSeat returns the connection that holds the seat. The caller closes it, also after an error.
-func (c *Connections) takeSeat(ctx context.Context, name string) (*pgx.Conn, error) {
-	config := c.seat.Copy()
+func (c *Connections) takeSeat(ctx context.Context, config *pgx.ConnConfig, name string) (*pgx.Conn, error) {
 	if err := c.Hosts.Aim(ctx, &config.Config); err != nil {
 		return nil, err
 	}

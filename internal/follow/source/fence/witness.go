@@ -103,6 +103,15 @@ func (f *Fence) hearWitness() {
 	}
 }
 
+// forgetSubtransactions keeps a savepoint that was open before the witness from looking like a commit that is about to end.
+func (f *Fence) forgetSubtransactions(ctx context.Context, t *tick) error {
+	uncommitted, err := f.watch.stillOpen(ctx, f.gate.EldersSeenBy(&t.Tick))
+	if err == nil {
+		f.gate.ForgetUncommitted(uncommitted)
+	}
+	return err
+}
+
 // noteWitnessed takes what the witness has shown. While no round is needed, the moment up to which all is answered for
 // moves on all the same, so that the next look doubts no more than it would after frequent ticks.
 func (f *Fence) noteWitnessed() {

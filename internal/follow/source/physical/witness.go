@@ -16,6 +16,10 @@ import (
 // maxChanges bounds those that a witness keeps for its user, and the open transactions that it knows to have written a catalog.
 const maxChanges = 1 << 16
 
+// A commit of floodBytes has so many invalidations that sessions of any database may drop all their caches. A round should
+// see that at once, while it can still tell that nothing else has happened.
+const floodBytes = 1024 * 16
+
 var errTooManyChanges = errors.New("too many transactions have written to the catalogs")
 
 // Change is a commit that may have changed a catalog.
@@ -147,7 +151,7 @@ func (f *changeFinder) take(r record, end lsn.Position) error {
 	case r.endsTransaction():
 		o, err := r.outcome(f.version)
 		if matters, wrote := f.writers[o.transaction]; o.committed && (o.invalidates || wrote) {
-			f.changes = append(f.changes, Change{end, o.transaction, wrote && !matters})
+			f.changes = append(f.changes, Change{end, o.transaction, wrote && !matters && len(r) < floodBytes})
 		}
 		delete(f.writers, o.transaction)
 		return err

@@ -129,6 +129,17 @@ func (w *witness) forgetElders(t *Tick) {
 	w.elderEnding = w.seesElder(t.Snapshot.Activity(0))
 }
 
+// EldersSeenBy lists those that have their locks at a round's tick, though its snapshot takes them for ended.
+func (g *Gate) EldersSeenBy(t *Tick) []uint32 {
+	snapshot := t.Snapshot.Activity(0)
+	return slices.DeleteFunc(slices.Clone(g.witness.elder), func(id uint32) bool { return snapshot.Runs(id) || !t.Runs(id) })
+}
+
+// ForgetUncommitted takes those of them that have not committed. They are subtransactions, or rolled back.
+func (g *Gate) ForgetUncommitted(ids []uint32) {
+	g.witness.elder = slices.DeleteFunc(g.witness.elder, func(id uint32) bool { return slices.Contains(ids, id) })
+}
+
 // seesElder reports whether a snapshot takes one for ended. It does so for a subtransaction from the start.
 func (w *witness) seesElder(snapshot Activity) bool {
 	return slices.ContainsFunc(w.elder, func(id uint32) bool { return !snapshot.Runs(id) })
