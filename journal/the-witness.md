@@ -72,6 +72,8 @@ So both now move on with each glance that the witness has passed, up to the inse
 | a node that starts, or hears no reader | 1 | |
 
 That is 8. Glances use the fence's session, so they take none. Under a login with no limit, three nodes could call beside the reader, which would now make 9. So only two may.
+**That leaves a gap.** A node that wakes from a pause does not ask for room. A tester paused the reader and its standby together, woke them while the new reader copied a table, and saw 9 connections in about 1% of the samples.
+So can a reader that is deposed during its witness's login, whose seat no longer keeps its other logins out. A limit on the role prevents both. The remedy is for the witness to take one of the reader's four places under such a login.
 
 **A warm standby** needs a replication connection, and so the last row's place. That means three seats, a limit of 5 on the role, and a standby that closes its spare connection while another node
 calls. The witness need not give way, though it could, since nothing but speed depends on it.
@@ -112,4 +114,7 @@ At 15,000 commits a second, a bare reader took 0.25 core against 0.21, in one pr
 - That the witness need give its sender up only when none is free. With one free, a backup takes that for a moment, fails on its second and exits, so no count ever saw zero. A tester had 5 of 5 backups fail.
 - **That a transaction which the searches have excused has no commit record so far.** One that only makes a new name is excused while it waits for its standby, since that matters only once it has ended.
   A tester cut the witness then. The next one started past the record, and `SELECT answer()` was refused for up to 10 s after the migration had ended. The simulation had no such migration, and has now.
-  The end of any transaction that was running when the witness was joined now takes a round. A savepoint that was open then looks ended to a snapshot, so commits need ticks until it is released.
+  The end of any transaction that was running when the witness was joined now takes a round. An open savepoint looks ended to a snapshot, so a round asks for its status.
+- **That nothing but speed depends on the witness.** At 80 ms from the database, its two logins kept all others waiting, a heartbeat among them, and the reader lost its lease in 4 of a tester's 6 runs.
+  With a seat that lets other logins go on, it still did in 2 of 6: the pool waits for the login that it has begun, even when an open session comes free. Now that a heartbeat takes whichever is first, it did in none of 8.
+- That another database's migration needs no round, however large. Its invalidations make every session drop its caches, and the next look that was not lone then reset the readers of row security. A commit record of 16 KiB now counts as a change.

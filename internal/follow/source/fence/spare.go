@@ -42,12 +42,48 @@ func loginRefused(err error) bool {
 // password. If none can log in, it waits for one that is open beside the lookout.
 func WithSpare(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn) error) error {
 	for deadline, again := time.Now().Add(spareWait), false; ; again = true {
-		err := pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return use(conn.Conn()) })
+		err := withSoonest(ctx, pool, use)
 		if !loginRefused(err) || (again || !passwordRefused(err)) && pool.Stat().TotalConns() < 2 || time.Now().After(deadline) {
 			return err
 		}
 		if err := wait.Sleep(ctx, failurePause); err != nil {
 			return err
+		}
+	}
+}
+
+// withSoonest takes a session that comes free while its own is logging in. The pool would wait for that login,
+// which at a distance can take longer than a lease lasts.
+func withSoonest(ctx context.Context, pool *pgxpool.Pool, use func(*pgx.Conn) error) error {
+	type result struct {
+		conn *pgxpool.Conn
+		err  error
+	}
+	first, decided := make(chan result), make(chan struct{})
+	acquire := func() {
+		conn, err := pool.Acquire(ctx)
+		select {
+		case first <- result{conn, err}:
+		case <-decided:
+			if err == nil {
+				conn.Release()
+			}
+		}
+	}
+	go acquire()
+	for {
+		select {
+		case r := <-first:
+			close(decided)
+			if r.err != nil {
+				return r.err
+			}
+			defer r.conn.Release()
+			return use(r.conn.Conn())
+		case <-time.After(failurePause):
+			if stat := pool.Stat(); stat.IdleConns() > 0 && stat.ConstructingConns() > 0 {
+				go acquire()
+			}
 		}
 	}
 }

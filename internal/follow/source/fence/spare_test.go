@@ -1,8 +1,12 @@
 package fence
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
@@ -55,4 +59,28 @@ func TestAnOldSessionsTimeShowsOnlyASecondReload(t *testing.T) {
 		check(t, loaded.settle(t.Context(), r.watch))
 		return loaded.at.After(seen)
 	})
+}
+
+func TestASessionThatComesFreeOvertakesALogin(t *testing.T) {
+	t.Parallel()
+	config, err := pgxpool.ParseConfig(pgtest.Start(t).URL())
+	check(t, err)
+	var open *pgxpool.Conn
+	var release sync.Once
+	config.BeforeConnect = func(ctx context.Context, _ *pgx.ConnConfig) error {
+		if open == nil {
+			return nil
+		}
+		release.Do(open.Release)
+		<-ctx.Done() // Only closing the pool ends this login.
+		return ctx.Err()
+	}
+	pool, err := pgxpool.NewWithConfig(t.Context(), config)
+	check(t, err)
+	defer pool.Close()
+	open, err = pool.Acquire(t.Context())
+	check(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	check(t, WithSpare(ctx, pool, func(conn *pgx.Conn) error { return conn.Ping(ctx) }))
 }
