@@ -65,18 +65,19 @@ So both now move on with each glance that the witness has passed, up to the inse
 
 ## The budget of connections
 
-| | ordinary | replication |
-|---|--:|--:|
-| the reader | 4: the fence's session and three for all else | 2: the slot and the witness |
-| the standby | 1 | |
-| a node that starts, or hears no reader | 1 | |
+| | under the role's limit of 6 | under a login with no limit |
+|---|---|---|
+| the reader | 4 ordinary, the slot and the witness | 5 in all: the slot, and 4 places of which the witness takes one |
+| the standby | 1 | 1 |
+| nodes that start, wake or hear no reader | 1, and the database refuses more | 2 |
 
-That is 8. Glances use the fence's session, so they take none. Under a login with no limit, three nodes could call beside the reader, which would now make 9. So only two may.
-**That leaves a gap.** A node that wakes from a pause does not ask for room. A tester paused the reader and its standby together, woke them while the new reader copied a table, and saw 9 connections in about 1% of the samples.
-So can a reader that is deposed during its witness's login, whose seat no longer keeps its other logins out. A limit on the role prevents both. The remedy is for the witness to take one of the reader's four places under such a login.
+Each is 8. Glances use the fence's session, so they take none. With no limit, the witness gives its place back once all of the reader's other sessions have been in use for 0.1 s,
+as during a copy, and its seat keeps other logins out as the stream's does.
 
-**A warm standby** needs a replication connection, and so the last row's place. That means three seats, a limit of 5 on the role, and a standby that closes its spare connection while another node
-calls. The witness need not give way, though it could, since nothing but speed depends on it.
+**The first budget failed.** It gave the reader 6 under any login, and let two other nodes call in place of three. But a node that wakes from a pause does not ask for room. A tester paused the reader and its standby together,
+woke them while the new reader copied a table, and saw 9 connections in about 1% of the samples. The same script now finds none in 10,259.
+
+**A warm standby** needs a replication connection, and so one of the last row's places. That means three seats, a limit of 5 on the role, and a standby that closes its spare connection while another node calls.
 
 The witness also takes one of `max_wal_senders`. It starts only if two stay free, which `pg_basebackup` needs, and it leaves within a second when fewer are.
 

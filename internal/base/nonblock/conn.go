@@ -50,6 +50,9 @@ func Wrap(conn net.Conn) (*Conn, error) {
 	return c, nil
 }
 
+// Plain gives the socket that was wrapped.
+func (c *Conn) Plain() net.Conn { return c.Conn }
+
 func (c *Conn) Read(p []byte) (int, error) {
 	c.in.mu.Lock()
 	defer c.in.mu.Unlock()

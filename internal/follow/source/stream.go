@@ -121,9 +121,13 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 	}
 	if cat.OnPostgreSQL() {
 		st.commits = queue.New[*decode.Commit]()
+		witness := s.conns.LendBeside
+		if s.config.Private { // An audit then judges by the other proofs.
+			witness = nil
+		}
 		st.fence = fence.New(fence.Config{
 			Lookout: s.conns.Lookout, Replicate: s.conns.ReplicateBeside, Head: head, HeadMicros: headMicros, Catalog: cat,
-			In: st.commits, Out: st.entries, Expect: decoder.Expect, Seals: s.seals, Witness: !s.config.Private,
+			In: st.commits, Out: st.entries, Expect: decoder.Expect, Seals: s.seals, Witness: witness,
 		})
 		st.running.Go(func() { stop(s.checkFence(st.fence.Run(ctx))) })
 		st.keepTables(ctx)

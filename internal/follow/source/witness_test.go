@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
@@ -141,4 +143,25 @@ func TestAWitnessFollowsAPromotedServerAndOneThatHasCrashed(t *testing.T) {
 	eventually(t, "the stream to open", func() bool { return m.connect() == nil })
 	m.awaitWitness()
 	m.verify()
+}
+
+func TestWithoutALimitOnTheLoginAWitnessTakesOneOfTheReadersPlaces(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	m.exec("ALTER ROLE fanlight_postgres CONNECTION LIMIT -1")
+	m.copy()
+	check(t, m.connect())
+	m.verify()
+	m.awaitWitness()
+	var taken []*pgxpool.Conn
+	for range connect.ReaderPlaces - 1 {
+		conn := must(m.source.pool.Acquire(t.Context()))(t)
+		defer conn.Release()
+		taken = append(taken, conn)
+	}
+	wantEqual(t, "the witnesses beside a full pool", m.ask("SELECT count(*) FROM "+witnesses), "0")
+	for _, conn := range taken {
+		conn.Release()
+	}
+	m.awaitWitness()
 }

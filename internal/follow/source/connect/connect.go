@@ -73,7 +73,7 @@ type Connections struct {
 	Replication *pgconn.Config
 
 	config Config
-	// seat configures the connection that holds a seat. seatBeside lets other logins go on meanwhile, since heartbeats may need one.
+	// seat configures the connection that holds a seat. seatBeside lets other logins go on meanwhile, which takes a login with a limit.
 	seat, seatBeside *pgx.ConnConfig
 	dialBeside       pgconn.DialFunc
 	limiter          *limiter

@@ -73,7 +73,7 @@ func (c *meteredConn) Close() error {
 // linger hangs up, and keeps the socket open beyond its Close. What it returns waits for the other end to
 // close too, which PostgreSQL does only once the session has left pg_stat_activity.
 func linger(conn net.Conn) (gone func()) {
-	socket := conn.(*nonblock.Conn).Conn.(interface {
+	socket := conn.(interface{ Plain() net.Conn }).Plain().(interface {
 		File() (*os.File, error)
 		CloseWrite() error
 	})

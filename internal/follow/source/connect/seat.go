@@ -78,23 +78,6 @@ func (c *Connections) logInToReplicate(ctx context.Context) (*pgconn.PgConn, err
 	return c.logInSeated(ctx, config, c.seat)
 }
 
-// ReplicateBeside opens the reader's second replication connection to PostgreSQL, on the server of its stream.
-func (c *Connections) ReplicateBeside(ctx context.Context) (*pgconn.PgConn, error) {
-	release, err := c.makeRoom(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	return WithEitherPassword(c, func() (*pgconn.PgConn, error) {
-		config := c.Replication.Copy()
-		config.DialFunc = c.dialBeside // A stream's socket has a narrow window.
-		if !c.Hosts.AimAtChosen(config) {
-			return nil, ErrOtherServer
-		}
-		return c.logInSeated(ctx, config, c.seatBeside)
-	})
-}
-
 func (c *Connections) logIn(ctx context.Context, config *pgconn.Config) (*pgconn.PgConn, error) {
 	c.passwords.offer(config)
 	return pgconn.ConnectConfig(ctx, config)
@@ -113,8 +96,14 @@ func (c *Connections) logInSeated(ctx context.Context, config *pgconn.Config, se
 		}
 	}
 	defer leave()
+	takePlace := config.AfterNetConnect
 	config.AfterNetConnect = func(ctx context.Context, _ *pgconn.Config, socket net.Conn) (_ net.Conn, err error) {
 		leave() // The URL may allow several attempts.
+		if takePlace != nil {
+			if _, err = takePlace(ctx, config, socket); err != nil {
+				return socket, err
+			}
+		}
 		seat, err = c.takeSeat(ctx, seatLogin.Copy(), strings.TrimPrefix(name, NodePrefix))
 		return socket, err
 	}

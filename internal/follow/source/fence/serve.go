@@ -14,7 +14,7 @@ import (
 func (f *Fence) attach(w *watch) {
 	f.watch, f.gate = w, gate.New(gate.Config{
 		Head: f.config.Head, HeadInDoubt: f.config.Catalog.Doubt != nil, PageBytes: w.pageBytes,
-		Witness: f.config.Witness && w.pageBytes == physical.PageBytes,
+		Witness: f.config.Witness != nil && w.pageBytes == physical.PageBytes,
 	}, w.migrations)
 }
 

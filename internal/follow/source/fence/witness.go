@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -63,13 +64,10 @@ func (f *Fence) followLog(ctx context.Context, w *physical.Witness, from lsn.Pos
 	if err != nil {
 		return err
 	}
-	conn, err := f.config.Replicate(ctx)
-	if err != nil {
-		return err
-	}
-	defer conn.Close(ctx)
 	both, following := errgroup.WithContext(ctx)
-	both.Go(func() error { return w.Follow(following, conn, from, interest) })
+	both.Go(func() error {
+		return f.config.Witness(following, func(ctx context.Context, conn *pgconn.PgConn) error { return w.Follow(ctx, conn, from, interest) })
+	})
 	both.Go(func() error {
 		for wait.Sleep(following, countSendersEach) == nil {
 			if err := f.wantFreeSenders(following, sendersLeft); errors.Is(err, errFewSenders) {

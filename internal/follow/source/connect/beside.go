@@ -1,0 +1,120 @@
+package connect
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
+)
+
+// The cluster's other nodes count on the reader having five connections. Where the database does not hold all of them
+// to eight, one that the reader keeps beside its stream therefore takes one of its places. It gives that back once all
+// other sessions have been in use for crowdedLooks in a row.
+const (
+	askLimited = "SELECT NOT rolsuper AND rolconnlimit BETWEEN 0 AND 6 FROM pg_roles WHERE rolname = session_user"
+
+	crowdedLooks, lookEvery = 10, 10 * time.Millisecond
+)
+
+var errCrowded = errors.New("the reader needs all of its connections, and its login has no limit")
+
+// ReplicateBeside opens the reader's second replication connection to PostgreSQL, on the server of its stream, for a moment.
+func (c *Connections) ReplicateBeside(ctx context.Context) (*pgconn.PgConn, error) {
+	return c.replicateBeside(ctx, c.seat, nil)
+}
+
+// LendBeside is ReplicateBeside for as long as use runs, or until the reader needs the place.
+func (c *Connections) LendBeside(ctx context.Context, use func(context.Context, *pgconn.PgConn) error) error {
+	var limited bool
+	if err := c.With(ctx, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, askLimited).Scan(&limited) }); err != nil {
+		return err
+	}
+	ctx, giveWay := context.WithCancelCause(ctx)
+	defer giveWay(nil)
+	seat, takePlace := c.seatBeside, afterDial(nil)
+	if !limited {
+		release, err := c.shrinkPool(ctx)
+		if err != nil {
+			return err
+		}
+		defer release()
+		seat, takePlace = c.seat, c.takePlace
+	}
+	conn, err := c.replicateBeside(ctx, seat, takePlace)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	if !limited {
+		go func() { giveWay(c.awaitCrowding(ctx)) }()
+	}
+	if err = use(ctx, conn); errors.Is(context.Cause(ctx), errCrowded) {
+		return errCrowded
+	}
+	return err
+}
+
+type afterDial = func(context.Context, *pgconn.Config, net.Conn) (net.Conn, error)
+
+func (c *Connections) replicateBeside(ctx context.Context, seat *pgx.ConnConfig, takePlace afterDial) (*pgconn.PgConn, error) {
+	release, err := c.makeRoom(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return WithEitherPassword(c, func() (*pgconn.PgConn, error) {
+		config := c.Replication.Copy()
+		config.DialFunc, config.AfterNetConnect = c.dialBeside, takePlace // A stream's socket has a narrow window.
+		if !c.Hosts.AimAtChosen(config) {
+			return nil, ErrOtherServer
+		}
+		return c.logInSeated(ctx, config, seat)
+	})
+}
+
+// takePlace gives a socket one. Its seat looks at the term, so it keeps no turn of its own.
+func (c *Connections) takePlace(ctx context.Context, _ *pgconn.Config, socket net.Conn) (net.Conn, error) {
+	err := c.limiter.enter(ctx)
+	if err == nil {
+		<-c.limiter.door
+		meteredOf(socket).place.Store(&place{c.limiter, func() {}})
+	}
+	return socket, err
+}
+
+// shrinkPool keeps the pool from asking for one of its places until release. It leaves a spare session open.
+func (c *Connections) shrinkPool(ctx context.Context) (release func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, Timeout)
+	defer cancel()
+	spare, err := c.Pool.Acquire(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if c.Pool.Stat().TotalConns() < ReaderPlaces-1 { // The others are the fence's and this one.
+		if other, err := c.Pool.Acquire(ctx); err == nil {
+			other.Release()
+		} else {
+			spare.Release()
+			return nil, err
+		}
+	}
+	spare.Conn().Close(ctx)
+	return spare.Release, nil
+}
+
+func (c *Connections) awaitCrowding(ctx context.Context) error {
+	for crowded := 0; crowded < crowdedLooks; crowded++ {
+		if err := wait.Sleep(ctx, lookEvery); err != nil {
+			return err
+		}
+		if c.Pool.Stat().AcquiredConns() < ReaderPlaces {
+			crowded = -1
+		}
+	}
+	return errCrowded
+}
