@@ -5,6 +5,7 @@ package connect
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"sync/atomic"
@@ -54,6 +55,8 @@ type Config struct {
 	// is shown another connection to the same PostgreSQL.
 	DialReplication   pgconn.DialFunc
 	BeforeReplication func(*pgconn.PgConn)
+	// DialBeside opens those of ReplicateBeside.
+	DialBeside pgconn.DialFunc
 	// Registerer and Lookup may be nil.
 	Registerer prometheus.Registerer
 	Lookup     pgconn.LookupFunc
@@ -70,11 +73,12 @@ type Connections struct {
 	Replication *pgconn.Config
 
 	config Config
-	// seat configures the connection that holds a seat.
-	seat      *pgx.ConnConfig
-	limiter   *limiter
-	passwords passwords
-	silence   silence.Judge
+	// seat configures the connection that holds a seat. seatBeside lets other logins go on meanwhile, which takes a login with a limit.
+	seat, seatBeside *pgx.ConnConfig
+	dialBeside       pgconn.DialFunc
+	limiter          *limiter
+	passwords        passwords
+	silence          silence.Judge
 	// polling makes the statements of a node that has one place take turns.
 	polling *semaphore.Weighted
 	pin     atomic.Pointer[pin]
@@ -109,7 +113,7 @@ func Open(config Config) (*Connections, error) {
 	c.Pool, err = pgxpool.NewWithConfig(context.Background(), pooled)
 	c.Lookout = fence.NewLookout(c.Pool)
 	if err == nil && config.Registerer != nil {
-		err = config.Registerer.Register(c.Lookout.Missed)
+		err = errors.Join(config.Registerer.Register(c.Lookout.Missed), config.Registerer.Register(c.Lookout.Witnessed))
 	}
 	return c, err
 }
@@ -125,11 +129,13 @@ func (c *Connections) configureLogins(pooled *pgx.ConnConfig, open prometheus.Ga
 	c.Hosts, c.Replication = c.listHosts(login), login.Copy()
 	silent := newSilentServers(login.DialFunc)
 	login.DialFunc, c.Replication.DialFunc = unblocked(login.DialFunc), c.config.DialReplication
-	for _, config := range []*pgconn.Config{login, c.Replication} {
+	beside := &pgconn.Config{DialFunc: c.config.DialBeside}
+	for _, config := range []*pgconn.Config{login, c.Replication, beside} {
 		c.vetLogins(config)
 		c.meter(config, open)
 		silent.passOver(config)
 	}
+	c.dialBeside = beside.DialFunc
 	configure(login, c.Replication)
 	pooled.Tracer = schemaGuard{}
 
@@ -141,12 +147,14 @@ func (c *Connections) configureLogins(pooled *pgx.ConnConfig, open prometheus.Ga
 	c.Name = fmt.Sprintf("%.*s", maxName, fmt.Sprintf("%s %+q", name, c.config.Node))
 	login.RuntimeParams["application_name"] = c.Name
 
-	c.seat = pooled.Copy()
+	c.seat, c.seatBeside = pooled.Copy(), pooled.Copy()
 	c.limitLogins(login, false)
 	c.limitLogins(&c.seat.Config, true)
+	c.limitLogins(&c.seatBeside.Config, false)
 	c.passwords.url, c.passwords.first, c.passwords.alternate = c.config.URL, login.Password, c.config.AlternatePassword
 	c.passwords.offer(login)
 	c.passwords.offer(&c.seat.Config)
+	c.passwords.offer(&c.seatBeside.Config)
 }
 
 // listHosts takes the URL's configuration before anything meters or limits its logins.

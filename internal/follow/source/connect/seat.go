@@ -75,24 +75,7 @@ func (c *Connections) logInToReplicate(ctx context.Context) (*pgconn.PgConn, err
 	if err != nil {
 		return nil, err
 	}
-	return c.logInSeated(ctx, config)
-}
-
-// ReplicateBeside opens the reader's second replication connection to PostgreSQL, on the server of its stream.
-func (c *Connections) ReplicateBeside(ctx context.Context) (*pgconn.PgConn, error) {
-	release, err := c.makeRoom(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	return WithEitherPassword(c, func() (*pgconn.PgConn, error) {
-		config := c.Replication.Copy()
-		config.DialFunc = c.seat.DialFunc // A stream's socket is read at a pace.
-		if !c.Hosts.AimAtChosen(config) {
-			return nil, ErrOtherServer
-		}
-		return c.logInSeated(ctx, config)
-	})
+	return c.logInSeated(ctx, config, c.seat)
 }
 
 func (c *Connections) logIn(ctx context.Context, config *pgconn.Config) (*pgconn.PgConn, error) {
@@ -100,7 +83,7 @@ func (c *Connections) logIn(ctx context.Context, config *pgconn.Config) (*pgconn
 	return pgconn.ConnectConfig(ctx, config)
 }
 
-func (c *Connections) logInSeated(ctx context.Context, config *pgconn.Config) (*pgconn.PgConn, error) {
+func (c *Connections) logInSeated(ctx context.Context, config *pgconn.Config, seatLogin *pgx.ConnConfig) (*pgconn.PgConn, error) {
 	if c.config.Private {
 		return c.logIn(ctx, config)
 	}
@@ -113,17 +96,22 @@ func (c *Connections) logInSeated(ctx context.Context, config *pgconn.Config) (*
 		}
 	}
 	defer leave()
+	takePlace := config.AfterNetConnect
 	config.AfterNetConnect = func(ctx context.Context, _ *pgconn.Config, socket net.Conn) (_ net.Conn, err error) {
 		leave() // The URL may allow several attempts.
-		seat, err = c.takeSeat(ctx, strings.TrimPrefix(name, NodePrefix))
+		if takePlace != nil {
+			if _, err = takePlace(ctx, config, socket); err != nil {
+				return socket, err
+			}
+		}
+		seat, err = c.takeSeat(ctx, seatLogin.Copy(), strings.TrimPrefix(name, NodePrefix))
 		return socket, err
 	}
 	return c.logIn(ctx, config)
 }
 
 // takeSeat returns the connection that holds the seat. The caller closes it, also after an error.
-func (c *Connections) takeSeat(ctx context.Context, name string) (*pgx.Conn, error) {
-	config := c.seat.Copy()
+func (c *Connections) takeSeat(ctx context.Context, config *pgx.ConnConfig, name string) (*pgx.Conn, error) {
 	if err := c.Hosts.Aim(ctx, &config.Config); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,146 @@
+package fence
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/physical"
+	"github.com/fanlight/fanlight/internal/follow/source/queue"
+)
+
+// A witness only saves time, so it must not keep a backup or a standby from connecting. It stays only
+// while sendersLeft are free, which is what pg_basebackup takes.
+const (
+	sendersLeft      = 2
+	countSendersEach = time.Second
+	freeSendersSQL   = "SELECT int4in(textout(current_setting('max_wal_senders'))) - count(*) FROM pg_stat_replication"
+)
+
+// interestSQL gives a physical.Interest for the inert catalogs in $1. Each has the file of its OID until it is rewritten, and then counts again.
+const interestSQL = `SELECT oid, ARRAY(SELECT file FROM pg_class, unnest(ARRAY[pg_class.oid, reltoastrelid]) file
+	WHERE relnamespace = 11 AND relname = ANY ($1) AND file BETWEEN 1 AND 9999) FROM pg_database WHERE datname = current_database()`
+
+var (
+	errFewSenders    = errors.New("max_wal_senders leaves too few senders free")
+	errWitnessBehind = errors.New("it arrives more slowly than the commits")
+)
+
+// witness follows the physical log beside the fence.
+type witness struct {
+	*physical.Witness
+	stop context.CancelFunc
+	// ended is closed after its connection, when err is set.
+	ended chan struct{}
+	err   error
+}
+
+func (f *Fence) callWitness(ctx context.Context, from lsn.Position) {
+	ctx, stop := context.WithCancel(ctx)
+	w := &witness{Witness: physical.NewWitness(f.testified), stop: stop, ended: make(chan struct{})}
+	f.witness = w
+	go func() {
+		w.err = f.followLog(ctx, w.Witness, from)
+		close(w.ended)
+		queue.Signal(f.testified)
+	}()
+}
+
+func (f *Fence) followLog(ctx context.Context, w *physical.Witness, from lsn.Position) error {
+	if err := f.wantFreeSenders(ctx, sendersLeft+1); err != nil {
+		return err
+	}
+	var interest physical.Interest
+	err := WithSpare(ctx, f.pool, func(conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, interestSQL, namesOf(inertCatalogs)).Scan(&interest.Database, &interest.InertFiles)
+	})
+	if err != nil {
+		return err
+	}
+	both, following := errgroup.WithContext(ctx)
+	both.Go(func() error {
+		return f.config.Witness(following, func(ctx context.Context, conn *pgconn.PgConn) error { return w.Follow(ctx, conn, from, interest) })
+	})
+	both.Go(func() error {
+		for wait.Sleep(following, countSendersEach) == nil {
+			if err := f.wantFreeSenders(following, sendersLeft); errors.Is(err, errFewSenders) {
+				return err
+			}
+		}
+		return nil
+	})
+	return both.Wait()
+}
+
+func (f *Fence) wantFreeSenders(ctx context.Context, least int) error {
+	var free int
+	err := WithSpare(ctx, f.pool, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, freeSendersSQL).Scan(&free) })
+	if err == nil && free < least {
+		return errFewSenders
+	}
+	return err
+}
+
+// hearWitness gives the gate its latest testimony.
+func (f *Fence) hearWitness() {
+	if f.witness == nil {
+		return
+	}
+	f.gate.Testify(f.witness.Take())
+	select {
+	case <-f.witness.ended:
+		f.loseWitness(f.witness.err)
+	default:
+	}
+}
+
+// forgetSubtransactions keeps a savepoint that was open before the witness from looking like a commit that is about to end.
+func (f *Fence) forgetSubtransactions(ctx context.Context, t *tick) error {
+	uncommitted, err := f.watch.stillOpen(ctx, f.gate.EldersSeenBy(&t.Tick))
+	if err == nil {
+		f.gate.ForgetUncommitted(uncommitted)
+	}
+	return err
+}
+
+// noteWitnessed takes what the witness has shown. While no round is needed, the moment up to which all is answered for
+// moves on all the same, so that the next look doubts no more than it would after frequent ticks.
+func (f *Fence) noteWitnessed() {
+	if s := f.gate.TakeSettled(); s != nil {
+		f.interval.startAt(s.Activity(0))
+		f.floor, f.watch.oldest = s.Oldest(), s.Oldest()
+	}
+	if n := f.gate.TakeWitnessed(); n > 0 {
+		f.config.Lookout.Witnessed.Add(float64(n))
+		if f.witnessLost {
+			slog.Info("following the database's physical log again")
+			f.witnessLost = false
+		}
+	}
+}
+
+// loseWitness logs the first failure of a series.
+func (f *Fence) loseWitness(reason error) {
+	f.dismissWitness()
+	if !f.witnessLost && !errors.Is(reason, context.Canceled) {
+		slog.Warn("cannot follow the database's physical log, so commits wait longer beside open transactions", "error", reason)
+		f.witnessLost = true
+	}
+}
+
+// dismissWitness returns when there is none.
+func (f *Fence) dismissWitness() {
+	if w := f.witness; w != nil {
+		w.stop()
+		<-w.ended
+		f.witness = nil
+		f.gate.LoseWitness(time.Now())
+	}
+}
