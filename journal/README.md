@@ -18,6 +18,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 
 ## Following PostgreSQL
 
+- [a-dammed-stream](a-dammed-stream.md): The burst after a bulk update: the fence, and not the pool
 - [census](census.md): Passing commits without reading the catalog
 - [database-events](database-events.md): Measuring the database's everyday events
 - [doubts](doubts.md): Holding back only what a change of the catalog touches
@@ -40,6 +41,8 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [sender-headroom](sender-headroom.md): Giving PostgreSQL's sender room
 - [server-libraries](server-libraries.md): The server's libraries: verified, or refused
 - [splitting-source](splitting-source.md): Taking the connections out of `source`
+- [the-gate](the-gate.md): The gate as a state machine
+- [the-witness](the-witness.md): A witness of the physical log
 - [waiting-tables](waiting-tables.md): Tables that wait to be published
 
 ## Foundations
@@ -65,6 +68,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [monitor-thread](monitor-thread.md): A tenth of a node's CPU was Go's monitor thread
 - [one-costly-connection](one-costly-connection.md): One connection must not stall a node
 - [other-applications](other-applications.md): What slowed the other applications
+- [p99-after-the-witness](p99-after-the-witness.md): The p99 after the witness
 - [query-costs](query-costs.md): What each query costs
 - [scheduling](scheduling.md): Shards, runners and crews
 - [series](series.md): A burst to a hot row is routed once

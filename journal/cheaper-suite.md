@@ -5,8 +5,8 @@ Topic: Testing and measuring
 **The problem.** `.ci/run` took 22 minutes on 32 cores, and its jobs held 659 core-minutes. [The queue](one-queue.md)
 wastes almost nothing, so only less work helps. For 15 minutes the jobs may hold about 430.
 
-**The result.** The steps below remove about 70 core-minutes, which predicts 20 minutes. **The 15 are missed.**
-That prediction is no full run. The figures are single runs on 4 cores of a busy 32-core Xeon, on PostgreSQL 18.
+**The result.** The steps below were predicted to give 20 minutes. A full run on 32 cores, with the witness's and other new tests, took 18.6 from a clean clone, and its jobs held 541 core-minutes. **The 15 are missed.**
+The other figures are single runs on 4 cores of a busy 32-core Xeon, on PostgreSQL 18.
 Those "before" that are in seconds of a job come from `.ci/times.tsv`, which an earlier full run recorded.
 
 ## What each step gains

@@ -277,3 +277,25 @@ The same job as [today's](../docs/performance.md#on-postgresql-18), each set alt
 | 37893376 | 196, 280 (an invalid run), 145 | 105, 87, 54 |
 | 43ad3364 | 115, 122, 211 | 113, 154, 41 |
 | d7dffa91 | 156, 119, 142 | 98, 58, 52 |
+
+## Release 0.3.0 on shared cores
+
+These runs were of commit b5cb2b6f, at `slice` on PostgreSQL 18.
+
+It has its default durability, 8 GB of `shared_buffers`, and a `max_wal_size` and `checkpoint_timeout` that keep checkpoints out of a run.
+The runs alternated with three of commit b3c56ee2, which lacks 0.3.0's fixes. All were audited, and none had a reset, a refusal or a stale mark.
+
+| | target | run 1 | run 2 | run 3 | b3c56ee2's three runs |
+|---|---|---|---|---|---|
+| p50, ms | 4 | 7.0 | 7.1 | 8.5 | 8.7, 7.0, 6.3 |
+| **p99, ms** | **20** | **143** | **123** | **162** | **117, 135, 48** |
+| p99.9, ms | 70 | 195 | 241 | 246 | 180, 265, 88 |
+| the 40,000-row transaction's last delivery, worst of 3, ms | 70 | 216 | 281 | 276 | 203, 104, 103 |
+| users that it does not touch, meanwhile, ms | 25 | 245 | 227 | 246 | 138, 257, 89 |
+| first result, p99, ms | 15 | 114 | 105 | 144 | 115, 73, 35 |
+| resume, p99, ms | 30 | 25 | 24 | 30 | 28, 25, 22 |
+| engine cores | | 2.51 | 2.46 | 2.54 | 2.62, 2.61, 2.59 |
+| memory, GiB | 5 | 4.3 | 4.4 | 4.2 | 4.2, 4.2, 4.0 |
+| CPU-seconds that the host withheld | | 17 | 2 | 133 | 169, 62, 51 |
+
+Which fix costs the delay was not measured.

@@ -13,7 +13,6 @@ Topic: Testing and measuring
 - Key and settings files in odd encodings, clients over TLS, and `gateway/giveway.go`, by a tester.
 - The fix for tabs that close together, in a real browser for long enough to show the race.
 - The search of the physical log on any managed service, or over a slow link.
-- A search for the fix that [raised the p99](../docs/performance.md#on-postgresql-18). It rose most beside the 40,000-row transaction, so the fence's wait for possible migrations is the first suspect.
 
 ## Leads that nobody has shown
 
