@@ -56,3 +56,12 @@ For as long as the slot keeps a dead row of a migration, that first cost is paid
 
 **Tests.** `TestAnObjectThatCameAndWentIsFoundThoughNothingOfItsKindHasItsName` runs 20 forms, of which 17 fail without the fix. The generated test draws them too, and both its seeds fail without it.
 `TestTheSearchForMissingNamesDoubtsNoOtherQuery` and `TestNoPlanRestsOnAnAbsenceThatIsNotSearchedFor` have the bystanders and the refusals.
+
+## Open
+
+Without a handler, a subscription can end with a needless error in two cases. A row and a role come and go within one look, and the query gives that row's value to `pg_has_role`.
+Or a row reaches an `EXECUTE` whose text is built to name an object that came and went with it. The second is known only by reading. Neither shows a row.
+`TestARoleThatCameAndWentIsDoubted` is expected to fail for the first.
+
+**Tried and taken back:** counting the dead rows of `pg_authid` through `pg_roles`, and doubting every plan that asks about a missing or a computed role. That passed two new forms of the generated test.
+But an uncommitted `CREATE ROLE` looks the same, so two tests of open migrations found a doubt where they want none. It must first tell those rows apart.

@@ -1,10 +1,12 @@
 package fence
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/planner"
 )
 
@@ -60,4 +62,13 @@ func TestTheSearchForMissingNamesDoubtsNoOtherQuery(t *testing.T) {
 			t.Errorf("after %q, other queries than %q are in doubt", c[1:], c[0])
 		}
 	}
+}
+
+func TestARoleThatCameAndWentIsDoubted(t *testing.T) {
+	r := parallelRig(t)
+	var wrong error
+	if r.exec("CREATE ROLE ghost", "DROP ROLE ghost"); r.doubted("SELECT pg_has_role(code::name, 'member') FROM teams") == nil {
+		wrong = errors.New("a query that asks about any role is trusted")
+	}
+	testkit.KnownBug(t, "catalog-handler-misses-passing-table", wrong)
 }
