@@ -16,6 +16,8 @@ Topic: Testing and measuring
 
 ## Leads that nobody has shown
 
+- A closing tab may save a revoked row within a second ([the entry](bugs/refix-closing-tab-restores-revoked-row.md)). A later try did not reproduce it.
+- Seed 490107 of `TestCatalogsAgainstPostgreSQL` has `6 / round(0, 1)` with `round` revoked. It gives `22012`, where PostgreSQL gives `42501`.
 - Once, after a failover that lost `ALTER ROLE … BYPASSRLS`, the right result had not come after 30 s. It could be a stall or a leak. Over 130 more tries were clean, and so were 16 on the last code, with the slot copied and the crash 0 to 1.5 s after the change. A reading of the fence found no way to a leak: a role's version covers that attribute, and the first look at another server describes everything.
 - On saturated cores, the recorder's seed 910272 had a result 2.47 s old without a mark, and a slot that stood for 4 s.
 - Amid large transactions on busy cores, the reader and two other nodes were refused by their role's limit on connections, and the reader passed no commit for 20 s. That limit is 6, while nodes allow themselves 4 for the reader and 3 for the others (`member/room.go`). Two for the others would slow a takeover past nodes whose links hang, and was not tried.

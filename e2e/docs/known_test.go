@@ -13,7 +13,7 @@ func TestEachKnownBugIsListed(t *testing.T) {
 	marked := regexp.MustCompile(`testkit\.KnownBug\(t, "([\w-]+)`)
 	for path, text := range source {
 		for _, match := range marked.FindAllStringSubmatch(text, -1) {
-			if bug := match[1]; !strings.Contains(issues, "(../journal/bugs/"+bug+".md)") && !strings.Contains(issues, "`"+bug+"`") {
+			if bug := match[1]; !strings.Contains(issues, "(../journal/bugs/"+bug+".md") && !strings.Contains(issues, "`"+bug+"`") {
 				t.Errorf("%s shows %s, which is not among the known issues", path, bug)
 			}
 		}
