@@ -2,6 +2,7 @@ package builtin
 
 import (
 	"net/netip"
+	"slices"
 	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/resolve"
@@ -57,8 +58,11 @@ func losesText(t value.Type) bool { return t.Base == value.BaseOpaque && t.Name 
 
 // equalAsText reports whether values of a type that is held as its text are equal just where their texts are.
 func equalAsText(t value.Type) bool {
-	return hasKnownOrder(t) || t.Base == value.BaseTSVector || t.Base == value.BaseOpaque && (t.Name == "pg_catalog.money" || t.Name == "pg_catalog.oid")
+	return hasKnownOrder(t) || t.Base == value.BaseTSVector || t.Base == value.BaseOpaque && slices.Contains(unorderedTypes, t.Name)
 }
+
+// unorderedTypes have one text for each value, whose order is not the values'. A stored list of addresses is one such text.
+var unorderedTypes = []string{"pg_catalog.money", "pg_catalog.oid", "pg_catalog._inet", "pg_catalog._cidr"}
 
 // hasKnownOrder reports whether SortKey can also order them.
 func hasKnownOrder(t value.Type) bool {

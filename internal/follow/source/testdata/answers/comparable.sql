@@ -12,6 +12,9 @@ INSERT INTO hosts VALUES ('08002bfffe010203', '0a00000000000001', NULL, NULL, NU
 ? SELECT min(net), max(net) FROM hosts, unnest(nets) net
 ? SELECT a.opens::time, b.opens, a.opens < b.opens, a.opens = b.opens, a.opens >= '07:00:00+01' FROM hosts a, hosts b
 ? SELECT DISTINCT words, price FROM hosts
+? SELECT nets, count(*), nets = '{10.1.2.3/32,NULL}', nets IN (SELECT nets || '{}'::cidr[] FROM hosts) FROM hosts GROUP BY nets
+? SELECT DISTINCT nets FROM hosts
+? SELECT nets FROM hosts UNION SELECT nets || nets[1:0] FROM hosts
 ? SELECT id, words FROM hosts UNION SELECT id, words FROM hosts WHERE words = 'b:2 a:1'
 ! ordering ? SELECT id FROM hosts ORDER BY words
 ! ordering ? SELECT greatest(price, price) FROM hosts
