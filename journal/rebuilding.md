@@ -42,3 +42,11 @@ A summary that reads the column ends. This assumes, as [trimming](unread-columns
 With 3,000 of Tallyhouse's users, and the node, the clients and PostgreSQL on two overloaded cores, the p99 fell from 6.3 s to 0.54 s, in one run each. Every row had a value there, and the audit found nothing wrong.
 
 **Test.** `TestWindowsStayRightWhenColumnsThatOthersReadAreDropped`.
+
+## The last in the queue
+
+Places brought back a part of [known-54](bugs/known-54.md). A node is late while a quarter of its users are. When all rebuilds ended together, that held to the end.
+One after another, the last quarter waited 15 s and more while the node passed `/readyz`: in 13 of 70 and 26 of 97 looks, with 1,500 users on two cores.
+No test of the suite showed it, but the script of that bug did. While eight scopes queue for a place, the eighth latest user now gives the lag.
+
+**Test.** `TestTheLastUsersWhoQueueAfterAMigrationKeepTheNodeLate`.
