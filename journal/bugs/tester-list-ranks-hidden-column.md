@@ -20,3 +20,4 @@ To hash the first three would also shuffle a calendar that is left-joined to its
 That is known once the view is bound, and the orders of its aggregates are fixed before.
 
 **Test.** `TestNoOrderFollowsWhatIsHidden` has three more kinds of hidden rows.
+`TestNoListThatIsLeftJoinedRanksAHiddenColumn` is expected to fail.

@@ -248,3 +248,14 @@ func TestAnUnorderedPageOfHiddenRowsStopsEarly(t *testing.T) {
 		}
 	}
 }
+
+func TestNoListThatIsLeftJoinedRanksAHiddenColumn(t *testing.T) {
+	t.Parallel()
+	db := sqltest.Open(t, staffSchema, `CREATE VIEW listed AS SELECT coalesce(name, '') FROM generate_series(1, 99) n LEFT JOIN staff ON salary = n;
+		GRANT SELECT ON listed TO authenticated`)
+	var wrong error
+	if names := string(namesUnder(t, db, "1", "TABLE listed", false)); names == ranked {
+		wrong = fmt.Errorf("the names come by salary: %s", names)
+	}
+	testkit.KnownBug(t, "tester-list-ranks-hidden-column", wrong)
+}
