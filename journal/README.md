@@ -74,6 +74,8 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [series](series.md): A burst to a hot row is routed once
 - [slice-after-lanes](slice-after-lanes.md): The main job after lanes, early heartbeats and the image
 - [socket-writes](socket-writes.md): Who writes to a client's socket
+- [staged-commit](staged-commit.md): What is left of a large transaction at its commit
+- [timers-and-short-cuts](timers-and-short-cuts.md): One timer for parked sockets, and the decoder's short cuts
 - [visits](visits.md): What a visit costs
 - [waiting-for-memory](waiting-for-memory.md): Waiting for memory
 - [where-the-heap-is](where-the-heap-is.md): Where the heap is, and what a collection costs

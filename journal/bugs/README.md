@@ -179,6 +179,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [edge-7](edge-7.md): A client never resumed over a slow uplink
 - [edge-8](edge-8.md): edge-8: Kysely's dates selected the wrong day, and `bytea` was no Buffer
 - [edge-9](edge-9.md): edge-9: `keepPrevious` showed the former user's rows
+- [error-ranks-hidden-key](error-ranks-hidden-key.md): Errors listed a view's rows in the order of its hidden key
 - [expired-token-erases-saved-rows](expired-token-erases-saved-rows.md): An expired token erased the saved rows, and a hanging request hid them
 - [extension-off-path](extension-off-path.md): `citext` compared by case on Supabase
 - [extras-key](extras-key.md): Two hooks got the keys of one `findMany`
@@ -294,6 +295,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [known-8](known-8.md): A dump with grants fails on a server without the nodes' role
 - [known-9](known-9.md): A part of a dump takes one more option where Fanlight is not
 - [kysely-plugins](kysely-plugins.md): Keys inside JSON missed Kysely's CamelCasePlugin
+- [last-token-signs-in](last-token-signs-in.md): The last run's token signed in before the function had answered
 - [late-marks](late-marks.md): Go clients marked results stale late on a starved machine
 - [late-move](late-move.md): A client that was a minute late moved to another node, and was reset
 - [late-origin](late-origin.md): An origin's commit time was taken for the database's
@@ -311,6 +313,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [load-slow-peer-holds-new-node](load-slow-peer-holds-new-node.md): A new node stays with a slow peer
 - [load-stand-in-fails-where-postgres-waits](load-stand-in-fails-where-postgres-waits.md): The stand-in failed statements that PostgreSQL lets wait
 - [lost-column-default](lost-column-default.md): Old rows could keep a default that the database had lost
+- [many-waits-freeze-client](many-waits-freeze-client.md): Many waits at once froze both clients
 - [map-with](map-with.md): Hooks got wrong values from Drizzle's `mapWith`
 - [marked-pem](marked-pem.md): A byte order mark spoilt certificates, keys and key sets
 - [merge-migration-panic](merge-migration-panic.md): A merging connection crashed its node at a migration
@@ -438,6 +441,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [rare-errors](rare-errors.md): A few rare queries got another error than PostgreSQL's, or none
 - [reader-large-migration-resets-policies](reader-large-migration-resets-policies.md): Under an owner's login, one large migration reset readers of tables with row security
 - [reassigned-setup](reassigned-setup.md): After `REASSIGN OWNED`, the setup's errors led nowhere
+- [receipt-outlives-savepoint](receipt-outlives-savepoint.md): A wait resolved for a write whose savepoint was rolled back
 - [record-column-after-takeover](record-column-after-takeover.md): A new column reset readers after a dropped one and a takeover
 - [record-column-comes-and-goes](record-column-comes-and-goes.md): A column that came and went had its table copied
 - [record-distant-switchover](record-distant-switchover.md): A clean switchover is missed at a round trip of 80 ms
@@ -516,6 +520,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [reopen-passes-lease](reopen-passes-lease.md): A takeover amid a migration with a backfill passed the lease round the cluster
 - [repair-fails-edit](repair-fails-edit.md): The repair of a publication fails the operator's next edit of it
 - [replaced-key](replaced-key.md): A key that was replaced under its `kid` was refused for 5 minutes
+- [replicated-write-called-lost](replicated-write-called-lost.md): Nodes on a logical replica called every write lost
 - [report-closed-tab-keeps-revoked-rows](report-closed-tab-keeps-revoked-rows.md): A revoked row that a closed tab saved stayed on the device
 - [report-dropped-partition-resets-again](report-dropped-partition-resets-again.md): A dropped partition reset its parent's readers again
 - [report-kept-queries-fail-open-one](report-kept-queries-fail-open-one.md): Closed queries failed the open one
@@ -532,6 +537,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [role-claim](role-claim.md): Policies read no role in a token that names none
 - [same-node-name](same-node-name.md): A node with the reader's name waited without a word
 - [saved-rows-of-another-database](saved-rows-of-another-database.md): Saved rows showed under another cluster
+- [saved-rows-under-earlier-urls](saved-rows-under-earlier-urls.md): Revoked rows stayed saved under an earlier list of URLs
 - [scalar-name](scalar-name.md): A scalar subquery with * had no name
 - [screen](screen.md): Seventeen faults of the demo and the dashboard
 - [seeds-array-cast-fails-setup](seeds-array-cast-fails-setup.md): An implicit cast from `integer[]` fails the setup
@@ -629,6 +635,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [suite-restore-hang](suite-restore-hang.md): A test of restores hung once
 - [suite-snapshot-race](suite-snapshot-race.md): The race detector caught connections that part writing to one snapshot
 - [swap-keeps-copys-role](swap-keeps-copys-role.md): A copy that took over the name kept the copy's role
+- [tester-list-ranks-hidden-column](tester-list-ranks-hidden-column.md): A list in a view ranked a hidden column
 - [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md): Tests that failed now and then
 - [tools-on-standby](tools-on-standby.md): The tools stopped at a standby that the URL listed first
 - [totals-by-catalog](totals-by-catalog.md): Resuming users added up a whole table at each catalog
