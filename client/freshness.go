@@ -106,7 +106,8 @@ func (c *Client) markStaleness(now time.Time) time.Duration {
 		return left
 	}
 	c.mu.Lock()
-	if c.stale = stale; !stale {
+	c.stale = stale
+	if !stale {
 		c.doubtPositions()
 	}
 	for _, s := range c.subscriptions {

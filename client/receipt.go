@@ -62,7 +62,8 @@ func (c *Client) takeFinding(record *protocol.Record) {
 		return
 	}
 	w := c.waiters[i]
-	if w.inquiry.finding = new(record.Finding); record.Finding.Outcome == receipt.Committed {
+	w.inquiry.finding = new(record.Finding)
+	if record.Finding.Outcome == receipt.Committed {
 		if w.position = record.Finding.Position; w.position > c.position {
 			c.send(&protocol.Request{Kind: protocol.RequestAwait, Position: w.position})
 		}

@@ -101,7 +101,8 @@ func (c *Client) releaseWaiters() {
 		time.AfterFunc(releaseWithin, func() {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			if c.makingUp = false; c.putOff > 0 {
+			c.makingUp = false
+			if c.putOff > 0 {
 				c.judgeWaiters()
 			}
 		})
@@ -109,7 +110,8 @@ func (c *Client) releaseWaiters() {
 }
 
 func (c *Client) judgeWaiters() {
-	if c.putOff = 0; c.err != nil {
+	c.putOff = 0
+	if c.err != nil {
 		return
 	}
 	c.waiters = slices.DeleteFunc(c.waiters, func(w *waiter) bool {
@@ -176,7 +178,8 @@ func (c *Client) askAgain() {
 	time.AfterFunc(askAgainAfter, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if c.askingAgain = false; len(c.waiters) > 0 {
+		c.askingAgain = false
+		if len(c.waiters) > 0 {
 			c.send(&protocol.Request{Kind: protocol.RequestAwait, Position: c.position})
 		}
 	})

@@ -35,7 +35,8 @@ func (p demoPage) settle() {
 		eventually(p.t, func() error {
 			_, rest, _ := strings.Cut(p.Text(pane+" footer"), " at ")
 			var high, low uint64
-			if _, _ = fmt.Sscanf(rest, "%X/%X", &high, &low); high<<32|low < uint64(at) {
+			_, _ = fmt.Sscanf(rest, "%X/%X", &high, &low)
+			if high<<32|low < uint64(at) {
 				return fmt.Errorf("%s is at %q, before %s", pane, rest, at)
 			}
 			return nil

@@ -228,7 +228,8 @@ func (tr *trial) ask(u *trialUser, q *trialQuery) {
 func (tr *trial) compare(u *trialUser, q *trialQuery) {
 	got := q.take(tr.t, tr.at)
 	if last := got[len(got)-1]; last.Code != "" {
-		if q.ended = true; last.Refused() {
+		q.ended = true
+		if last.Refused() {
 			tr.counts.refusals.Add(last.Message)
 		}
 	}

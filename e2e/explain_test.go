@@ -40,7 +40,8 @@ func TestExplainAgreesWithSubscriptionsOnGeneratedQueries(t *testing.T) {
 func compareExplanation(t *testing.T, admin, token string, c *client.Client, generated sqlgen.Query) {
 	query := client.Query{SQL: generated.SQL}
 	for _, param := range generated.Params {
-		if query.Params = append(query.Params, client.Null); param != nil {
+		query.Params = append(query.Params, client.Null)
+		if param != nil {
 			query.Params[len(query.Params)-1] = client.Text(*param)
 		}
 	}

@@ -99,8 +99,11 @@ func (q *trialQuery) take(t *testing.T, at client.Position) []delivery {
 	want := sqltest.Answer{}
 	if failure, ok := errors.AsType[*client.Error](err); ok {
 		want.Code = failure.Code
-	} else if want = answerOf(client.Change{Columns: result.Columns, Rows: result.Rows}); err != nil {
-		t.Fatalf("%s: %v", q.query.SQL, err)
+	} else {
+		want = answerOf(client.Change{Columns: result.Columns, Rows: result.Rows})
+		if err != nil {
+			t.Fatalf("%s: %v", q.query.SQL, err)
+		}
 	}
 	// A result can be read a moment before it is announced.
 	for text := want.Text(q.generated.Ordered); ctx.Err() == nil; time.Sleep(time.Millisecond) {

@@ -33,7 +33,8 @@ func (d *delays) take() string {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	all := slices.Sorted(slices.Values(d.all))
-	if d.all = nil; len(all) == 0 {
+	d.all = nil
+	if len(all) == 0 {
 		return "none"
 	}
 	at := func(share float64) float64 { return all[int(share*float64(len(all)-1))].Seconds() * 1000 }

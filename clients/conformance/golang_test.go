@@ -131,7 +131,8 @@ func classify(err error) string {
 func titles(rows []client.Row) string {
 	texts := make([]string, len(rows))
 	for i, row := range rows {
-		if texts[i] = row[0].Text; row[0].Null {
+		texts[i] = row[0].Text
+		if row[0].Null {
 			texts[i] = "null"
 		}
 	}

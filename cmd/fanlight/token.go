@@ -63,7 +63,8 @@ func (c *claimFlags) addTo(claims map[string]any) error {
 		claims[name] = value
 	}
 	for name, value := range c.Claim {
-		if claims[name] = value; json.Valid([]byte(value)) {
+		claims[name] = value
+		if json.Valid([]byte(value)) {
 			claims[name] = json.RawMessage(value)
 		}
 	}

@@ -56,7 +56,8 @@ func TestAccessIsTakenAndGivenBackBesideWrites(t *testing.T) {
 			t.Parallel()
 			f := startFlips(t, g)
 			for round := range (*flipRounds + len(guards) - 1) / len(guards) {
-				if f.next.during = fmt.Sprint("round ", round); (round+1)%*roundsPerFault == 0 {
+				f.next.during = fmt.Sprint("round ", round)
+				if (round+1)%*roundsPerFault == 0 {
 					fault := faults[round / *roundsPerFault % len(faults)]
 					f.next.during += ", with " + fault.name
 					before := client.Position(f.latest.Load())
@@ -318,7 +319,8 @@ func (f *flips) round() {
 		} else {
 			open = append(open, sql)
 		}
-		if f.next.forbidden = i < 3; i == 3 || f.random.IntN(3+2*(i%2)) > 0 {
+		f.next.forbidden = i < 3
+		if i == 3 || f.random.IntN(3+2*(i%2)) > 0 {
 			alters := slices.Contains(open, f.guard.forbid) || slices.Contains(open, f.guard.restore)
 			moments, open = append(moments, f.transaction(open, pause)), nil
 			moments[len(moments)-1].alters = alters

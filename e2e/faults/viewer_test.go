@@ -78,7 +78,8 @@ func (v *viewer) observe(e *client.Event) {
 	s := sighting{at: time.Now(), position: e.Position, what: string(e.Kind)}
 	for _, change := range e.Changes {
 		v.holding = change.Kind == client.ChangeReset || change.Kind == client.ChangeUpdate
-		if s.what = string(change.Kind); change.Kind == client.ChangeReset {
+		s.what = string(change.Kind)
+		if change.Kind == client.ChangeReset {
 			s.what += " " + change.Reason
 		}
 		if len(change.Rows) > 0 {

@@ -108,7 +108,8 @@ func (w *witness) observe(e *client.Event) {
 			if change.Subscription != t.subscription {
 				continue
 			}
-			if c.kind, c.reason, c.result = change.Kind, change.Reason, firstCells(change.Rows); change.Err != nil {
+			c.kind, c.reason, c.result = change.Kind, change.Reason, firstCells(change.Rows)
+			if change.Err != nil {
 				c.reason, c.result = change.Err.Message, failure(change.Err.Code)
 			}
 		}
@@ -201,13 +202,15 @@ func (t *testimony) judge(l timeline, fault func(kind string, c claim, from, to 
 		before, unbroken := held, holds
 		switch c.kind {
 		case client.ChangeStale, client.ChangeRefused:
-			if holds = false; c.kind == client.ChangeStale && !tab.Exposed() {
+			holds = false
+			if c.kind == client.ChangeStale && !tab.Exposed() {
 				fault(aNeedless, c, known, highest)
 			}
 		case client.ChangeEnd:
 			// Its cause may have passed by the time that it comes. A guard may also be refused.
 			refused := c.result == failure("0A000") && slices.ContainsFunc(l[known:highest+1], func(m moment) bool { return m.forbidden })
-			if holds = false; t.find(l, c.result, known, highest) < 0 && (!refused || t.sql == bystanderQuery) {
+			holds = false
+			if t.find(l, c.result, known, highest) < 0 && (!refused || t.sql == bystanderQuery) {
 				fault(aWrongClaim, c, known, highest)
 			}
 		case client.ChangeReset:
@@ -216,7 +219,8 @@ func (t *testimony) judge(l timeline, fault func(kind string, c claim, from, to 
 			}
 			held, holds, unbroken = c.result, true, false
 		case client.ChangeUpdate:
-			if held = c.result; !holds {
+			held = c.result
+			if !holds {
 				fault(aSilentGap, c, known, highest)
 			}
 		}
@@ -225,7 +229,8 @@ func (t *testimony) judge(l timeline, fault func(kind string, c claim, from, to 
 		}
 		tab.Hold(c.position)
 		now := t.find(l, held, max(lowest, known), highest)
-		if c.result = held; now < 0 {
+		c.result = held
+		if now < 0 {
 			fault(aWrongClaim, c, known, highest)
 			now = highest
 		} else if unbroken && slices.ContainsFunc(l[known:now], func(m moment) bool { return t.answer(m) != before }) {

@@ -230,7 +230,8 @@ func render(rows []client.Row) string {
 	for i, row := range rows {
 		cells := make([]string, len(row))
 		for j, cell := range row {
-			if cells[j] = cell.Text; cell.Null {
+			cells[j] = cell.Text
+			if cell.Null {
 				cells[j] = "NULL"
 			}
 		}

@@ -72,7 +72,8 @@ func upgradeInTurn(t *testing.T, old string, superuser bool, stop func(*local.Pr
 		CREATE FUNCTION shown(id int) RETURNS boolean LANGUAGE sql STABLE AS 'SELECT id > 0';
 		ALTER TABLE bulk ENABLE ROW LEVEL SECURITY; CREATE POLICY shown ON bulk USING (shown(id))`)
 	current, application := s.binary, s.owner
-	if s.binary = old; superuser {
+	s.binary = old
+	if superuser {
 		s.owner = s.admin
 		s.sql("ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT ON TABLES TO authenticated")
 	}

@@ -66,7 +66,8 @@ func upgradeFrom(t *testing.T, released string, superuser bool) {
 			t.Parallel()
 			s := newSite(t, upgradedSchema)
 			application := s.owner
-			if s.binary = old; superuser {
+			s.binary = old
+			if superuser {
 				s.owner = s.admin
 			}
 			s.start(3)

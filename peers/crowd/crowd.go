@@ -77,7 +77,8 @@ func Start(command []string, assignment Assignment, notice func(*Notice)) (*Proc
 		err := json.NewEncoder(input).Encode(assignment)
 		for decoder := json.NewDecoder(output); err == nil; {
 			var n Notice
-			if err = decoder.Decode(&n); n.Ready {
+			err = decoder.Decode(&n)
+			if n.Ready {
 				close(p.ready)
 			} else if err == nil {
 				notice(&n)

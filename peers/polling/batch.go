@@ -154,7 +154,8 @@ func (p *poller) decode(result []byte) ([][]any, error) {
 		row := make([]any, len(p.columns))
 		for i, column := range p.columns {
 			length := int32(binary.BigEndian.Uint32(result))
-			if result = result[4:]; length < 0 {
+			result = result[4:]
+			if length < 0 {
 				continue
 			}
 			if err := types.Scan(column.DataTypeOID, pgtype.BinaryFormatCode, result[:length], &row[i]); err != nil {

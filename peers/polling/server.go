@@ -168,8 +168,11 @@ func (s *server) subscribe(ctx context.Context, sql string, who *subscriber) (er
 		if next.statement, err = multiplex(ctx, s.planner, sql); err != nil {
 			return err
 		}
-	} else if next.statement = last.statement; last.add(who, s.BatchSize) {
-		return nil
+	} else {
+		next.statement = last.statement
+		if last.add(who, s.BatchSize) {
+			return nil
+		}
 	}
 	s.filling[sql] = next
 	s.queue <- next

@@ -66,7 +66,8 @@ func (s *span) advance(used, limit uintptr) (fresh span) {
 		return span{}
 	}
 	next := span{used &^ (pageBytes - 1), min(used+min(max(used/aheadShare, minAheadBytes), maxAheadBytes), limit) &^ (pageBytes - 1)}
-	if fresh = next; next.from >= s.from {
+	fresh = next
+	if next.from >= s.from {
 		fresh.from = max(next.from, s.to)
 	}
 	*s = next

@@ -80,10 +80,13 @@ func (l *line) appendPlaced(placed []*Work) []*Work {
 			if NextAsk(w.counted) <= share {
 				w.admit()
 			}
-		} else if placed = append(placed, w); w.reserved {
-			taken += l.place
 		} else {
-			taken += min(w.counted, l.place)
+			placed = append(placed, w)
+			if w.reserved {
+				taken += l.place
+			} else {
+				taken += min(w.counted, l.place)
+			}
 		}
 	}
 	return placed

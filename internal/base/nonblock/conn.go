@@ -114,7 +114,8 @@ func (t *transfer) bind(name string, call func(int, []byte) (int, error), poll f
 func (t *transfer) once(p []byte) (int, error) {
 	t.p = p
 	err := t.poll(t.attempt)
-	if t.p = nil; err != nil {
+	t.p = nil
+	if err != nil {
 		return 0, err
 	}
 	return t.n, os.NewSyscallError(t.name, t.err)

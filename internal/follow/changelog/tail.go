@@ -88,7 +88,8 @@ func (t Tail) after(position lsn.Position) (rest []byte, ok bool) {
 		if record.position > position {
 			return rest, len(rest) == recordHeaderSize+len(record.data)+len(record.rest)
 		}
-		if rest = record.rest; record.position == position {
+		rest = record.rest
+		if record.position == position {
 			return rest, true
 		}
 	}

@@ -135,7 +135,8 @@ func (m *meter) add(bytes int) {
 	if m.bytes == 0 {
 		m.reportedAt = time.Now()
 	}
-	if m.bytes += bytes; time.Since(m.reportedAt) >= reportEvery {
+	m.bytes += bytes
+	if time.Since(m.reportedAt) >= reportEvery {
 		m.reportedAt = time.Now()
 		m.logger.Info(m.job, "mib", m.bytes>>20)
 	}

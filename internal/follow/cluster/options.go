@@ -64,7 +64,8 @@ func (c *Cluster) hearOptions(status member.Status) {
 
 func (c *Cluster) tellOptions(status *member.Status) {
 	known := c.database.SetupOptions()
-	if status.OptionsNumber = known.Number; int64(time.Since(c.started)) < c.options.tellUntil.Load() {
+	status.OptionsNumber = known.Number
+	if int64(time.Since(c.started)) < c.options.tellUntil.Load() {
 		status.Options = known.Record
 	}
 }

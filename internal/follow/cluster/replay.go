@@ -114,7 +114,8 @@ func (c *Cluster) endReplay(due func(*replay) bool) {
 	if !r.underWay || !due(r) {
 		return
 	}
-	if r.underWay = false; r.earlier+r.own > 0 {
+	r.underWay = false
+	if r.earlier+r.own > 0 {
 		if err := errors.Join(changelog.Discard(c.dir, strikesFile), c.dir.Sync()); err != nil {
 			c.config.Logger.Warn("cannot clear the count of starts", "error", err)
 		}

@@ -126,7 +126,8 @@ func TestCopyNoticesLaterChanges(t *testing.T) {
 		exporter := must(pgtest.Connect(t, m.ownerURL).BeginTx(t.Context(), pgx.TxOptions{IsoLevel: pgx.RepeatableRead}))(t)
 		check(t, exporter.QueryRow(t.Context(), "SELECT pg_export_snapshot()").Scan(&c.snapshot))
 		must(pgtest.Connect(t, m.ownerURL).Exec(t.Context(), change))(t)
-		if m.tables = must(c.run(t.Context(), 1, store.Options{}))(t); m.table("a").Copying == 0 {
+		m.tables = must(c.run(t.Context(), 1, store.Options{}))(t)
+		if m.table("a").Copying == 0 {
 			t.Errorf("%s: the table was taken for copied", change)
 		}
 		check(t, exporter.Rollback(t.Context()))

@@ -47,7 +47,8 @@ const askRights = `SELECT ARRAY(SELECT concat_ws(' ', pg_get_userbyid(relowner),
 func rights(cat *catalog.Catalog) (all []string) {
 	add := func(tell func(*catalog.Catalog) string) {
 		recording, reads := cat.Recording()
-		if all = append(all, tell(recording)); cat.Doubt.Touches(reads) {
+		all = append(all, tell(recording))
+		if cat.Doubt.Touches(reads) {
 			all[len(all)-1] = ""
 		}
 	}

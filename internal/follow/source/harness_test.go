@@ -164,7 +164,8 @@ func (m *mirror) tryBeat(ctx context.Context) (changed []*entry.Entry, err error
 		}
 		done = slices.ContainsFunc(entries, func(e *entry.Entry) bool { return e.Beat == m.beat })
 		applied, err := m.apply(entries)
-		if changed = append(changed, applied...); err != nil {
+		changed = append(changed, applied...)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -88,7 +88,8 @@ func TestTheReaderGoesOnWhicheverConnectionIsLost(t *testing.T) {
 			defer cancel()
 			// This is what a member does: it starts again whatever fails.
 			try := func() (err error) {
-				if m.generation = 1; m.tables == nil {
+				m.generation = 1
+				if m.tables == nil {
 					if m.tables, err = m.source.Copy(ctx, m.generation, store.Options{}); err != nil {
 						return err
 					}

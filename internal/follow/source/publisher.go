@@ -148,7 +148,8 @@ func (p *publisher) pass(ctx context.Context) (done bool, err error) {
 	// A restore also gives tables their keys last. Without the options, the chores may have tables that are left out.
 	recallErr := p.recallOptions(ctx, restoring)
 	mayAdd := recallErr == nil && !restoring
-	if err = errors.Join(err, recallErr); mayAdd {
+	err = errors.Join(err, recallErr)
+	if mayAdd {
 		err = errors.Join(err, p.claimSlots(ctx), p.keepOptions(ctx))
 	}
 	var drop, identify, add, rekey []uint32

@@ -56,7 +56,8 @@ func (s *Source) restoring(ctx context.Context) (bool, error) {
 		rows, _ := s.pool.Query(ctx, listRestorers)
 		_, err := pgx.ForEachRow(rows, []any{&pid, &busy}, func() error {
 			if first || slices.Contains(l.suspects, pid) {
-				if left = append(left, pid); busy {
+				left = append(left, pid)
+				if busy {
 					l.busy, l.busyAt = pid, time.Now()
 				}
 			}

@@ -60,7 +60,8 @@ func (s *Source) Slot(ctx context.Context, generation uint64) (Slot, error) {
 	err := s.conns.With(ctx, func(conn *pgx.Conn) error {
 		err := conn.QueryRow(ctx, "SELECT active, confirmed_flush_lsn::text, restart_lsn::text, wal_status FROM pg_replication_slots "+
 			"WHERE slot_name = $1 AND database = $2", s.slotName(generation), s.database).Scan(&slot.Active, &confirmed, &restart, &status)
-		if slot.Exists = err == nil; err != nil && !errors.Is(err, pgx.ErrNoRows) {
+		slot.Exists = err == nil
+		if err != nil && !errors.Is(err, pgx.ErrNoRows) {
 			return err
 		}
 		return conn.QueryRow(ctx, "SELECT pg_current_wal_lsn()::text").Scan(&head)

@@ -38,10 +38,12 @@ func (st *Stream) watchProgress(ctx context.Context) error {
 		takenBefore, answersBefore := taken, answers
 		taken, answers = st.passage.taken.Load(), st.fence.Awaited()
 		works := taken != takenBefore || answers != answersBefore
-		if heldFor += stallLookEvery; works || taken >= st.passage.arrived.Load() || !st.passage.awaited.Load() {
+		heldFor += stallLookEvery
+		if works || taken >= st.passage.arrived.Load() || !st.passage.awaited.Load() {
 			heldFor = 0
 		}
-		if unconfirmedFor += stallLookEvery; !st.guard.asking.Load() || st.guard.answered.Swap(false) {
+		unconfirmedFor += stallLookEvery
+		if !st.guard.asking.Load() || st.guard.answered.Swap(false) {
 			unconfirmedFor = 0
 		}
 		limit := st.source.stallPatience.Stretch(st.source.stallLimit)

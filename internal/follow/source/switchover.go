@@ -77,7 +77,8 @@ func (st *Stream) tendOtherServers(ctx context.Context, generation uint64) error
 	var notes []string
 	for _, standby := range standbys {
 		note, _, hostErr := s.tendStandby(ctx, standby, st.server.Number, s.slotName(generation))
-		if err = errors.Join(err, hostErr); note != "" {
+		err = errors.Join(err, hostErr)
+		if note != "" {
 			notes = append(notes, note)
 		}
 	}

@@ -73,7 +73,8 @@ func TestRepliesRoundTrip(t *testing.T) {
 		{Kind: RecordFinding, ID: 6, Finding: receipt.Finding{Outcome: receipt.Committed, Position: 300}},
 	} {
 		got, rest, err := decoder.Next(batch)
-		if batch = rest; err != nil || !cmp.Equal(*got, want) {
+		batch = rest
+		if err != nil || !cmp.Equal(*got, want) {
 			t.Errorf("got %+v, %v, want %+v", got, err, want)
 		}
 	}

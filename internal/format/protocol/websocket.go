@@ -119,7 +119,8 @@ func (r *MessageReader) AppendBatch(dst []byte) ([]byte, error) {
 			return dst, Violation("a message is not part of a batch")
 		}
 		last := dst[start] == LastPart
-		if dst = append(dst[:start], dst[start+1:]...); last {
+		dst = append(dst[:start], dst[start+1:]...)
+		if last {
 			return dst, nil
 		}
 	}

@@ -58,7 +58,8 @@ func (r Row) cells() []string {
 func (r Row) String() string {
 	cells := r.cells()
 	for i, cell := range cells {
-		if cells[i] = "NULL"; cell[0] == markText {
+		cells[i] = "NULL"
+		if cell[0] == markText {
 			cells[i] = strconv.Quote(cell[1:])
 		}
 	}

@@ -85,7 +85,8 @@ func (a *Auditor) Check(ctx context.Context, records []*Record) (Report, error) 
 		return report, err
 	}
 	for _, j := range judges {
-		if report.Audited += j.next - int(j.unjudged.Load()); j.fault != "" {
+		report.Audited += j.next - int(j.unjudged.Load())
+		if j.fault != "" {
 			report.Faults = append(report.Faults, j.fault)
 		}
 	}
@@ -100,7 +101,8 @@ func (a *Auditor) admit(questions []question) (admitted int) {
 		if !q.past && q.judge.track.Steps[q.step].Position < lastWrite {
 			continue
 		}
-		if admitted++; q.differs {
+		admitted++
+		if q.differs {
 			if q.judge.opinions == nil {
 				q.judge.opinions = map[int]answer{}
 			}

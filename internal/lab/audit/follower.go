@@ -124,7 +124,8 @@ func (f *follower) keep(e *entry.Entry, encoded []byte) {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.head = e.Position; written {
+	f.head = e.Position
+	if written {
 		f.write = commitMark{Position: e.Position, CommitMicros: e.CommitMicros}
 	}
 }

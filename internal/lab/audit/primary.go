@@ -117,7 +117,8 @@ func (q *question) ask(ctx context.Context, conn *pgconn.PgConn) error {
 	results, err := conn.ExecBatch(ctx, &batch).ReadAll()
 	var got answer
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && cmp.Or(failure.SeverityUnlocalized, failure.Severity) == "ERROR" {
-		if got.code = sqlerr.Code(failure.Code); slices.Contains(troubleClasses, failure.Code[:min(len(failure.Code), 2)]) {
+		got.code = sqlerr.Code(failure.Code)
+		if slices.Contains(troubleClasses, failure.Code[:min(len(failure.Code), 2)]) {
 			q.unanswered = true
 			return nil
 		}

@@ -51,7 +51,8 @@ func (r *reads) Read(request *access.Request, yield func(value.Row) bool) error 
 	table, order, ranges := request.Table, slices.Clone(request.Order), make([]access.Range, len(request.Ranges))
 	for i, asked := range request.Ranges {
 		asked = request.Derived.Without(asked)
-		if ranges[i].Equal = slices.Clone(asked.Equal); asked.Span != nil {
+		ranges[i].Equal = slices.Clone(asked.Equal)
+		if asked.Span != nil {
 			ranges[i].Span = new(*asked.Span)
 		}
 	}
@@ -71,7 +72,8 @@ func (r *reads) Read(request *access.Request, yield func(value.Row) bool) error 
 		if len(read.Equal) > 0 {
 			at.column, at.hash = read.Equal[0].Column, value.Hash(0, read.Equal[0].Value)
 		}
-		if r.noted[at] = append(r.noted[at], noted{Range: read, order: order, last: last}); !slices.Contains(r.columns[table], at.column) {
+		r.noted[at] = append(r.noted[at], noted{Range: read, order: order, last: last})
+		if !slices.Contains(r.columns[table], at.column) {
 			r.columns[table] = append(r.columns[table], at.column)
 		}
 	}

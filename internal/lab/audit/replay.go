@@ -107,7 +107,8 @@ func (a *Auditor) replay(ctx context.Context, log [][]byte, judges []*judge) err
 		})
 		s.pin.Release()
 		active = slices.DeleteFunc(active, (*judge).done)
-		if judged += len(s.commits); time.Since(reported) > progressPeriod {
+		judged += len(s.commits)
+		if time.Since(reported) > progressPeriod {
 			a.logger.Info("replaying the log", "commits", judged, "of", len(log))
 			reported = time.Now()
 		}

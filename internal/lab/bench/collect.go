@@ -63,7 +63,8 @@ func (r *run) collectDelays(ctx context.Context, report *Report, measured worklo
 				LastMS: milliseconds(bulk.Longest), OthersMaxMS: milliseconds(others),
 			})
 		}
-		if report.Timed = append(report.Timed, figures); !t.Added {
+		report.Timed = append(report.Timed, figures)
+		if !t.Added {
 			report.addBulks(figures.Runs)
 		}
 	}

@@ -145,7 +145,8 @@ func (s *saboteur) choose(f Fault) (node *local.Node, number int, err error) {
 		if s.failed[n] || f.whom != role && f.whom != n.Name {
 			continue
 		}
-		if s.failed[n] = true; f.action != "pause" {
+		s.failed[n] = true
+		if f.action != "pause" {
 			s.spared.Store(n.PID, true)
 		}
 		s.figures = append(s.figures, FaultFigures{Fault: f.text, Node: n.URL, AtS: round(time.Since(s.start).Seconds())})

@@ -34,7 +34,8 @@ func TestAPageIsDrivenAndItsFaultsAreNoted(t *testing.T) {
 	page.Navigate("about:blank")
 	page.mu.Lock()
 	defer page.mu.Unlock()
-	if page.problems = nil; shown != "b" {
+	page.problems = nil
+	if shown != "b" {
 		t.Errorf("the page shows %q, want b", shown)
 	}
 }

@@ -157,7 +157,8 @@ func (tr *trial) write(n *node, st statement, w write) {
 			if edits == 0 {
 				c = checkIdle
 			}
-			if failed = failed || spent.rows > bound; last {
+			failed = failed || spent.rows > bound
+			if last {
 				tr.note(c, spent.rows, bound, "rows for %d subscribers and %d edits, at:\n%s\nunder:\n%s", len(n.connections), edits, sql, st.show(tr.pairs[1].second))
 			}
 		}

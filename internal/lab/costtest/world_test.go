@@ -195,7 +195,8 @@ func (w *world) some(r *rand.Rand, suits func(*table) bool) *table {
 func (w *world) sizes() string {
 	text := "-- " + w.keyType + " keys"
 	for _, t := range w.tables {
-		if text += fmt.Sprintf("; %d %s", t.rows, t.name); t.parent != nil {
+		text += fmt.Sprintf("; %d %s", t.rows, t.name)
+		if t.parent != nil {
 			text += " in " + t.parent.name
 		}
 	}

@@ -61,7 +61,8 @@ func (s *Session) StartCopy(st *Statement) (*Copy, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.statement.Columns, c.statement.announced = p.Columns, true; !c.In {
+	c.statement.Columns, c.statement.announced = p.Columns, true
+	if !c.In {
 		columns = p.Columns
 	}
 	if !c.In && len(p.Params) > 0 {

@@ -260,7 +260,8 @@ func (s *Session) set(name string, text *string, local bool) (err error) {
 		s.defaults[name] = ""
 	}
 	next := settings{maps.Clone(s.settings.now), s.settings.lasting}
-	if next.now[name] = accepted; !local {
+	next.now[name] = accepted
+	if !local {
 		next.lasting = maps.Clone(next.lasting)
 		next.lasting[name] = accepted
 	}

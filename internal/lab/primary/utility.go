@@ -80,7 +80,8 @@ func (s *Session) discard(target pg.DiscardMode) error {
 
 // vacuum has nothing to clean or to measure.
 func (s *Session) vacuum(stmt *pg.VacuumStmt) (tag string, err error) {
-	if tag = "ANALYZE"; stmt.IsVacuumcmd {
+	tag = "ANALYZE"
+	if stmt.IsVacuumcmd {
 		tag = "VACUUM"
 	}
 	if stmt.IsVacuumcmd && s.block.explicit {

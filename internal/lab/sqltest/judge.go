@@ -180,7 +180,8 @@ func (j *Judge) ask(session *pgconn.PgConn, q sqlgen.Query) (a Answer, err error
 	formats := make([]int16, len(statement.Fields))
 	for i, field := range statement.Fields {
 		name := j.typeName(field.DataTypeOID)
-		if a.Columns = append(a.Columns, field.Name+" "+name); styledTypes[strings.TrimSuffix(name, "[]")] != 0 {
+		a.Columns = append(a.Columns, field.Name+" "+name)
+		if styledTypes[strings.TrimSuffix(name, "[]")] != 0 {
 			formats[i] = pgtype.BinaryFormatCode
 		}
 	}

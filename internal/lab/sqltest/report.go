@@ -40,7 +40,8 @@ func (j *Judge) Case(q sqlgen.Query) string {
 			if kept[i] || write.MatchString(sql) || strings.HasPrefix(sql, "--") || about != nil && !named[about[1]] && !strings.HasPrefix(about[1], "support") {
 				continue
 			}
-			if kept[i] = true; !strings.HasPrefix(sql, "CREATE TABLE") {
+			kept[i] = true
+			if !strings.HasPrefix(sql, "CREATE TABLE") {
 				mention(sql)
 			}
 		}

@@ -83,7 +83,8 @@ func arithmetic(operator byte, a, b number) (number, error) {
 		if y == 0 {
 			return number{}, errDivisionByZero
 		}
-		if result = x % y; operator == '/' {
+		result = x % y
+		if operator == '/' {
 			result, overflow = x/y, x == math.MinInt64 && y == -1
 		}
 	}

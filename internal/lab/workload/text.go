@@ -155,7 +155,8 @@ func readSQL(folder fs.FS, name string, sizes map[string]number) ([]fileStatemen
 	statements := make([]fileStatement, len(trees))
 	for i, tree := range trees {
 		s := &statements[i]
-		if s.sql = sql[tree.GetStmtLocation():]; tree.GetStmtLen() > 0 {
+		s.sql = sql[tree.GetStmtLocation():]
+		if tree.GetStmtLen() > 0 {
 			s.sql = s.sql[:tree.GetStmtLen()]
 		}
 		if table := tree.GetStmt().GetCreateStmt().GetRelation(); table != nil {

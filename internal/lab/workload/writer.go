@@ -161,7 +161,8 @@ func (w *Writer) confirm(t *transaction, sent time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	second := w.seconds[now.Unix()]
-	if second.Committed++; t.Weight > 0 {
+	second.Committed++
+	if t.Weight > 0 {
 		second.Longest = max(second.Longest, now.Sub(sent))
 	}
 	w.seconds[now.Unix()] = second

@@ -108,7 +108,8 @@ func (sc *scope) partIfBusy(pause func()) {
 	if sc.busyUntil == 0 || sc.busyUntil-clock() <= maxSharedCommit || slices.ContainsFunc(sc.sessions, sc.isAmidCommand) {
 		return
 	}
-	if sc.busyUntil = 0; len(sc.sessions) > 1 && sc.hasStrangers() {
+	sc.busyUntil = 0
+	if len(sc.sessions) > 1 && sc.hasStrangers() {
 		sc.scatter(pause)
 	}
 }
@@ -140,7 +141,8 @@ func (sc *scope) dismiss(s *session) {
 		s.putBack(sc.next)
 		sc.next = nil
 	}
-	if s.leaving = true; s.ownGroup() != sc.group {
+	s.leaving = true
+	if s.ownGroup() != sc.group {
 		s.moves++
 	}
 }

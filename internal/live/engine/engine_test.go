@@ -213,7 +213,8 @@ func TestAnExpensiveCommitLeavesThePoolAndLosesNoStep(t *testing.T) {
 	for sub := range 8 {
 		c := h.connect(user(sub))
 		c.subscribe(myNotes)
-		if clients = append(clients, c); sub%3 == 0 {
+		clients = append(clients, c)
+		if sub%3 == 0 {
 			c.subscribe(`SELECT count(*) FROM numbers a, numbers b`)
 		}
 		c.sync()
@@ -271,7 +272,8 @@ func TestACommitThatReachesEveryoneIsOneStepForEach(t *testing.T) {
 	for sub := range usualPace.wide {
 		c := h.connect(user(sub))
 		c.request(delivery.Subscription{SQL: `SELECT count(*) FROM notes`})
-		if clients = append(clients, c); sub%50 == 0 {
+		clients = append(clients, c)
+		if sub%50 == 0 {
 			c.request(delivery.Subscription{SQL: `SELECT count(*) FROM notes a, notes b`})
 		}
 	}

@@ -35,7 +35,8 @@ func (g *guest) Wait(cause wait.Cause, done <-chan struct{}) error {
 	if cause != wait.ForIndex && g.patience > 0 {
 		began := clock()
 		over, err := waitAtMost(g.worker, g.patience, cause, done)
-		if g.patience -= clock() - began; over {
+		g.patience -= clock() - began
+		if over {
 			return err
 		}
 	}

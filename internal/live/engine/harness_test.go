@@ -310,7 +310,8 @@ func resultText(r *delivery.Result) []string {
 func rowText(row value.Row, output []int) string {
 	cells := make([]string, len(output))
 	for i, column := range output {
-		if cells[i] = "NULL"; !row.Value(column).IsNull() {
+		cells[i] = "NULL"
+		if !row.Value(column).IsNull() {
 			cells[i] = row.Value(column).String()
 		}
 	}

@@ -45,7 +45,8 @@ func (w *watched) ask() {
 	for _, row := range rows {
 		cells := make([]string, len(row))
 		for i, cell := range row {
-			if cells[i] = "NULL"; cell != nil {
+			cells[i] = "NULL"
+			if cell != nil {
 				cells[i] = *cell
 			}
 		}

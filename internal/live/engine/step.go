@@ -40,7 +40,8 @@ func (s *session) update(sub *subscription, c *entry.Commit, output []int, edits
 			s.mergeWork += len(sub.sent.Rows) * len(output)
 		}
 		s.mergeWork += len(edits) * len(output)
-		if sub.behind = true; s.mergeFrom == 0 {
+		sub.behind = true
+		if s.mergeFrom == 0 {
 			s.mergeFrom = c.Position
 		}
 		s.unflushed = true
@@ -88,7 +89,8 @@ func (s *session) tell(history lsn.History, at match.Mark) {
 		s.addStale()
 		s.queueStep(history, at)
 	}
-	if s.spanEnded = false; !s.muted {
+	s.spanEnded = false
+	if !s.muted {
 		s.sink.Flush(history, at.Position, at.CommitMicros)
 	}
 }

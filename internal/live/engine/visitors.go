@@ -64,7 +64,8 @@ func (s *session) isGuest() bool { return s.who.Visitor && s.moves < maxMoves }
 // chooseGroup says where a session goes from the scope that it has had to itself.
 func (r *runner) chooseGroup(s *session) group {
 	leaving := s.leaving
-	if s.leaving, s.guestCost = false, (expense{}); !s.who.Visitor || !leaving && s.isGuest() && !r.scope.epoch.crowds(expense{time: r.workTime(), bytes: r.scope.set.Bytes()}) {
+	s.leaving, s.guestCost = false, (expense{})
+	if !s.who.Visitor || !leaving && s.isGuest() && !r.scope.epoch.crowds(expense{time: r.workTime(), bytes: r.scope.set.Bytes()}) {
 		return 0
 	}
 	if !s.isGuest() {

@@ -79,7 +79,8 @@ func (s *session) withdraw(id uint32) bool {
 	if i < 0 {
 		return false
 	}
-	if s.requests = slices.Delete(s.requests, i, i+1); i < s.released {
+	s.requests = slices.Delete(s.requests, i, i+1)
+	if i < s.released {
 		s.released--
 	}
 	return true

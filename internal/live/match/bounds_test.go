@@ -80,7 +80,8 @@ func TestTheLogKeepsWhatIsWantedWithinItsSpareBytes(t *testing.T) {
 	if oldest := add(200, 1); oldest < head-100 || oldest > head-48 {
 		t.Errorf("%d commits of a MiB are kept", head-oldest)
 	}
-	if wanted = head; add(1, 1) < head-20 {
+	wanted = head
+	if add(1, 1) < head-20 {
 		t.Error("commits that nobody wants are kept")
 	}
 }

@@ -16,7 +16,8 @@ type filter struct {
 const hashesPerWord = 8
 
 func (f *filter) find(hash uint64) (word *uint64, mask uint64) {
-	if word = &f.first; f.words != nil {
+	word = &f.first
+	if f.words != nil {
 		word = &f.words[hash&uint64(len(f.words)-1)]
 	}
 	return word, 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63)

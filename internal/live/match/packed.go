@@ -78,7 +78,8 @@ func (p *packed) commit(i int, changes []entry.TableChange) entry.Commit {
 		Changes: changes,
 	}
 	shape := &p.shapes[sort.Search(len(p.shapes), func(j int) bool { return p.shapes[j].commit > i })-1]
-	if c.Catalog = shape.catalog; shape.commit == i {
+	c.Catalog = shape.catalog
+	if shape.commit == i {
 		c.Reshaped = shape.reshaped
 	}
 	return c

@@ -104,7 +104,8 @@ func (r Run) search(x *Index, yield func(*entry.Commit) bool) (next int) {
 		if !yield(c) {
 			return r.to
 		}
-		if next = i + 1; x.added != added {
+		next = i + 1
+		if x.added != added {
 			numbers, ok = r.sealed.find(scratch[:0], x, r.ends[i])
 		}
 	}

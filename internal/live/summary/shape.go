@@ -57,7 +57,8 @@ func newShape(group *plan.Group) *Shape {
 			a.Filter = nil
 		}
 		if a.Distinct {
-			if s.keys = append(s.keys, a.Inputs...); a.Filter != nil {
+			s.keys = append(s.keys, a.Inputs...)
+			if a.Filter != nil {
 				s.keys = append(s.keys, a.Filter)
 			}
 			a = plan.Aggregate{}

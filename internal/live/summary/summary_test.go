@@ -303,7 +303,8 @@ func TestASummaryThatStopsPayingEnds(t *testing.T) {
 
 func TestAnotherUserTakesOverAbandonedWork(t *testing.T) {
 	r := newRig(t, 1<<20)
-	if r.fails = errors.New("gone"); r.open(byKind, r.db.Store.Head()) != nil {
+	r.fails = errors.New("gone")
+	if r.open(byKind, r.db.Store.Head()) != nil {
 		t.Fatal("a build that failed gave a summary")
 	}
 	r.fails = nil

@@ -101,7 +101,8 @@ func (t *tally) count(row value.Row, sign int) bool {
 	if verdict == Passed && t.evaluate() != nil {
 		verdict = Failed
 	}
-	if t.env.Row = ""; t.env.Meter.Err() != nil {
+	t.env.Row = ""
+	if t.env.Meter.Err() != nil {
 		return false
 	}
 	if verdict != excluded {
@@ -188,7 +189,8 @@ func (t *tally) add(g *group, sign int) {
 		for j := 0; j < len(inputs) && t.aggregates[i].KeepsInputs(); j++ {
 			part.Inputs += sign
 			part.InputBytes += sign * inputs[j].Size()
-			if t.bytes += sign * (inputBytes + inputs[j].Size()); sign > 0 {
+			t.bytes += sign * (inputBytes + inputs[j].Size())
+			if sign > 0 {
 				inputs[j] = inputs[j].Clone()
 			}
 		}
@@ -211,7 +213,8 @@ func (t *tally) show() []Change {
 			delete(t.groups, g.key)
 			t.bytes -= g.bytes()
 		}
-		if g.shown, g.touched = c.New, false; c != (Change{}) {
+		g.shown, g.touched = c.New, false
+		if c != (Change{}) {
 			changes = append(changes, c)
 		}
 	}

@@ -208,7 +208,8 @@ func TestOneUsersSetsCannotTakeTheNodeTogether(t *testing.T) {
 	h.config.NodeBytes, h.config.HeldBytes = 32<<20, 2<<20
 	served := 0
 	for u, set := range sets[1:] {
-		if set.User = "ann"; h.try(user(u+1), sqlgen.Query{SQL: `SELECT * FROM t`}).err == nil {
+		set.User = "ann"
+		if h.try(user(u+1), sqlgen.Query{SQL: `SELECT * FROM t`}).err == nil {
 			served++
 		}
 	}

@@ -58,7 +58,8 @@ type failedSubplans struct {
 // First implements plan.Subqueries.
 func (f *failedSubplans) First(sub *plan.Subplan, args []value.Value) (value.Row, int, error) {
 	row, count, err := f.Subqueries.First(sub, args)
-	if f.last = nil; err != nil {
+	f.last = nil
+	if err != nil {
 		f.last = sub
 	}
 	return row, count, err

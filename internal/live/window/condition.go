@@ -86,7 +86,8 @@ func (c *conjunct) operandValues(env *plan.Env) (values []value.Value) {
 			first, run = arg.Index-i, run+1
 		}
 	}
-	if values = env.Args[first : first+run]; run < len(c.operands) {
+	values = env.Args[first : first+run]
+	if run < len(c.operands) {
 		values = env.AppendArgs(nil, c.operands)
 	}
 	if len(values) == 0 || slices.ContainsFunc(values, func(v value.Value) bool { return v.IsNull() || v.Err() != nil }) {

@@ -15,7 +15,8 @@ func TestRandomEdges(t *testing.T) {
 			t.Parallel()
 			g, r := sqlgen.NewEdges(seed), rand.New(rand.NewPCG(seed, 3))
 			h := newHarness(t, g.Schema()...)
-			if h.config.AlwaysChoose = seed%2 == 0; seed%4 < 2 {
+			h.config.AlwaysChoose = seed%2 == 0
+			if seed%4 < 2 {
 				h.share(1)
 			}
 			for range 40 {

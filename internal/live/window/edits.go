@@ -62,7 +62,8 @@ func (w *Window) applyPulled(p *Pass) []delivery.Edit {
 func mayLookTheSame(edits []delivery.Edit, output []int) bool {
 	added, first := 0, value.Row("")
 	for _, e := range slices.Backward(edits) {
-		if added += rowsAdded(change{Old: e.Old, New: e.New}); e.New != "" {
+		added += rowsAdded(change{Old: e.Old, New: e.New})
+		if e.New != "" {
 			first = e.New
 		}
 	}

@@ -100,7 +100,8 @@ func TestAFullNodeRefusesLargeUsersFirstAndEndsNoSmallOne(t *testing.T) {
 	ended := 0
 	for i, r := range users {
 		if r.err != nil {
-			if ended++; i >= large-1 || !IsRefusal(r.err) {
+			ended++
+			if i >= large-1 || !IsRefusal(r.err) {
 				t.Errorf("user %d ended with %v", i+1, r.err)
 			}
 			h.close(r)

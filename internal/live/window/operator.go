@@ -41,7 +41,8 @@ func (b *builder) buildPage(w *Window) *page {
 	scan, limit := pageOf(w.spec.Query)
 	g := w.page
 	t := b.newTap(g.tap, scan)
-	if t.page, g.window, g.limit = g, w, limit; limit != nil {
+	t.page, g.window, g.limit = g, w, limit
+	if limit != nil {
 		t.order = scan.Order
 	}
 	g.decides, g.visible = t.scan.deciding(*g.keys()), t.scan.columns(w.spec.Query.Output...)
@@ -96,12 +97,14 @@ func (b *builder) buildLimit(n *plan.Limit) operator {
 	op := &limitOp{host: b.host, node: n, rows: sortedRows{keys: &n.Order}}
 	if w, own := b.parent.(*Window); own {
 		scan, node := firstOf(n)
-		if w.sortsAll = w.sortsAll || scan != nil; scan != nil && (w.cramped || b.set.config.AlwaysCramped) {
+		w.sortsAll = w.sortsAll || scan != nil
+		if scan != nil && (w.cramped || b.set.config.AlwaysCramped) {
 			op.input = &firstOp{host: b.host, limit: n, scan: scan, node: node}
 			return op
 		}
 	}
-	if op.input = b.build(n.Input); n.Streamed {
+	op.input = b.build(n.Input)
+	if n.Streamed {
 		op.driver = b.lastDriver
 		if t, ok := op.driver.(*tap); ok {
 			t.order = t.scan.Order

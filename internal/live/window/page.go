@@ -189,7 +189,8 @@ func (g *page) edit(p *Pass, e delivery.Edit) {
 // open takes the first rows. The tap may find a parent that the page does not fit.
 func (g *page) open(p *Pass) (err error) {
 	t := g.tap
-	if g.bounds = (bounds{end: allRows}); g.limit != nil {
+	g.bounds = (bounds{end: allRows})
+	if g.limit != nil {
 		if g.bounds, err = boundsOf(p.at(t.args, ""), g.limit); err != nil {
 			return err
 		}
@@ -291,7 +292,8 @@ func (g *page) unfold() {
 		}
 		w.op = op
 	}
-	if t.page = nil; t.source != nil {
+	t.page = nil
+	if t.source != nil {
 		t.source.pages--
 	}
 }

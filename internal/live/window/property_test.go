@@ -86,7 +86,8 @@ func TestRandomQueries(t *testing.T) {
 func followRandomQueries(t *testing.T, seed uint64, cramped bool, c *coverage) {
 	g, r := sqlgen.New(seed), rand.New(rand.NewPCG(seed, 0))
 	h := newHarness(t, g.Schema()...)
-	if h.config.Inherit = seed%4 != 3; seed%3 != 0 {
+	h.config.Inherit = seed%4 != 3
+	if seed%3 != 0 {
 		h.share(int(seed%3*4 - 3))
 	}
 	h.config.AlwaysChoose, h.config.AlwaysCramped = seed%2 == 0, cramped

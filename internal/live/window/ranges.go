@@ -66,7 +66,8 @@ func (l rangeList) disjoint() bool {
 func (l rangeList) holding(row value.Row) (count int) {
 	for len(l) > 0 {
 		candidates := l
-		if l = nil; len(candidates) > fewRanges {
+		l = nil
+		if len(candidates) > fewRanges {
 			candidates, l = candidates.firstCandidates(row)
 		}
 		for i := range candidates {

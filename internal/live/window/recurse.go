@@ -60,7 +60,8 @@ func (r *recurseOp) pull(p *Pass, dst []change) ([]change, error) {
 		if len(changes) == 0 && len(r.levels[depth].suspects) == 0 && len(due[depth]) == 0 {
 			continue
 		}
-		if changes = net(changes); r.node.Distinct {
+		changes = net(changes)
+		if r.node.Distinct {
 			changes = r.distinct(p, depth, changes, due)
 		}
 		for _, c := range changes {

@@ -268,7 +268,8 @@ func (s *sortedRows) apply(c change) (from, to int) {
 		return 0, s.rank(s.insert(c.New))
 	}
 	p := s.mustFind(c.Old)
-	if from = s.rank(p); c.New == "" {
+	from = s.rank(p)
+	if c.New == "" {
 		s.removeAt(p)
 		return from, 0
 	}
@@ -288,7 +289,8 @@ func (s *sortedRows) replace(p place, it item) place {
 func (s *sortedRows) truncate(p place) {
 	s.len = s.rank(p)
 	chunk := s.chunk(p.chunk)
-	if *chunk = slices.Delete(*chunk, p.offset, len(*chunk)); s.tail != nil {
+	*chunk = slices.Delete(*chunk, p.offset, len(*chunk))
+	if s.tail != nil {
 		s.dropChunks(max(1, p.chunk+min(p.offset, 1)), s.chunks())
 	}
 }

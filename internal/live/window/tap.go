@@ -126,7 +126,8 @@ func (t *tap) close() {
 	if s == nil {
 		return
 	}
-	if t.source = nil; t.page != nil {
+	t.source = nil
+	if t.page != nil {
 		s.pages--
 	}
 	t.setInherits(false)
@@ -189,7 +190,8 @@ func (t *tap) queue(p *Pass, c change) {
 // count follows a change to the tap's rows. The user is charged for those, whichever source holds
 // them, unless they only go to a group.
 func (t *tap) count(c change) {
-	if t.rows += rowsAdded(c); t.group == nil {
+	t.rows += rowsAdded(c)
+	if t.group == nil {
 		t.charge(growth(c))
 	}
 }
@@ -266,7 +268,8 @@ func (t *tap) trim(p *Pass, shorter extent) error {
 		return err
 	}
 	wasFurthest := t.extent.reaches(t.order, t.source.extent)
-	if t.extent = shorter; wasFurthest || len(t.source.taps) <= fewTaps {
+	t.extent = shorter
+	if wasFurthest || len(t.source.taps) <= fewTaps {
 		t.source.shrink()
 	}
 	return nil
@@ -301,7 +304,8 @@ func (t *tap) setInherits(inherits bool) {
 	if inherits == t.inherits {
 		return
 	}
-	if t.inherits = inherits; t.window.taps[0] != t {
+	t.inherits = inherits
+	if t.window.taps[0] != t {
 		return
 	}
 	if inherits {

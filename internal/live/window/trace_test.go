@@ -78,7 +78,8 @@ func TestRandomTestsKeysAndGroups(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			r, h := rand.New(rand.NewPCG(seed, 3)), newTaggedPosts(t, 300)
-			if h.config.AlwaysChoose = seed%2 == 0; seed%3 == 0 {
+			h.config.AlwaysChoose = seed%2 == 0
+			if seed%3 == 0 {
 				h.share(16)
 			}
 			for range 30 {

@@ -162,7 +162,8 @@ func (w *Window) compute(p *Pass, kind work, judge referee, inherit bool) (inher
 		b.window = w
 	}
 	err = p.run(w.set, kind, func() error {
-		if p.window, p.seeksLeast = w, w.choice.query.HidesOrder; judge != nil {
+		p.window, p.seeksLeast = w, w.choice.query.HidesOrder
+		if judge != nil {
 			p.referee, p.allowance = judge, judge(0)
 		}
 		if err := p.hold(2 * len(w.key)); err != nil { // The key repeats the arguments.
@@ -238,7 +239,8 @@ func (w *Window) forget() {
 
 // pull runs the window's operators. It leaves alone what Result gives.
 func (w *Window) pull(p *Pass) (err error) {
-	if p.window = w; w.paged() {
+	p.window = w
+	if w.paged() {
 		err = w.page.pull(p) // It may unfold.
 	}
 	if w.op != nil && err == nil {

@@ -57,7 +57,8 @@ func (r Route) String() string {
 	if r.Index == "" {
 		return text + "\n  read with no index"
 	}
-	if text += "\n  read by the index (" + r.Index + ")"; r.Automatic {
+	text += "\n  read by the index (" + r.Index + ")"
+	if r.Automatic {
 		text += ", which the node built"
 	}
 	if !r.Ideal {

@@ -78,7 +78,8 @@ func appendRow(dst []byte, row value.Row, output []int) []byte {
 // in the rare case that it needs more.
 func appendCell(dst []byte, v value.Value) []byte {
 	start := len(dst)
-	if dst = append(dst, 0); v.IsNull() {
+	dst = append(dst, 0)
+	if v.IsNull() {
 		return dst
 	}
 	dst = value.AppendText(dst, v)

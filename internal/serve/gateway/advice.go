@@ -106,7 +106,8 @@ func (c *connection) held() bool {
 
 func (c *connection) standing() (standing protocol.Standing) {
 	if c.takesAdvice {
-		if standing = c.gateway.load.Load().Standing; c.held() {
+		standing = c.gateway.load.Load().Standing
+		if c.held() {
 			standing |= protocol.Hold
 		}
 		if c.gateway.config.FindReceipt != nil {

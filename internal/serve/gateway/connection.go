@@ -75,7 +75,8 @@ func newConnection(g *Gateway, conn net.Conn) (*connection, error) {
 	c.subscriptions = subscriptions{secret: g.config.CursorSecret, memory: g.queryMemory.Open(c.payer)}
 	c.arriving, c.socket.memory = g.queryMemory.Open(c.payer), g.outputMemory.Open(c.payer)
 	c.socket.memory.giveWay = c.giveWay
-	if c.stream = &c.socket; g.config.TLS != nil {
+	c.stream = &c.socket
+	if g.config.TLS != nil {
 		c.stream = tls.Server(&c.socket, g.config.TLS)
 	}
 	return c, c.socket.open(g, conn)

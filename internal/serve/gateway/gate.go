@@ -118,9 +118,12 @@ func (g *gate) enter(h *handshake) bool {
 	h.granted = make(chan bool, 1)
 	if h.begun {
 		g.begun = append(g.begun, h)
-	} else if g.newcomers = append(g.newcomers, h); !g.sweeping {
-		g.sweeping = true
-		time.AfterFunc(longQueue, g.sweep)
+	} else {
+		g.newcomers = append(g.newcomers, h)
+		if !g.sweeping {
+			g.sweeping = true
+			time.AfterFunc(longQueue, g.sweep)
+		}
 	}
 	g.mu.Unlock()
 	return <-h.granted

@@ -37,7 +37,8 @@ func (l *largeHolders) note(a *Account, bytes int) {
 		l.holdings = map[*Account]holding{}
 	}
 	h, found := l.holdings[a]
-	if h.bytes = bytes; !found {
+	h.bytes = bytes
+	if !found {
 		h.since = time.Now()
 	}
 	l.holdings[a] = h
@@ -53,7 +54,8 @@ func (l *largeHolders) pick(bytes int) (largest *Account) {
 			largest, most = a, h
 		}
 	}
-	if most.leaving = true; largest != nil {
+	most.leaving = true
+	if largest != nil {
 		l.holdings[largest] = most
 	}
 	return largest

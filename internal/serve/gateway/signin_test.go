@@ -138,7 +138,8 @@ func TestRefusalsAreSpreadOut(t *testing.T) {
 		p := dial(t, n, nil)
 		p.send(protocol.Request{Kind: protocol.RequestHello, Token: gt.Token(t, "ann")})
 		e := p.expectClose("57P03")
-		if times[e.RetryAfter] = true; e.Message != "catching up" || e.RetryAfter < time.Second || e.RetryAfter > 1500*time.Millisecond {
+		times[e.RetryAfter] = true
+		if e.Message != "catching up" || e.RetryAfter < time.Second || e.RetryAfter > 1500*time.Millisecond {
 			t.Errorf("got %+v", e)
 		}
 	}

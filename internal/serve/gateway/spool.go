@@ -35,7 +35,8 @@ func (c *connection) enspool(batch []byte, later []encode.Later) {
 		s.unsent, s.held, widest = s.unsent+l.Bytes, s.held+l.Held, max(widest, l.Widest)
 	}
 	// Rows may be shared by any number of connections, but each prints them for itself.
-	if s.held = max(s.held, widest); widest > smallBacklogBytes && c.socket.memory.spare(LiveWork) < 0 {
+	s.held = max(s.held, widest)
+	if widest > smallBacklogBytes && c.socket.memory.spare(LiveWork) < 0 {
 		c.endLocked(errNoOutputMemory)
 		return
 	}

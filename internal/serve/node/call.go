@@ -64,7 +64,8 @@ func (n *node) serveAsClient(w http.ResponseWriter, r *http.Request, linger time
 	c.memory, c.expires = &streamMemory{account: gateway.SignIn(ctx, grant)}, grant.Expires
 	defer c.memory.release()
 	c.config = client.Config{URLs: []string{"ws://" + n.clientAddress}, Token: token, Dial: n.dialOnce(gateway.Serving(ctx), c.memory)}
-	if err = c.read(r, decode); c.memory.exhausted() {
+	err = c.read(r, decode)
+	if c.memory.exhausted() {
 		err = errNoStreamMemory
 	}
 	if err != nil {

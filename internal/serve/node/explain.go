@@ -166,7 +166,8 @@ func describeRead(names namer, read engine.Read, given map[string]bool) check.Ro
 		}
 	}
 	for _, key := range read.Index.Columns {
-		if keys = append(keys, names.column(read, key.Column)); key.Descending {
+		keys = append(keys, names.column(read, key.Column))
+		if key.Descending {
 			keys[len(keys)-1] += " desc"
 		}
 	}

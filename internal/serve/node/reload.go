@@ -88,7 +88,8 @@ func (r *reloaded[T]) look() {
 	files, err := r.read()
 	now := reading{files, err}
 	settled := now.equal(r.seen)
-	if r.seen = now; !settled || now.equal(r.tried) {
+	r.seen = now
+	if !settled || now.equal(r.tried) {
 		return
 	}
 	err = r.load(now)
@@ -100,7 +101,8 @@ func (r *reloaded[T]) look() {
 }
 
 func (r *reloaded[T]) load(from reading) error {
-	if r.tried = from; from.err != nil {
+	r.tried = from
+	if from.err != nil {
 		return from.err
 	}
 	value, err := r.parse(from.files)

@@ -42,7 +42,8 @@ func (v *screenView) Show(event *Event) error {
 	case kindReset, kindUpdate:
 		v.columns, v.rows = event.Columns, append(v.rows[:0], event.Rows...)
 	case kindStale, kindLive:
-		if v.stale = event.Kind == kindStale; v.columns == nil {
+		v.stale = event.Kind == kindStale
+		if v.columns == nil {
 			return nil
 		}
 	case kindError:

@@ -33,7 +33,8 @@ func table(columns []client.Column, rows []client.Row, clip func(string) string)
 	for _, row := range rows {
 		cells := make([]string, len(row))
 		for i, cell := range row {
-			if cells[i] = cell.Text; cell.Null {
+			cells[i] = cell.Text
+			if cell.Null {
 				cells[i] = nullMark
 			}
 		}

@@ -117,7 +117,8 @@ func (w *watcher) handle(e *client.Event) {
 			w.show(&Event{Kind: kindProgress, Position: e.Position})
 		}
 	case client.EventStale, client.EventLive:
-		if w.stale = e.Kind == client.EventStale; w.loaded {
+		w.stale = e.Kind == client.EventStale
+		if w.loaded {
 			w.mark(e.Position, w.stale)
 		}
 	case client.EventDisconnected:
@@ -158,7 +159,8 @@ func (w *watcher) mark(position client.Position, stale bool) {
 	if stale == w.markedStale {
 		return
 	}
-	if w.markedStale = stale; stale {
+	w.markedStale = stale
+	if stale {
 		w.show(&Event{Kind: kindStale, Position: position})
 	} else {
 		w.show(&Event{Kind: kindLive, Position: position})

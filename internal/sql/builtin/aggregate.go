@@ -117,7 +117,8 @@ func (c *boolCount) change(v value.Value, times int64) {
 	if v.IsNull() {
 		return
 	}
-	if c.all += times; v.IsTrue() == c.deciding {
+	c.all += times
+	if v.IsTrue() == c.deciding {
 		c.decided += times
 	}
 }
@@ -207,7 +208,8 @@ func (d *distinctInputs) change(input []value.Value, times int) {
 		delete(d.forms, string(key))
 		return
 	}
-	if d.forms[string(key)] = forms; i == 0 {
+	d.forms[string(key)] = forms
+	if i == 0 {
 		d.inner.Add(forms[0].row.AppendValues(nil))
 	}
 }

@@ -137,7 +137,8 @@ func enumPosition(t value.Type, labels []string) conversion {
 
 // elementwise applies convert to a scalar of type t, or to each element if t is an array.
 func elementwise(name string, t, result value.Type, convert conversion) *Func {
-	if result.Array = t.Array; t.Array {
+	result.Array = t.Array
+	if t.Array {
 		convert = convert.overArray()
 	}
 	return &Func{Name: name, Args: []value.Type{t}, Result: result, Strict: true, Eval: unary(convert)}

@@ -57,7 +57,8 @@ func encode(data, format value.Value) (value.Value, error) {
 		text = hex.AppendEncode(text, []byte(data.Str()))
 	case "base64":
 		for line := range slices.Chunk([]byte(data.Str()), bytesPerLine) {
-			if text = base64.StdEncoding.AppendEncode(text, line); len(line) == bytesPerLine {
+			text = base64.StdEncoding.AppendEncode(text, line)
+			if len(line) == bytesPerLine {
 				text = append(text, '\n')
 			}
 		}

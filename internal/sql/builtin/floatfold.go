@@ -51,7 +51,8 @@ func (t floatTotals) with(inputs []value.Value) floatTotals {
 func (t *floatTotals) add(x float64) {
 	finite := !isInf(t.sum) && !isInf(x)
 	t.count++
-	if t.sum = makeFloat(t.kind, t.sum+x).Float(); t.count == 1 && t.onlySum {
+	t.sum = makeFloat(t.kind, t.sum+x).Float()
+	if t.count == 1 && t.onlySum {
 		t.sum = x // with the sign of a zero
 	}
 	if t.count > 1 && !t.onlySum {

@@ -78,7 +78,8 @@ func quoteOpaque(f *Func) (*Func, error) {
 	f.Eval = func(args []value.Value) (value.Value, error) {
 		if !args[0].IsNull() {
 			text, err := toText.Eval(args)
-			if args = []value.Value{text}; err != nil {
+			args = []value.Value{text}
+			if err != nil {
 				return value.Null, err
 			}
 		}
@@ -130,7 +131,8 @@ func format(s *value.Style, args []value.Value) (value.Value, error) {
 		if parts == nil {
 			return value.Null, invalidParameter("invalid format() specifier")
 		}
-		if position++; parts[1] != "" {
+		position++
+		if parts[1] != "" {
 			position, _ = strconv.Atoi(parts[1])
 		}
 		if position >= len(args) {

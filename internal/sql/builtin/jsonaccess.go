@@ -91,7 +91,8 @@ func child(root value.Value, d value.Document, key value.Value) (found value.Doc
 			return "", err
 		}
 		if name == key.Str() {
-			if found = member; root.Kind() == value.KindJSONB { // In json a key may come again, and the last counts.
+			found = member
+			if root.Kind() == value.KindJSONB { // In json a key may come again, and the last counts.
 				break
 			}
 		}

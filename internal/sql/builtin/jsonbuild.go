@@ -91,7 +91,8 @@ func jsonArray(s *value.Style, items []value.Value, lineBreak string) ([]byte, e
 	text := []byte{'['}
 	for i, item := range items {
 		if i > 0 {
-			if text = append(text, ", "...); item.Kind() == value.KindArray || item.Kind() == value.KindRecord {
+			text = append(text, ", "...)
+			if item.Kind() == value.KindArray || item.Kind() == value.KindRecord {
 				text = append(text, lineBreak...)
 			}
 		}

@@ -63,7 +63,8 @@ func unite(args []value.Value) (value.Value, error) {
 func intersect(first, second value.Value) value.Value {
 	var both []value.Value
 	for a, b := rangesOf(first), rangesOf(second); len(a) > 0 && len(b) > 0; {
-		if both = append(both, intersectRanges([]value.Value{a[0], b[0]})); notAfter(spanOf(a[0]).upper, spanOf(b[0]).upper) {
+		both = append(both, intersectRanges([]value.Value{a[0], b[0]}))
+		if notAfter(spanOf(a[0]).upper, spanOf(b[0]).upper) {
 			a = a[1:]
 		} else {
 			b = b[1:]

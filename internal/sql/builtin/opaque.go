@@ -98,7 +98,8 @@ func isAddress(text string, network bool) bool {
 	address, err := netip.ParseAddr(text)
 	written := address.String()
 	if prefix, prefixErr := netip.ParsePrefix(text); prefixErr == nil {
-		if address, written = prefix.Addr(), prefix.String(); network && prefix != prefix.Masked() || !network && prefix.IsSingleIP() {
+		address, written = prefix.Addr(), prefix.String()
+		if network && prefix != prefix.Masked() || !network && prefix.IsSingleIP() {
 			return false
 		}
 	} else if err != nil || network {

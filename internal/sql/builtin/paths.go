@@ -31,7 +31,8 @@ func (f pathFunc) eval(s *value.Style, args []value.Value) (value.Value, error) 
 
 // operator is silent, and has no variables.
 func (f pathFunc) operator(q *pathquery.Query, in pathquery.Input) (value.Value, error) {
-	if in.Silent = true; q.HasVariables { // Releases differ on whether it is then null or an error.
+	in.Silent = true
+	if q.HasVariables { // Releases differ on whether it is then null or an error.
 		return value.Null, sqlerr.Unsupported("a variable in the jsonpath of an operator")
 	}
 	return f(q, in)

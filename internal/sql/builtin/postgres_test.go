@@ -145,7 +145,8 @@ func compareCasts(o *oracle) {
 			}
 			for range *draws {
 				v, sql := o.draw(from, "")
-				if err = nil; f != nil {
+				err = nil
+				if f != nil {
 					v, err = call(f, v)
 				}
 				if err == nil || !isString(from.Element()) { // compareInput covers bad input.

@@ -58,7 +58,8 @@ func callIn(test *testing.T, style *value.Style, declaration string, texts []str
 	}
 	args, sql := make([]value.Value, len(texts)), make([]string, len(texts))
 	for i, t := range s.args {
-		if sql[i] = quote(texts[i]) + "::" + sqlName(t); err == nil {
+		sql[i] = quote(texts[i]) + "::" + sqlName(t)
+		if err == nil {
 			args[i], err = style.Parse(t, texts[i])
 		}
 	}

@@ -42,7 +42,8 @@ func (r Recipe) Match() *Func {
 				texts = append(texts, args[i].Str())
 			}
 		}
-		if args = slices.Clone(args); q.RulesOut(texts, style) {
+		args = slices.Clone(args)
+		if q.RulesOut(texts, style) {
 			for i, t := range f.Args { // The other arguments may still be at fault.
 				if isString(t) {
 					args[i] = value.Text("")

@@ -36,7 +36,8 @@ func parseSignature(text string) signature {
 	args, results, _ := strings.Cut(rest, ")")
 	args, variadic := strings.CutSuffix(args, "...")
 	s := signature{name: name, args: parseTypes(args), variadic: variadic, results: parseTypes(results)}
-	if s.declared = (resolve.Signature{Args: identities(s.args), Variadic: variadic}); variadic {
+	s.declared = (resolve.Signature{Args: identities(s.args), Variadic: variadic})
+	if variadic {
 		s.declared.Args[len(s.args)-1] += "[]"
 	}
 	return s

@@ -28,7 +28,8 @@ func prettySize(size value.Value) (value.Value, error) {
 		if err == nil {
 			shown, err = shown.Round(0)
 		}
-		if unit = next; err != nil {
+		unit = next
+		if err != nil {
 			return value.Null, err
 		}
 	}

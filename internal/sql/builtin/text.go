@@ -201,7 +201,8 @@ func translate(args []value.Value) (value.Value, error) {
 	to, replacements := []rune(args[2].Str()), map[rune]rune{}
 	for i, r := range []rune(args[1].Str()) {
 		if _, listed := replacements[r]; !listed {
-			if replacements[r] = -1; i < len(to) {
+			replacements[r] = -1
+			if i < len(to) {
 				replacements[r] = to[i]
 			}
 		}

@@ -177,7 +177,8 @@ func sameButForGrants[T any](old, now *T, objectOf func(*T) *Object) bool {
 // granteeParts narrows a part to each role whose grants differ.
 func granteeParts(part Part, old, now []Grant) (parts []Part) {
 	for _, g := range slices.Concat(old, now) {
-		if part.Grantee = g.Role; slices.Contains(old, g) != slices.Contains(now, g) {
+		part.Grantee = g.Role
+		if slices.Contains(old, g) != slices.Contains(now, g) {
 			parts = append(parts, part)
 		}
 	}

@@ -71,7 +71,8 @@ func TestEveryLookUpIsRecorded(t *testing.T) {
 		if !slices.ContainsFunc(names, isFieldWithNames) || slices.Contains(unrecorded, f.Name.Name) {
 			return
 		}
-		if lookUps++; !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "consult") }) {
+		lookUps++
+		if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "consult") }) {
 			t.Errorf("%s: %s must call c.consult with the name that it looks for", file, f.Name.Name)
 		}
 	})
@@ -84,7 +85,8 @@ func TestPlanningReadsNamesOnlyThroughLookUps(t *testing.T) {
 	calls := 0
 	eachFunction(t, "../planner", func(file string, f *ast.FuncDecl) {
 		for _, name := range selected(f, "catalog", "cat") {
-			if calls++; isFieldWithNames(name) || slices.Contains(unrecorded, name) {
+			calls++
+			if isFieldWithNames(name) || slices.Contains(unrecorded, name) {
 				t.Errorf("%s: %s reads the catalog's %s unrecorded: give Catalog a method that calls c.consult", file, f.Name.Name, name)
 			}
 		}

@@ -20,7 +20,8 @@ func (f *frame) recurse(n *plan.Recurse, yield sink) error {
 	}
 	for depth := 0; len(next) > 0; depth++ {
 		rows := next
-		if next = nil; n.Distinct {
+		next = nil
+		if n.Distinct {
 			slices.Sort(rows)
 			rows = slices.DeleteFunc(rows, func(row value.Row) bool {
 				key := string(plan.AppendRowKey(nil, row))

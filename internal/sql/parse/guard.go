@@ -102,7 +102,8 @@ func (l *level) count(token, next pg.Token) {
 		l.endItem()
 	case pg.Token_JOIN:
 		// It may also name a function or a type, amid operators. No name follows it there.
-		if l.chain++; next == pg.Token_IDENT {
+		l.chain++
+		if next == pg.Token_IDENT {
 			l.endItem()
 		}
 	default:

@@ -41,7 +41,8 @@ func Split(script string) ([]Piece, error) {
 				start = int(token.GetStart())
 			}
 			// The scanner gives no reliable end for some quoted tokens.
-			if end = len(script); i+1 < len(tokens) {
+			end = len(script)
+			if i+1 < len(tokens) {
 				end = int(tokens[i+1].GetStart())
 			}
 			end = len(strings.TrimRight(script[:end], " \t\r\n\f"))

@@ -92,8 +92,11 @@ func Redact(sql string) (string, error) {
 		if literal {
 			out = append(out, '?')
 			listEnd = len(out)
-		} else if out = append(out, t.text...); t.kind != pg.Token_ASCII_44 {
-			listEnd = -1
+		} else {
+			out = append(out, t.text...)
+			if t.kind != pg.Token_ASCII_44 {
+				listEnd = -1
+			}
 		}
 	}
 	return strings.Map(func(r rune) rune {

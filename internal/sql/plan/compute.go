@@ -62,7 +62,8 @@ func (n *Expand) Rows(env *Env, yield func(value.Row) error) error {
 	width, ordinal := len(values), int64(0)
 	return n.Func.Eval(args, func(results []value.Value) error {
 		values = append(values[:width], results...)
-		if ordinal++; n.Ordinality {
+		ordinal++
+		if n.Ordinality {
 			values = append(values, value.Int(ordinal))
 		}
 		return yield(value.NewRow(values...))

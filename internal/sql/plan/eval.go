@@ -29,7 +29,8 @@ func OfPolicy(err error) error {
 		return err
 	}
 	told := *sqlerr.From(err)
-	if told.Message = value.WithoutLiterals(told.Message); isDataException(told.Code) {
+	told.Message = value.WithoutLiterals(told.Message)
+	if isDataException(told.Code) {
 		told.Message = "a row security policy failed on an invalid value, in a row or in the claims"
 	}
 	return &told

@@ -82,7 +82,8 @@ func (m *Meter) spend(work int) error {
 
 // hold counts bytes until the caller gives release the mark that it took before.
 func (m *Meter) hold(bytes int) error {
-	if m.heldBytes += bytes; m.holdsTooMuch() {
+	m.heldBytes += bytes
+	if m.holdsTooMuch() {
 		return m.check()
 	}
 	return m.spend(bytes)
@@ -170,7 +171,8 @@ func (m *Meter) check() error {
 		}
 		m.checked, m.unpaused = time.Now(), 0
 	}
-	if m.work = 0; m.err != nil {
+	m.work = 0
+	if m.err != nil {
 		m.work = workPerCheck // All further work fails at once.
 	}
 	return m.err

@@ -154,7 +154,8 @@ func describe(name string, oid uint32) string {
 func cells(row []*string) string {
 	texts := make([]string, len(row))
 	for i, cell := range row {
-		if texts[i] = "NULL"; cell != nil {
+		texts[i] = "NULL"
+		if cell != nil {
 			texts[i] = strings.ReplaceAll(*cell, "\n", `\n`)
 		}
 	}

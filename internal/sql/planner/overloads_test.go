@@ -53,8 +53,11 @@ func TestOverloadsAgainstPostgreSQL(t *testing.T) {
 		want := theirs.ask(u, sql, nil)
 		if want.code != "" {
 			want = answer{code: want.code}
-		} else if answered++; len(got.columns) == 1 && want.columns[0] == "x:text" {
-			want.columns = got.columns // That is also how a type without a fixed OID is described.
+		} else {
+			answered++
+			if len(got.columns) == 1 && want.columns[0] == "x:text" {
+				want.columns = got.columns // That is also how a type without a fixed OID is described.
+			}
 		}
 		if fmt.Sprint(got) != fmt.Sprint(want) && !bothMalformed(got.code, want.code) {
 			t.Errorf("%s: got %v, want %v", call, got, want)

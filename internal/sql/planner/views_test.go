@@ -62,7 +62,8 @@ func ways(q *plan.Query) (all []string) {
 				keys = append(keys, k.Column)
 			}
 			slices.Sort(keys)
-			if way += fmt.Sprint(" keys ", keys); p.Span != nil {
+			way += fmt.Sprint(" keys ", keys)
+			if p.Span != nil {
 				way += fmt.Sprint(" span ", p.Span.Column)
 			}
 		}

@@ -52,7 +52,8 @@ func (v *variable) asks(s shape) bool { return v.asked&(1<<s) != 0 }
 
 // observe takes in one argument, and reports whether it has the shape.
 func (r Rules) observe(v *variable, s shape, arg Type) bool {
-	if v.asked |= 1 << s; arg == Unknown {
+	v.asked |= 1 << s
+	if arg == Unknown {
 		return true
 	}
 	fits := true
@@ -85,7 +86,8 @@ func (r Rules) settle(v *variable, compatible bool) bool {
 	v.element = v.seen[0]
 	if compatible {
 		common, clashing := r.Common(v.seen)
-		if v.element = common; clashing != "" || v.span != "" && r.Info(v.span).Over != common {
+		v.element = common
+		if clashing != "" || v.span != "" && r.Info(v.span).Over != common {
 			return false
 		}
 	}

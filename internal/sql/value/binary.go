@@ -69,7 +69,8 @@ func appendBigEndian(dst []byte, n int64, width int) []byte {
 }
 
 func appendBinaryElement(dst []byte, t Type, v Value) []byte {
-	if dst = appendBigEndian(dst, -1, 4); v.IsNull() {
+	dst = appendBigEndian(dst, -1, 4)
+	if v.IsNull() {
 		return dst
 	}
 	start := len(dst)

@@ -71,7 +71,8 @@ func HStore(pairs []Tree) Value {
 	var printed []byte
 	backslash := func(byte) byte { return '\\' }
 	for i, pair := range pairs {
-		if printed = append(appendQuoted(append(printed, ", "[:min(2*i, 2)]...), pair.Key, backslash), "=>"...); pair.Scalar.IsNull() {
+		printed = append(appendQuoted(append(printed, ", "[:min(2*i, 2)]...), pair.Key, backslash), "=>"...)
+		if pair.Scalar.IsNull() {
 			printed = append(printed, "NULL"...)
 		} else {
 			printed = appendQuoted(printed, pair.Scalar.s, backslash)

@@ -138,7 +138,8 @@ func (p *intervalParser) field(f momentField, unit string) (next string, err err
 		}
 		micros, err := parseClock(body)
 		if err == nil {
-			if p.sum.micros = micros; negative {
+			p.sum.micros = micros
+			if negative {
 				p.sum.micros = -micros
 			}
 			return "day", p.claim("hour", "minute", "second", "millisecond", "microsecond")

@@ -158,7 +158,8 @@ func (d Document) Unquote() (string, error) {
 	text := make([]byte, 0, len(s))
 	for {
 		plain, rest, escaped := strings.Cut(s, `\`)
-		if text = append(text, plain...); !escaped {
+		text = append(text, plain...)
+		if !escaped {
 			return string(text), nil
 		}
 		if rest[0] != 'u' {

@@ -174,7 +174,8 @@ func (s *Style) parseArray(element Type, text string) (Value, error) {
 	for i := range dimensions {
 		dimensions[i] = Dimension{Lower: 1, Length: p.lengths[i]}
 		if declared != nil {
-			if dimensions[i] = declared[i]; declared[i].Length != p.lengths[i] {
+			dimensions[i] = declared[i]
+			if declared[i].Length != p.lengths[i] {
 				return Null, p.malformed()
 			}
 		}
@@ -294,7 +295,8 @@ func (p *arrayParser) token() (token string, literal, ok bool) {
 			p.rest = p.rest[i:]
 			return string(text[:significant]), literal, significant > 0 && (c == ',' || c == '}')
 		default:
-			if text = append(text, c); !isSpace(c) {
+			text = append(text, c)
+			if !isSpace(c) {
 				significant = len(text)
 			}
 		}

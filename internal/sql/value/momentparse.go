@@ -117,7 +117,8 @@ func parseClock(s string) (micros int64, err error) {
 	if fraction, hasFraction := strings.CutPrefix(s, "."); hasFraction {
 		fraction, s = cutWhile(fraction, isDigit)
 		f, _ := strconv.ParseFloat("0."+fraction, 64)
-		if micros = int64(math.RoundToEven(f * 1e6)); count == 2 {
+		micros = int64(math.RoundToEven(f * 1e6))
+		if count == 2 {
 			n = [3]int64{0, n[0], n[1]}
 		}
 	}

@@ -164,7 +164,8 @@ func (r *momentReader) offset(text string) error {
 	case rest != "":
 		return errTimeFormat
 	}
-	if r.zone = FixedZone(n[0]*Hour + n[1]*Minute + n[2]*Second); text[0] == '-' {
+	r.zone = FixedZone(n[0]*Hour + n[1]*Minute + n[2]*Second)
+	if text[0] == '-' {
 		r.zone.offset = -r.zone.offset
 	}
 	return r.take(zonePart)
@@ -178,7 +179,8 @@ func (r *momentReader) clock(text string) error {
 	case micros > Day && !r.timeOnly:
 		return errTimeField
 	}
-	if r.hour = 0; strings.Count(text, ":") == 2 || !strings.Contains(text, ".") {
+	r.hour = 0
+	if strings.Count(text, ":") == 2 || !strings.Contains(text, ".") {
 		r.hour, _ = strconv.ParseInt(text[:strings.IndexByte(text, ':')], 10, 64)
 	}
 	r.micros = micros - r.hour*Hour
@@ -201,7 +203,8 @@ func (r *momentReader) date(text string) error {
 		text = text[min(1, len(text)):]
 	}
 	for _, word := range words {
-		if r.month = momentWords[word].number; momentWords[word].kind != monthWord || r.take(monthPart) != nil {
+		r.month = momentWords[word].number
+		if momentWords[word].kind != monthWord || r.take(monthPart) != nil {
 			return errTimeFormat
 		}
 	}
@@ -286,7 +289,8 @@ func (r *momentReader) word(text string) error {
 	// Other sets of abbreviations are not known, and hide none of the usual words but "sat".
 	if !known || !r.style.OtherAbbreviations || text == "sat" {
 		if zone, found, err := r.style.abbreviated(text); found {
-			if r.zone = zone; zone.rules != nil {
+			r.zone = zone
+			if zone.rules != nil {
 				return r.take(zonePart | changingZonePart)
 			}
 			return cmp.Or(err, r.take(zonePart))

@@ -65,7 +65,8 @@ func (o Order) AppendKey(dst []byte, v Value) []byte {
 		return append(dst, keyNull)
 	}
 	start := len(dst)
-	if dst = AppendKey(dst, v); o.Descending {
+	dst = AppendKey(dst, v)
+	if o.Descending {
 		invert(dst[start:])
 	}
 	return dst

@@ -90,7 +90,8 @@ func (b *Bound) canonicalize(t Base) (err error) {
 }
 
 func appendRangeKey(dst []byte, v Value) []byte {
-	if dst = append(dst, keyPresent); v == EmptyRange {
+	dst = append(dst, keyPresent)
+	if v == EmptyRange {
 		return append(dst, 0)
 	}
 	lower, upper := v.Bounds()

@@ -52,7 +52,8 @@ func TestOrderKeysHashesAndText(t *testing.T) {
 		for place, group := range groups {
 			for i, text := range strings.Split(group, " = ") {
 				v := mustParse(t, typeName, text)
-				if places[v] = place; i == 0 && v.String() != text {
+				places[v] = place
+				if i == 0 && v.String() != text {
 					t.Errorf("%s %q prints as %q", typeName, text, v)
 				}
 			}

@@ -210,7 +210,8 @@ func (z Zone) StepSince(t time.Time, step int64) int64 {
 // Local gives the day and time that the zone's clocks show at a finite timestamptz, and their
 // offset. For a date or a timestamp it gives the value's own.
 func (z Zone) Local(v Value) (days, micros, offset int64) {
-	if days, micros = v.Split(); v.kind != KindTimestampTZ {
+	days, micros = v.Split()
+	if v.kind != KindTimestampTZ {
 		return days, micros, 0
 	}
 	offset = z.OffsetAt(days, micros)

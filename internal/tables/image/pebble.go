@@ -198,7 +198,8 @@ func (d *database) leave() {
 func (d *database) reopen() error {
 	_ = d.db.Close()
 	names, err := d.files.List("")
-	if d.db = nil; err != nil {
+	d.db = nil
+	if err != nil {
 		return err
 	}
 	d.options.ErrorIfExists, d.options.ErrorIfNotExists = false, true

@@ -63,7 +63,8 @@ func (w *stagedWriter) makeRoom(key []byte, moreBytes int) error {
 			return err
 		}
 	}
-	if w.bytes += len(key) + moreBytes; w.open != nil {
+	w.bytes += len(key) + moreBytes
+	if w.open != nil {
 		return nil
 	}
 	name := fmt.Sprint(w.prefix, len(w.names), sortedSuffix)

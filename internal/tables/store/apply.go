@@ -384,7 +384,8 @@ func (tx *transaction) insertAll(d *draft) error {
 	replaced := map[value.Row]int{}
 	tx.schema.views[d.table].hideSerials(d.changes)
 	for _, c := range d.changes {
-		if replaced[c.old]++; c.new != "" {
+		replaced[c.old]++
+		if c.new != "" {
 			insert(c.new)
 		}
 	}

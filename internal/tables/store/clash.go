@@ -35,7 +35,8 @@ func (v *view) beExact() *view {
 // netExactly nets a draft that has brought two equal keys together, on an exact copy of its table.
 func (tx *transaction) netExactly(d *draft) error {
 	v, ops := tx.schema.views[d.table], d.ops
-	if d.changes = nil; tx.store.tooLargeToCopy(v) && d.table != catalog.BacklogID {
+	d.changes = nil
+	if tx.store.tooLargeToCopy(v) && d.table != catalog.BacklogID {
 		tx.rewriting.tables, d.clashed = append(tx.rewriting.tables, d.table), true
 		return tx.rewrite(d)
 	}
@@ -104,7 +105,8 @@ func (v *view) countFiledClashes(in image.Image) error {
 	var key, last []byte
 	lost := v.rows.Load()
 	err := in.Scan(v.filing.number.rowSpan(), func(_, row []byte) error {
-		if lost--; v.exact {
+		lost--
+		if v.exact {
 			last, key = key, v.primary.appendColumns(last[:0], v, value.Row(tree.Borrow(row)))
 			if slices.Equal(key, last) {
 				v.tally.clashes++

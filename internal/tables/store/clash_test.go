@@ -27,7 +27,8 @@ func (m handlesModel) changes(rng *rand.Rand) (ops []entry.Op) {
 		if op.Kind == entry.Update && rng.IntN(2) == 0 {
 			op.New = value.NewRow(op.New.Value(0), value.Unchanged)
 		}
-		if ops = append(ops, op); op.Kind == entry.Truncate {
+		ops = append(ops, op)
+		if op.Kind == entry.Truncate {
 			for _, row := range steadyHandles() {
 				ops = append(ops, entry.Op{Kind: entry.Insert, Table: handles, New: row})
 			}
@@ -86,7 +87,8 @@ func TestClashesOnDiskAgreeWithThoseInMemory(t *testing.T) {
 		for step := range 100 {
 			ops := m.changes(rng)
 			apply := func() {
-				if s.commitBytes = 8 << 10; rng.IntN(8) == 0 {
+				s.commitBytes = 8 << 10
+				if rng.IntN(8) == 0 {
 					commitHuge(t, s, slices.Clone(ops)...)
 				} else {
 					commit(t, s, ops...)

@@ -140,7 +140,8 @@ func TestATableThatHasShrunkGivesItsMemoryBack(t *testing.T) {
 	change := func(kind entry.OpKind) {
 		ops := make([]entry.Op, rows)
 		for n := range ops {
-			if ops[n] = insert(document(n, n, value.Null)); kind == entry.Delete {
+			ops[n] = insert(document(n, n, value.Null))
+			if kind == entry.Delete {
 				ops[n] = entry.Op{Kind: kind, Table: jobs, Old: ops[n].New}
 			}
 		}

@@ -98,7 +98,8 @@ func TestFaultsFollowTheRows(t *testing.T) {
 		before, was := s.PinHead(), m.failing(keyed)
 		var ops []entry.Op
 		for range 1 + rng.IntN(3) {
-			if ops = append(ops, m.change(rng)); rng.IntN(50) == 0 {
+			ops = append(ops, m.change(rng))
+			if rng.IntN(50) == 0 {
 				keyed = !keyed
 				ops = append(ops, handlesCatalog(map[bool][]int{true: {0}}[keyed]))
 			}

@@ -65,7 +65,8 @@ func (save *tableSave) checkNewKeys(in image.Image, pace *pace) error {
 	prefix, keys, taken := string(save.record.Number.rowPrefix()), []string(nil), false
 	probe := func() error {
 		err := in.Get(keys, func(int, []byte) { taken = true })
-		if keys = keys[:0]; taken {
+		keys = keys[:0]
+		if taken {
 			return fmt.Errorf("table %s: %w", save.view.definition.Name, ErrKeyTaken)
 		}
 		return cmp.Or(err, pace.report())
@@ -199,7 +200,8 @@ func (s *Store) retire(before Record, record *Record) {
 		}
 		if s.disk.readable[number] {
 			delete(s.disk.readable, number)
-			if s.disk.lingering[number] = s.Head(); gone[number] {
+			s.disk.lingering[number] = s.Head()
+			if gone[number] {
 				s.disk.lingering[number] = record.Position
 			}
 		}

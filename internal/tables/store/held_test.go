@@ -63,7 +63,8 @@ func withViews(count int64) (ranges []access.Range) {
 func indexedDocuments(partitions int) *catalog.Catalog {
 	c := documents(1 + partitions)
 	for i, table := range c.Tables {
-		if table.Indexes = []*catalog.Index{{Columns: []value.Order{{Column: 1}}}}; i > 0 {
+		table.Indexes = []*catalog.Index{{Columns: []value.Order{{Column: 1}}}}
+		if i > 0 {
 			c.Tables[0].Partitioned, c.Tables[0].Children = true, append(c.Tables[0].Children, table.ID)
 		}
 	}

@@ -77,7 +77,8 @@ func appendKey(dst []byte, column value.Order, v value.Value) []byte {
 		return append(dst, nullLast)
 	}
 	start := len(dst)
-	if dst = value.AppendKey(dst, v); column.Descending {
+	dst = value.AppendKey(dst, v)
+	if column.Descending {
 		for i := start; i < len(dst); i++ {
 			dst[i] = ^dst[i]
 		}

@@ -129,8 +129,11 @@ func (n netting) replayApart(start, end int) {
 func (c *change) compare() {
 	if c.old == c.new {
 		*c = change{}
-	} else if c.unreadable = hasUnreadable(c.new); c.old != "" && c.new != "" {
-		c.same = entry.SameColumns(c.old, c.new)
+	} else {
+		c.unreadable = hasUnreadable(c.new)
+		if c.old != "" && c.new != "" {
+			c.same = entry.SameColumns(c.old, c.new)
+		}
 	}
 }
 
@@ -139,7 +142,8 @@ func (c *change) compare() {
 func (v *view) find(keys []tree.Entry, changes []change) {
 	for i := range changes {
 		slot, found := v.primary.tree.FindLive(keys[i].Key)
-		if changes[i].slot = slot; !found {
+		changes[i].slot = slot
+		if !found {
 			changes[i].slot = none
 		}
 	}
@@ -175,7 +179,8 @@ func (v *view) replay(op *entry.Op, whole bool, from, to *value.Row) (err error)
 	if *to != "" {
 		return errDuplicateKey
 	}
-	if *to = op.New; !whole {
+	*to = op.New
+	if !whole {
 		*to, err = v.fill(op.New, old)
 	}
 	return err

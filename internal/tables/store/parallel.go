@@ -93,7 +93,8 @@ func gather[J any](count int, job J, scratch *batch, add func(job J, b *batch, i
 			add(job, &b, i)
 			b.keepRoom()
 		}
-		if pieces[start/pieceItems] = b.entries; len(b.entries) != each*(end-start) {
+		pieces[start/pieceItems] = b.entries
+		if len(b.entries) != each*(end-start) {
 			uneven.Store(true)
 		}
 	})

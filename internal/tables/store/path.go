@@ -180,13 +180,19 @@ func (b *bounds) cover(p *path, r *access.Range) {
 	}
 	if first.IsNull() {
 		b.low = append(b.low, nullFirst+1)
-	} else if b.low = appendKey(b.low, column, first); skipFirst {
-		b.low = append(b.low, pastAll)
+	} else {
+		b.low = appendKey(b.low, column, first)
+		if skipFirst {
+			b.low = append(b.low, pastAll)
+		}
 	}
 	if last.IsNull() {
 		b.high = append(b.high, nullLast)
-	} else if b.high = appendKey(b.high, column, last); !skipLast {
-		b.high = append(b.high, pastAll)
+	} else {
+		b.high = appendKey(b.high, column, last)
+		if !skipLast {
+			b.high = append(b.high, pastAll)
+		}
 	}
 }
 
@@ -229,7 +235,8 @@ func (p *path) appendPlace(dst []byte, r *access.Range, request *access.Request)
 			continue
 		}
 		next := skipPinned(p.index, at, r)
-		if dst = appendPinned(dst, columns[at:next], r); next == len(columns) {
+		dst = appendPinned(dst, columns[at:next], r)
+		if next == len(columns) {
 			return dst, false
 		}
 		if place.IsNull() && !placesNulls(columns[next], key) {

@@ -70,7 +70,8 @@ func (p *prefetcher) readRows() {
 	p.sum += tree.Prefetch(p.probes)
 	for i, probe := range p.probes {
 		slot, found := probe.Tree.FindLive(probe.Key)
-		if p.rows[i].slot = slot; !found {
+		p.rows[i].slot = slot
+		if !found {
 			p.rows[i].slot = none
 		}
 	}

@@ -150,7 +150,8 @@ func (tx *transaction) rewriteInto(next *view, d *draft) error {
 		next.beExact()
 		err = tx.file(old, next, d.pending)
 	}
-	if d.pending = (pendingOps{}); err != nil {
+	d.pending = (pendingOps{})
+	if err != nil {
 		return fmt.Errorf("table %s: %w", old.definition.Name, err)
 	}
 	next.faults = next.tally.faults(next)

@@ -103,7 +103,8 @@ func TestChangesToRowsThatProveWideBringNoneIntoMemory(t *testing.T) {
 			saved := newImage(t, whole, vfs.NewMemory())
 			s := load(t, saved, Options{MaxBytes: budget})
 			e := &entry.Entry{Position: s.Head() + 1, Ops: ops}
-			if s.commitBytes = budget / 2; name == "slices" {
+			s.commitBytes = budget / 2
+			if name == "slices" {
 				s.wholeBytes, e = 8<<10, packed(e, 20)
 			}
 			_, err := s.Apply(e)

@@ -66,7 +66,8 @@ func checkImage(t *testing.T, saved image.Image, m *model) {
 		t.Fatal(err)
 	}
 	for _, table := range m.catalog.Tables {
-		if extra -= len(m.rows[table.ID]); !sameRows(allRows(t, loaded, table.ID), m.rows[table.ID]) {
+		extra -= len(m.rows[table.ID])
+		if !sameRows(allRows(t, loaded, table.ID), m.rows[table.ID]) {
 			t.Fatalf("at %s, the image has other rows in table %d", m.position, table.ID)
 		}
 	}

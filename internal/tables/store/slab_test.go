@@ -14,7 +14,8 @@ import (
 func heldBytes(s *slabs) (bytes int) {
 	for number := range s.blocks.used {
 		b := s.blocks.at(number)
-		if bytes += len(b.bytes); b.lone.Load() != nil {
+		bytes += len(b.bytes)
+		if b.lone.Load() != nil {
 			bytes += len(b.lone.Load().Row())
 		}
 	}

@@ -48,7 +48,8 @@ func (s *Store) Stage(parts []*entry.Part) (expected []entry.TableChange) {
 	s.writer.Lock()
 	defer s.writer.Unlock()
 	st, current := &s.tx.stage, s.schema.Load()
-	if st.usedAt = s.seconds.Load(); st.parts == nil {
+	st.usedAt = s.seconds.Load()
+	if st.parts == nil {
 		st.parts, st.claimed, st.loose = map[*entry.Part]*stagedPart{}, map[*header]struct{}{}, map[*table]*looseRows{}
 	}
 	var fresh []*guesses
@@ -151,7 +152,8 @@ func (st *stage) take(parts []*entry.Part) (all []*guesses, ops int) {
 		delete(st.parts, part)
 		all, ops, ordered = append(all, p.tables...), ops+p.ops, ordered || p.ordered
 	}
-	if st.endedOps += ops; ordered {
+	st.endedOps += ops
+	if ordered {
 		return nil, 0
 	}
 	return all, ops

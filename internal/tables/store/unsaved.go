@@ -93,7 +93,8 @@ type unsavedPlace struct{ chunk, offset int }
 
 // dropBefore takes a place that was found in a clone.
 func (u *unsaved) dropBefore(place unsavedPlace) {
-	if u.chunks = slices.Delete(u.chunks, 0, place.chunk); place.offset > 0 {
+	u.chunks = slices.Delete(u.chunks, 0, place.chunk)
+	if place.offset > 0 {
 		u.chunks[0] = u.chunks[0][place.offset:]
 	}
 }

@@ -154,7 +154,8 @@ func (h *history) weightOfReplaced(at lsn.Position, bytes int64) int64 {
 		return bytes
 	}
 	follows := h.lastLarge > h.firstInTime().position
-	if h.lastLarge = at; follows {
+	h.lastLarge = at
+	if follows {
 		return min(bytes, threeQuarters(h.maxBytes))
 	}
 	return share

@@ -82,7 +82,8 @@ type Reader struct {
 }
 
 func (r *Reader) receive(data []byte) (part *entry.Part, err error) {
-	if part = (&entry.Part{Bytes: data}); r.Dir == nil || r.heldBytes+len(data) <= maxHeldBytes {
+	part = (&entry.Part{Bytes: data})
+	if r.Dir == nil || r.heldBytes+len(data) <= maxHeldBytes {
 		r.heldBytes += len(data)
 	} else {
 		if r.shelf == nil {

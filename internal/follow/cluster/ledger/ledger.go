@@ -62,10 +62,14 @@ func (l *Ledger) Add(entries []*entry.Entry) {
 	for _, e := range entries {
 		if e.Replicated {
 			l.replicatedMicros = max(l.replicatedMicros, e.CommitMicros)
-		} else if l.nowMicros = e.CommitMicros; l.firstMicros == 0 {
-			l.firstMicros = e.CommitMicros
+		} else {
+			l.nowMicros = e.CommitMicros
+			if l.firstMicros == 0 {
+				l.firstMicros = e.CommitMicros
+			}
 		}
-		if l.head = e.Position; e.ReceiptsMissing {
+		l.head = e.Position
+		if e.ReceiptsMissing {
 			l.floor = e.Position
 		}
 		for _, id := range e.Receipts {

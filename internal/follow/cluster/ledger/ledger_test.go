@@ -29,7 +29,8 @@ func addWrites(random *rand.Rand, writes []write, e *entry.Entry) []write {
 		r := receipt.Receipt{ID: idOf(len(writes)), After: e.Position - lsn.Position(1+random.IntN(10)), UnixMillis: e.CommitMicros / 1000}
 		truth := receipt.Finding{Outcome: receipt.Absent}
 		if random.IntN(5) > 0 {
-			if truth = (receipt.Finding{Outcome: receipt.Committed, Position: e.Position}); !e.ReceiptsMissing {
+			truth = (receipt.Finding{Outcome: receipt.Committed, Position: e.Position})
+			if !e.ReceiptsMissing {
 				e.Receipts = append(e.Receipts, r.ID)
 			}
 		}
@@ -53,7 +54,8 @@ func TestItIsNeverWrongAndKnowsAllThatIsRecent(t *testing.T) {
 				l, gap = New(position, limits), e.Position
 			}
 			writes = addWrites(random, writes, e)
-			if position = e.Position; e.ReceiptsMissing {
+			position = e.Position
+			if e.ReceiptsMissing {
 				gap = position
 			}
 			if l.Add([]*entry.Entry{e}); l.Len() > limits.MaxReceipts {

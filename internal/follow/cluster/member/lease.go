@@ -62,7 +62,8 @@ func (m *Member) Answered(now time.Duration, row Row) {
 	m.now = now
 	s := &m.candidacy
 	asked := s.call
-	if s.roundTrip = now - asked.begunAt; asked.Kind == EarlyBeat {
+	s.roundTrip = now - asked.begunAt
+	if asked.Kind == EarlyBeat {
 		s.call = nil
 		m.act()
 		return
@@ -105,7 +106,8 @@ func (m *Member) Failed(now time.Duration, err error) {
 	m.now = now
 	s := &m.candidacy
 	asked := s.call
-	if s.call = nil; !errors.Is(err, ErrAbsent) {
+	s.call = nil
+	if !errors.Is(err, ErrAbsent) {
 		s.keepUntil = m.awake + keepFor
 	}
 	if errors.Is(err, ErrConflict) {
@@ -130,7 +132,8 @@ func (m *Member) Failed(now time.Duration, err error) {
 	if s.failures == 1 || !errors.Is(err, ErrAbsent) {
 		s.absentSince = m.awake
 	}
-	if s.refused = s.refused || errors.Is(err, ErrRefused); m.hopeless(err) {
+	s.refused = s.refused || errors.Is(err, ErrRefused)
+	if m.hopeless(err) {
 		m.host.Stop(fmt.Errorf("cannot use the database: %w", err))
 	} else if asked.Kind == Seize {
 		m.seizeFailed(err)

@@ -209,7 +209,8 @@ type PeerView struct {
 // View describes the node.
 func (m *Member) View() View {
 	view := View{Address: m.address, Role: RoleFollower, History: m.history, Head: m.head.Position, Durable: m.disk.Durable, Upstream: m.feed.Peer}
-	if view.Refused, view.Stalled = m.candidacy.refused, m.disk.Stalled; m.candidacy.standby {
+	view.Refused, view.Stalled = m.candidacy.refused, m.disk.Stalled
+	if m.candidacy.standby {
 		view.Role = RoleStandby
 	}
 	if p := m.leader(); p != nil {

@@ -154,7 +154,8 @@ func (m *Member) hasSuccessor() bool {
 // are small, so they renew the lease over a link that loses the log.
 func (m *Member) streamEnded(err error) {
 	r, s := m.reader, &m.candidacy
-	if r.mayEvict = false; errors.Is(err, ErrReopen) {
+	r.mayEvict = false
+	if errors.Is(err, ErrReopen) {
 		r.readAt = m.awake
 	}
 	if errors.Is(err, ErrStalled) && r.standby != "" {

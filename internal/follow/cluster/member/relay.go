@@ -54,7 +54,8 @@ func (m *Member) watchLag() {
 	}
 	level := m.relay.best.at(m.awake-lagFor) <= m.head.Position
 	if m.disk.Backlogged || level {
-		if m.feed.levelAt = m.awake; m.feed.Kind == Follow {
+		m.feed.levelAt = m.awake
+		if m.feed.Kind == Follow {
 			m.feed.fetched, m.relay.rates = 0, nil
 		}
 	}
@@ -191,7 +192,8 @@ func (m *Member) fetch() {
 	var wait time.Duration
 	if parent := m.parent(); m.live(parent) && !m.hasHistory(parent) {
 		// If the parent gets it first, a first copy spreads down the tree and spares the reader.
-		if wait = silentAfter; parent.Loading {
+		wait = silentAfter
+		if parent.Loading {
 			wait = majorityFor
 		}
 	} else if m.history == m.current {

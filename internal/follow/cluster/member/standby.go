@@ -185,7 +185,8 @@ func lineRank(unfit bool, hangs uint16, polling, empty bool) int {
 		rank += math.MaxUint16 + 1
 	}
 	for _, worse := range []bool{!polling, empty} {
-		if rank *= 2; worse {
+		rank *= 2
+		if worse {
 			rank++
 		}
 	}

@@ -38,7 +38,8 @@ func (w patientWriter) Write(data []byte) (written int, err error) {
 	for piece := range slices.Chunk(data, pieceBytes) {
 		_ = w.conn.SetWriteDeadline(time.Now().Add(idleTimeout))
 		n, err := w.conn.Write(piece)
-		if written += n; err != nil {
+		written += n
+		if err != nil {
 			return written, err
 		}
 	}
@@ -109,7 +110,8 @@ func (r *Receiver) Frame() ([]byte, error) {
 		if _, err := io.ReadFull(r.source, piece); err != nil {
 			return nil, unexpected(err)
 		}
-		if frame = frame[:len(frame)+len(piece)]; size > pieceBytes {
+		frame = frame[:len(frame)+len(piece)]
+		if size > pieceBytes {
 			r.progress(len(piece))
 		}
 	}

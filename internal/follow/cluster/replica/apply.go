@@ -79,7 +79,8 @@ func (a *Applier) apply(tables *store.Store, batch *chain.Batch) error {
 	if err != nil {
 		return err
 	}
-	if entries = entries[applied:]; a.Read != nil {
+	entries = entries[applied:]
+	if a.Read != nil {
 		a.Read(entries)
 	}
 	tables.Fetch(entries)

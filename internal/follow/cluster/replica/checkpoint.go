@@ -201,7 +201,8 @@ func (r *Replica) nextBase(tables *store.Store) (target lsn.Position, due bool) 
 // from there. Such a table may have been left out to keep it off the disks. The
 // log is cut for one at a time, so a run of migrations costs at most one checkpoint for each history's length.
 func (r *Replica) purgeThrough(tables *store.Store) lsn.Position {
-	if r.removed = max(r.removed, tables.LastRemoval(), lsn.Position(r.expired.Load())); r.purging <= r.purged {
+	r.removed = max(r.removed, tables.LastRemoval(), lsn.Position(r.expired.Load()))
+	if r.purging <= r.purged {
 		r.purging = r.removed
 	}
 	if r.purging > r.purged {

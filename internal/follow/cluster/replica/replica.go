@@ -249,7 +249,8 @@ func (r *Replica) Sync() error {
 		if err != nil {
 			return err
 		}
-		if bytes += int64(batch.Bytes()); slices.ContainsFunc(batch.Parts, (*entry.Part).Shelved) {
+		bytes += int64(batch.Bytes())
+		if slices.ContainsFunc(batch.Parts, (*entry.Part).Shelved) {
 			r.shelved.position, r.shelved.syncs = batch.Last.Position, 0
 		}
 	}

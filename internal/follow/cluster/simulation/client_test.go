@@ -115,7 +115,8 @@ func (c *client) connect(n *node) {
 
 // hello resumes the results that the client holds, and lists the queries that it has yet to start.
 func (c *client) hello() (options delivery.Options, missing []delivery.Subscription) {
-	if options.Merge = c.merge; c.at != nil {
+	options.Merge = c.merge
+	if c.at != nil {
 		options.Resume = &delivery.Resume{History: c.history, Position: c.at.Position, CommitMicros: c.commitMicros}
 	}
 	for id, sql := range queries {
@@ -134,13 +135,15 @@ func (c *client) hello() (options delivery.Options, missing []delivery.Subscript
 
 func (c *client) leave() {
 	old := c.connection
-	if c.connection = nil; old.session != nil {
+	c.connection = nil
+	if old.session != nil {
 		c.w.after(c.w.delay(), old.node.process, func() { old.node.useEngine(func(*engine.Engine) { old.session.Close() }) })
 	}
 }
 
 func (c *client) receive(f *frame) {
-	if c.heardAt = c.w.now; f.refused {
+	c.heardAt = c.w.now
+	if f.refused {
 		c.leave()
 		return
 	}

@@ -19,7 +19,8 @@ func (p *primary) followFromOutside(c *commit) {
 		name := []string{"items", "members", "unused"}[rng.IntN(3)]
 		c.catalog, c.doubted = logged.Doubting(&catalog.Doubt{Reason: catalog.ReasonSchema, Names: []string{name}}), name != "unused"
 	case doubt != nil && rng.IntN(10) == 0:
-		if c.catalog, c.doubted = logged.Doubting(nil), false; c.inverted != strings.HasPrefix(logged.Tables[0].Policies[0].Using, "NOT ") {
+		c.catalog, c.doubted = logged.Doubting(nil), false
+		if c.inverted != strings.HasPrefix(logged.Tables[0].Policies[0].Using, "NOT ") {
 			c.migrate("since " + c.Position.String())
 		}
 	case c.doubted && rng.IntN(3) == 0:

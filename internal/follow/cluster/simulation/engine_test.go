@@ -131,7 +131,8 @@ func (c *connection) deliverSoon() {
 			c.client.receive(&c.frames[0])
 			c.frames, c.answered = c.frames[1:], true
 		}
-		if c.sending = false; c.client.connection == c {
+		c.sending = false
+		if c.client.connection == c {
 			c.deliverSoon()
 		}
 	})

@@ -129,7 +129,8 @@ func (f *feed) relay(peer *node, frames [][]byte, then func()) {
 				return
 			}
 			f.n.member.Relayed(f.n.clock(), f.ID, batch)
-			if frames = frames[1:]; peer.machine.slowRelay || f.n.machine.slowIntake {
+			frames = frames[1:]
+			if peer.machine.slowRelay || f.n.machine.slowIntake {
 				f.n.w.after(200*ms, f.n.process, func() { f.relay(peer, frames, then) })
 				return
 			}
@@ -201,7 +202,8 @@ func (f *feed) onPrimary(connections int, serve func()) {
 		f.fail(p.place, errDown)
 	}
 	w.transmit(f.n.place, p.process, func() {
-		if connected = true; f.n.feed != f {
+		connected = true
+		if f.n.feed != f {
 			return
 		}
 		p.disconnect(func(s *session) bool { return s != f.n.control })

@@ -104,7 +104,8 @@ func (m *machine) start() {
 	}
 	w := m.w
 	n := &node{process: &process{place: m.place}, w: w, machine: m, bornAt: w.now, feed: &feed{}, usefulAt: map[string]time.Duration{}}
-	if m.node, m.dark = n, false; len(w.clients) > 0 {
+	m.node, m.dark = n, false
+	if len(w.clients) > 0 {
 		n.engine = n.newEngine()
 	}
 	config := member.Config{Address: m.address, Join: m.join, Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)), Logger: w.logger(m.address)}
@@ -312,7 +313,8 @@ func (n *node) Call(call member.Call) {
 		if answered {
 			return
 		}
-		if answered, n.calling = true, false; err != nil {
+		answered, n.calling = true, false
+		if err != nil {
 			n.member.Failed(n.clock(), err)
 		} else {
 			n.member.Answered(n.clock(), row)

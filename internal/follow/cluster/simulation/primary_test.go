@@ -160,7 +160,8 @@ func (p *primary) connect(s *session) error {
 	for _, other := range p.sessions {
 		total += other.connections
 	}
-	if p.demand = max(p.demand, total); total > connectionLimit {
+	p.demand = max(p.demand, total)
+	if total > connectionLimit {
 		return errBusy
 	}
 	p.sessions = append(p.sessions, s)
@@ -184,7 +185,8 @@ func (p *primary) execute(call member.Call) (member.Row, error) {
 			return member.Row{}, member.ErrConflict
 		}
 		p.row.Version++
-		if p.row.Document = call.Document; call.Kind == member.Seize {
+		p.row.Document = call.Document
+		if call.Kind == member.Seize {
 			p.row.Beat, p.beatingSince = call.Beat, p.w.now
 		}
 		if roster := rosterIn(call.Document); len(roster) > 1 {

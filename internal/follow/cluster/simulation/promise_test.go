@@ -43,7 +43,8 @@ func (c *client) checkEnds(step *delivery.Step, to *commit) (dropped bool) {
 	due := !c.connection.answered && to.doubted && (c.deserves(delivery.ReasonHistory, step, to) || c.damaged)
 	for _, end := range step.Ends {
 		_, held := c.results[end.ID]
-		if dropped = dropped || held; held && !due || end.RetryAfter == 0 {
+		dropped = dropped || held
+		if held && !due || end.RetryAfter == 0 {
 			c.violate("lost query %d: %v", end.ID, end.Err)
 		}
 	}

@@ -53,7 +53,8 @@ func (c *Connections) LendBeside(ctx context.Context, use func(context.Context, 
 	if !limited {
 		go func() { giveWay(c.awaitCrowding(ctx)) }()
 	}
-	if err = use(ctx, conn); errors.Is(context.Cause(ctx), errCrowded) {
+	err = use(ctx, conn)
+	if errors.Is(context.Cause(ctx), errCrowded) {
 		return errCrowded
 	}
 	return err

@@ -104,7 +104,8 @@ func (l *limiter) take() (bool, error) {
 	defer l.mu.Unlock()
 	places := ReaderPlaces
 	if l.grant == nil {
-		if places = 1; l.open > 0 {
+		places = 1
+		if l.open > 0 {
 			return false, errOnePlace
 		}
 	}
@@ -177,7 +178,8 @@ func (c *Connections) checkGrant(ctx context.Context, conn *pgconn.PgConn) error
 func (c *Connections) LoseTerm(term uint64) {
 	l := c.limiter
 	l.update(func() {
-		if l.lost = term; l.grant != nil && !l.grant.private && l.grant.term == term {
+		l.lost = term
+		if l.grant != nil && !l.grant.private && l.grant.term == term {
 			l.grant = nil
 		}
 	})

@@ -65,11 +65,13 @@ func (c *Commit) resolve(cat *catalog.Catalog) (*catalog.Catalog, error) {
 		if r.err != nil {
 			return cat, r.err
 		}
-		if count += len(r.ops); r.beat.Number > 0 {
+		count += len(r.ops)
+		if r.beat.Number > 0 {
 			c.Beat = r.beat
 		}
 		c.Tally = cmp.Or(r.tally, c.Tally)
-		if c.Misfits = append(c.Misfits, r.misfits...); r.part != nil {
+		c.Misfits = append(c.Misfits, r.misfits...)
+		if r.part != nil {
 			c.Parts = append(c.Parts, r.part)
 		}
 	}

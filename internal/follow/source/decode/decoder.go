@@ -87,7 +87,8 @@ func (d *Decoder) Feed(message []byte) (*Commit, error) {
 		return nil, d.begin(message)
 	case messageCommit:
 		d.committed.take(&d.tx.receipts)
-		if d.begun = false; !d.tx.matters && d.catalog.Load().OnPostgreSQL() {
+		d.begun = false
+		if !d.tx.matters && d.catalog.Load().OnPostgreSQL() {
 			return nil, nil
 		}
 		return d.commit(&d.tx, message[1:])
@@ -129,7 +130,8 @@ func (d *Decoder) add(tx *transaction, message []byte) error {
 		id, rel := readRelation(&r, d.catalog.Load().OnPostgreSQL())
 		d.described = [2]*relation{d.described[1], rel}
 		// Others may use it meanwhile. PostgreSQL describes a table again after DDL, also if that is undone.
-		if d.relations[id] = rel; tx.relations != nil {
+		d.relations[id] = rel
+		if tx.relations != nil {
 			tx.relations[id] = rel
 		}
 		return r.err
@@ -154,7 +156,8 @@ func (d *Decoder) addChange(tx *transaction, id uint32, message []byte) error {
 	if rel == nil {
 		return fmt.Errorf("%w: relation %d was not described", errMalformed, id)
 	}
-	if tx.matters = true; !tx.known || rel.own == controlTable {
+	tx.matters = true
+	if !tx.known || rel.own == controlTable {
 		tx.add(rel, message, d.catalog.Load())
 	}
 	return nil

@@ -100,7 +100,8 @@ func (d *Decoder) feedStream(message []byte) (*Commit, error) {
 	case tx == nil, message[0] == messageStreamAbort && len(rest) < 4:
 		return nil, errMalformed
 	case message[0] == messageStreamStart:
-		if d.block = tx; d.earlyBytes > crowdShare*tx.maxHeldBytes {
+		d.block = tx
+		if d.earlyBytes > crowdShare*tx.maxHeldBytes {
 			tx.startShelf()
 		}
 		return nil, nil

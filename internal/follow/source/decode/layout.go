@@ -68,7 +68,8 @@ func (l *layout) match(rel *relation, rows *catalog.Rows) (err error) {
 	}
 	l.fields = make([]field, len(columns))
 	for i, column := range columns {
-		if l.fields[i].column = -1; stored(l.table.Columns[column]) {
+		l.fields[i].column = -1
+		if stored(l.table.Columns[column]) {
 			l.fields[i] = field{column: column, typ: l.table.Columns[column].Type}
 		}
 	}

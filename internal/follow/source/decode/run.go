@@ -82,7 +82,8 @@ func (r *run) pack() (err error) {
 	if len(r.ops) == 0 {
 		return nil
 	}
-	if r.part = entry.NewPart(r.ops); r.shelf == nil {
+	r.part = entry.NewPart(r.ops)
+	if r.shelf == nil {
 		r.offer(r.part)
 		return nil
 	}

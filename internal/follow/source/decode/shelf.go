@@ -72,7 +72,8 @@ func (r *run) shelve() error {
 
 // load gives the run's content, wherever it is.
 func (r *run) load() (c content, err error) {
-	if c = r.content; r.shelved != nil {
+	c = r.content
+	if r.shelved != nil {
 		if c, err = r.shelved.read(); err != nil {
 			return c, err
 		}

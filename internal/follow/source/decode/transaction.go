@@ -114,7 +114,8 @@ func (t *transaction) keep(n int) {
 	t.count = n
 	for i, r := range t.runs {
 		if n < r.count {
-			if t.runs = slices.Delete(t.runs, i, len(t.runs)); n > 0 {
+			t.runs = slices.Delete(t.runs, i, len(t.runs))
+			if n > 0 {
 				r.count, r.outcome, t.runs = n, outcome{}, append(t.runs, r)
 			}
 			return

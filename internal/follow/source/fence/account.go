@@ -69,7 +69,8 @@ func (a *account) learn(cat *catalog.Catalog, markTables func(*catalog.Catalog, 
 			a.voided = append(a.voided, old.ID)
 		}
 	}
-	if cat.Stamp.Changed = a.catalog.Stamp.Changed; doubt != nil {
+	cat.Stamp.Changed = a.catalog.Stamp.Changed
+	if doubt != nil {
 		a.spans = append(a.spans, span{doubt: doubt, until: until})
 	}
 	if doubt != nil || len(a.voided) > 0 || catalog.Changes(a.catalog, cat) != nil || !slices.Equal(cat.Stamp.Unread, a.catalog.Stamp.Unread) {
@@ -253,7 +254,8 @@ func (a *account) takeSteps(ops []entry.Op, steps []Step) []entry.Op {
 		if steps[i].taken = a.current(s); !steps[i].taken {
 			continue
 		}
-		if ops = append(ops, s.Ops...); s.Last {
+		ops = append(ops, s.Ops...)
+		if s.Last {
 			copied, drifted[s.Table] = append(copied, s.Table), s.Drifted
 		} else if s.Failure != "" {
 			a.due = true

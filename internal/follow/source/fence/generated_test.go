@@ -238,7 +238,8 @@ func TestAnObjectThatCameAndWentIsFoundThoughNothingOfItsKindHasItsName(t *testi
 	for _, form := range formsIn(passingForms) {
 		m.letGo()
 		m.exec("VACUUM (INDEX_CLEANUP on) pg_class, pg_type, pg_proc, pg_operator, pg_collation, pg_namespace")
-		if m.wide = false; m.checkOneLook([]string{form}, 1) == 0 {
+		m.wide = false
+		if m.checkOneLook([]string{form}, 1) == 0 {
 			t.Error("no answer changed")
 		}
 		if t.Failed() {

@@ -48,7 +48,8 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 	}
 	f.watch.watchHeirsIn(f.account.catalog)
 	f.inventory = cmp.Or(found.inventory, found.earlier)
-	if f.lookedAt = time.Now(); found.unwatched != nil {
+	f.lookedAt = time.Now()
+	if found.unwatched != nil {
 		f.doubtBlind(*found.unwatched)
 	}
 	return nil
@@ -72,7 +73,8 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 		return nil, err
 	}
 	found.stamp, found.lost = found.before.Stamp.On(f.watch.server, f.config.Head)
-	if found.before.Stamp = found.stamp; found.earlier == nil {
+	found.before.Stamp = found.stamp
+	if found.earlier == nil {
 		found.earlier = inventoryIn(found.stamp, f.watch.server)
 	}
 	var snapshot []byte

@@ -103,7 +103,8 @@ func (w *watch) touch(ctx context.Context, a *alarm) error {
 		batch.Queue(fmt.Sprintf("SELECT fanlight.planned_at(), '%d'::oid", id)).QueryRow(func(row pgx.Row) error {
 			var at time.Time
 			err := row.Scan(&at, nil)
-			if planned[id] = at; all || !at.Equal(w.planned[id]) {
+			planned[id] = at
+			if all || !at.Equal(w.planned[id]) {
 				tables = append(tables, id)
 			}
 			return err

@@ -211,7 +211,8 @@ func (r *rig) doubts() string {
 	for _, id := range cat.Copying() {
 		found = append(found, "+"+cat.Table(id).Name)
 	}
-	if r.account.spans = nil; r.account.reload != nil && r.account.reload.doubting {
+	r.account.spans = nil
+	if r.account.reload != nil && r.account.reload.doubting {
 		r.account.reload = nil
 	}
 	r.account.set(r.account.doubting(withMarks(cat, 0, cat.Copying()...)))

@@ -48,7 +48,8 @@ func (f *finding) keptRow(id uint32) bool {
 // noteEarlierColumns tells the decoder how to read the rows that were written before the look.
 func (c *tableChange) noteEarlierColumns(h *tableHistory) {
 	old, rows := c.oldRows, c.rows
-	if rows.Earlier, rows.OwnNames = old.Earlier, old.OwnNames; rows.Columns == old.Columns {
+	rows.Earlier, rows.OwnNames = old.Earlier, old.OwnNames
+	if rows.Columns == old.Columns {
 		return
 	}
 	if rows.Earlier == nil {

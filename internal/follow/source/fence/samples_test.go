@@ -54,7 +54,8 @@ func TestATakeoverKeepsTheSamplesOfTheSameServer(t *testing.T) {
 		old.Samples = maps.Clone(old.Samples)
 		old.Samples["math.sin"] = "another"
 		mathByServer.Delete(old.Stamp.Server)
-		if old.Stamp.LoadedMicros--; restarted {
+		old.Stamp.LoadedMicros--
+		if restarted {
 			old.Stamp.Server.StartedMicros--
 		}
 		r.start(old)

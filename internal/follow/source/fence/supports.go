@@ -37,7 +37,8 @@ func holdsEditedType(cat *catalog.Catalog) func(*catalog.Column) bool {
 	edited, holders := false, map[string]bool{}
 	for _, t := range cat.Types {
 		own := slices.Contains(cat.Edited, t.Name)
-		if edited = edited || own; own || t.Kind != "b" {
+		edited = edited || own
+		if own || t.Kind != "b" {
 			holders[t.Name] = true
 		}
 	}

@@ -96,7 +96,8 @@ func (l *List) stay(ctx context.Context, conn *pgconn.PgConn, found choice.Serve
 		limited, cancel = context.WithTimeout(ctx, 2*longWait)
 		defer cancel()
 		promoted, err := describe(limited, conn)
-		if promoted.Host, standby = found.Host, false; err == nil {
+		promoted.Host, standby = found.Host, false
+		if err == nil {
 			l.watched.Store(found.Host, promoted)
 			changed()
 		}

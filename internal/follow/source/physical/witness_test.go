@@ -162,7 +162,8 @@ func TestAWitnessListsJustTheCommitsThatChangeACatalog(t *testing.T) {
 			err, stretch = finder.scan(stretch[:n]), stretch[n:]
 		}
 		if err != nil {
-			if refused++; !damaged {
+			refused++
+			if !damaged {
 				t.Fatalf("from %s: %v", start, err)
 			}
 			continue

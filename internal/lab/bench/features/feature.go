@@ -97,7 +97,8 @@ func (r *run) timeCrowd(ctx context.Context, c crowd, timing *Timing) error {
 	timing.Users, timing.ColdMS, timing.FirstMS = len(c), milliseconds(first.waited), median(waits)
 	for turn := range updates {
 		delay, err := r.deliver(ctx, first.feature.write(turn), c)
-		if delays = append(delays, delay); err == nil && turn < 2 {
+		delays = append(delays, delay)
+		if err == nil && turn < 2 {
 			err = r.compare(ctx, first)
 		}
 		if err != nil {
@@ -110,7 +111,8 @@ func (r *run) timeCrowd(ctx context.Context, c crowd, timing *Timing) error {
 	}
 	for turn := range bulks {
 		delay, err := r.deliver(ctx, fmt.Sprintf(bulkWrite, []string{"+", "-"}[turn%2]), c)
-		if bulkDelays = append(bulkDelays, delay); err == nil && turn == 0 {
+		bulkDelays = append(bulkDelays, delay)
+		if err == nil && turn == 0 {
 			err = r.compare(ctx, c[len(c)-1])
 		}
 		if err != nil {

@@ -76,7 +76,8 @@ func Run(ctx context.Context, config *Config) (_ *Report, err error) {
 	}
 	created := false
 	defer func() {
-		if err = errors.Join(err, r.cluster.Close()); created && config.DB != "" {
+		err = errors.Join(err, r.cluster.Close())
+		if created && config.DB != "" {
 			err = errors.Join(err, dropTables(context.WithoutCancel(ctx), config.DB, r.drop))
 		}
 	}()

@@ -37,7 +37,8 @@ func FuzzFormats(f *testing.F) {
 			if err := format.Read(strings.NewReader(text), collect); err != nil && sqlerr.From(err).Code == sqlerr.Internal {
 				t.Errorf("bad data gave an error without a code: %v", err)
 			}
-			if got = nil; value.CheckText(text) != nil {
+			got = nil
+			if value.CheckText(text) != nil {
 				continue
 			}
 			want := []value.Value{value.Text(text), value.Null, value.Null, value.Text(text)}

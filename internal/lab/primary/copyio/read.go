@@ -86,7 +86,8 @@ func (f Format) readBinary(in *input, values []value.Value) error {
 		} else if err != nil {
 			return err
 		}
-		if values[i] = value.Null; length < 0 {
+		values[i] = value.Null
+		if length < 0 {
 			continue
 		}
 		data, err := exactly(in, int64(length))
@@ -146,7 +147,8 @@ func (f Format) readLine(in *input, values []value.Value) error {
 		return f.countError(len(fields))
 	}
 	for i, field := range fields {
-		if values[i] = value.Null; field == f.null {
+		values[i] = value.Null
+		if field == f.null {
 			continue
 		}
 		if f.csv {

@@ -42,7 +42,8 @@ func (f Format) Write(w io.Writer, produce func(each func([]value.Value) error) 
 func (f Format) appendBinary(dst []byte, values []value.Value) []byte {
 	dst = binary.BigEndian.AppendUint16(dst, uint16(len(values)))
 	for i, v := range values {
-		if dst = append(dst, 0xff, 0xff, 0xff, 0xff); !v.IsNull() {
+		dst = append(dst, 0xff, 0xff, 0xff, 0xff)
+		if !v.IsNull() {
 			start := len(dst)
 			dst = value.AppendBinary(dst, f.Columns[i].Type, v)
 			binary.BigEndian.PutUint32(dst[start-4:], uint32(len(dst)-start))

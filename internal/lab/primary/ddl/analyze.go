@@ -34,7 +34,8 @@ func withoutBodies(cat *catalog.Catalog) *catalog.Catalog {
 	}
 	for _, original := range cat.Functions {
 		f := *original
-		if f.Language, f.Body = "sql", "SELECT "+nullOf(f.Result); f.Unsupported != sought {
+		f.Language, f.Body = "sql", "SELECT "+nullOf(f.Result)
+		if f.Unsupported != sought {
 			f.Unsupported = ""
 		}
 		if len(f.Columns) > 0 {
@@ -101,7 +102,8 @@ func checkBody(cat *catalog.Catalog, f *catalog.Function, body form) error {
 	var args []string
 	var params []value.Type
 	for _, arg := range f.Args {
-		if params = append(params, arg.Type); arg.Name != "" {
+		params = append(params, arg.Type)
+		if arg.Name != "" {
 			args = append(args, nullOf(arg.Type)+" AS "+Quote(arg.Name))
 		}
 	}

@@ -90,7 +90,8 @@ func (c *change) addCheck(t *catalog.Table, con *pg.Constraint) error {
 		columns = nil
 	}
 	check := &catalog.Check{Name: cmp.Or(con.Conname, c.chooseName(t, columns, "check")), Expr: expr, NotValid: con.SkipValidation, Validated: !con.SkipValidation}
-	if t.Checks = append(t.Checks, check); !check.NotValid {
+	t.Checks = append(t.Checks, check)
+	if !check.NotValid {
 		c.unproven = append(c.unproven, check.Name)
 	}
 	return nil
@@ -173,7 +174,8 @@ func (c *change) addForeignKey(t *catalog.Table, con *pg.Constraint) (err error)
 			return sqlerr.Unsupported("a foreign key from a generated column, or between types that need a conversion, on the stand-in,")
 		}
 	}
-	if t.ForeignKeys = append(t.ForeignKeys, key); !key.NotValid {
+	t.ForeignKeys = append(t.ForeignKeys, key)
+	if !key.NotValid {
 		c.unproven = append(c.unproven, key.Name)
 	}
 	return c.checkForeignKey(t, key)

@@ -52,7 +52,8 @@ func (c *change) createFunction(s *pg.CreateFunctionStmt) error {
 func (c *change) addFunction(f *catalog.Function) error {
 	c.cat.Functions, f.Unsupported = append(c.cat.Functions, f), sought
 	caller := c.firstDependent(func(d *dependent) bool { return mentions(d.text, f.Name) })
-	if f.Unsupported = ""; caller != nil {
+	f.Unsupported = ""
+	if caller != nil {
 		return changesMeaning(caller.what)
 	}
 	return nil

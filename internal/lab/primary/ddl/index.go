@@ -112,7 +112,8 @@ func (c *change) addIndex(t *catalog.Table, s *pg.IndexStmt) error {
 		}
 		plain.Included = append(plain.Included, column)
 	}
-	if other.Included = plain.Included; s.AccessMethod == "btree" && len(plain.Columns) == len(s.IndexParams) {
+	other.Included = plain.Included
+	if s.AccessMethod == "btree" && len(plain.Columns) == len(s.IndexParams) {
 		t.Indexes = append(t.Indexes, plain)
 	} else {
 		t.OtherIndexes = append(t.OtherIndexes, other)

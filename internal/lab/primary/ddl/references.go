@@ -254,7 +254,8 @@ func spellNatural(join *pg.JoinExpr, left, right []field) (using []string) {
 	if len(named(left, ""))+len(named(right, "")) > 0 {
 		return using
 	}
-	if join.IsNatural = false; len(using) == 0 {
+	join.IsNatural = false
+	if len(using) == 0 {
 		join.Quals = &pg.Node{Node: &pg.Node_AConst{AConst: &pg.A_Const{Val: &pg.A_Const_Boolval{Boolval: &pg.Boolean{Boolval: true}}}}}
 	}
 	for _, name := range using {
@@ -273,7 +274,8 @@ func (b *binder) named(ref *pg.RangeVar, s *scope) *source {
 	if err != nil {
 		return b.newSource(ref.Relname, []string{""})
 	}
-	if b.meaning = append(b.meaning, fmt.Sprintf("%p", o)); b.onRelation != nil {
+	b.meaning = append(b.meaning, fmt.Sprintf("%p", o))
+	if b.onRelation != nil {
 		b.onRelation(ref, o)
 	}
 	from := b.relationSource(o, columns)

@@ -37,7 +37,8 @@ func (c *change) alterTypes(t *catalog.Table, cmds []*pg.AlterTableCmd) error {
 		if typeText(old) != typeText(column.Type) && isBareString(column.Default) { // It was read as the old type.
 			column.Default += "::" + typeText(old)
 		}
-		if column.Missing = nil; err == nil && column.Identity != "" && c.counter(t, index) != nil {
+		column.Missing = nil
+		if err == nil && column.Identity != "" && c.counter(t, index) != nil {
 			err = cmp.Or(setSequenceType(c.counter(t, index), column.Type), checkSequence(c.counter(t, index)))
 		}
 		if err != nil {

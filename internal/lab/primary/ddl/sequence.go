@@ -165,7 +165,8 @@ func (c *change) setSequenceOption(s *catalog.Sequence, option *pg.DefElem) erro
 
 func (c *change) attachSequence(s *catalog.Sequence, column []*pg.Node) error {
 	last := len(column) - 1
-	if s.Table, s.Column = 0, 0; last == 0 { // OWNED BY NONE
+	s.Table, s.Column = 0, 0
+	if last == 0 { // OWNED BY NONE
 		return nil
 	}
 	t, err := c.ownTable(dottedName(column[:last]))

@@ -79,7 +79,8 @@ func (c *change) createTableAs(s *pg.CreateTableAsStmt) error {
 func (c *change) inheritTraits(columns []*catalog.Column, query *pg.Node) error {
 	traits, err := planner.Stored(withoutBodies(c.cat), checking, query)
 	for i, trait := range traits {
-		if columns[i].Collation = trait.Collation; !columns[i].Type.Array || c.domain(qualifiedName(trait.Domain)) != nil {
+		columns[i].Collation = trait.Collation
+		if !columns[i].Type.Array || c.domain(qualifiedName(trait.Domain)) != nil {
 			columns[i].Domain = trait.Domain
 		}
 	}

@@ -96,7 +96,8 @@ func (w *Writes) appendLogged(ops []entry.Op, first int, base *catalog.Catalog) 
 	for _, op := range w.ops[first:] {
 		switch op.Kind {
 		case entry.SetCatalog:
-			if base, def = op.Catalog, nil; len(ops) > 0 && ops[len(ops)-1].Kind == entry.SetCatalog {
+			base, def = op.Catalog, nil
+			if len(ops) > 0 && ops[len(ops)-1].Kind == entry.SetCatalog {
 				ops = ops[:len(ops)-1]
 			}
 		case entry.Update:

@@ -216,7 +216,8 @@ func (e *Encoder) relation(id catalog.TableID) *relation {
 			r.columns = append(r.columns, i)
 		}
 	}
-	if e.described[id] = r; Published(t) {
+	e.described[id] = r
+	if Published(t) {
 		e.describe(r)
 	}
 	return r
@@ -248,7 +249,8 @@ func (e *Encoder) open(kind byte) (start int) {
 	e.uint64(uint64(e.position))
 	e.uint64(uint64(e.position))
 	e.uint64(uint64(e.micros))
-	if e.Bytes = append(e.Bytes, kind); e.xid != 0 {
+	e.Bytes = append(e.Bytes, kind)
+	if e.xid != 0 {
 		e.uint32(e.xid)
 	}
 	return start
@@ -263,7 +265,8 @@ func (e *Encoder) uint64(n uint64) { e.Bytes = binary.BigEndian.AppendUint64(e.B
 func (e *Encoder) text(s string)   { e.Bytes = append(append(e.Bytes, s...), 0) }
 
 func (e *Encoder) flag(set bool) {
-	if e.Bytes = append(e.Bytes, 0); set {
+	e.Bytes = append(e.Bytes, 0)
+	if set {
 		e.Bytes[len(e.Bytes)-1] = 1
 	}
 }

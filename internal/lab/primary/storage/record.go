@@ -102,7 +102,8 @@ func (tx *transaction) appendTo(log *changelog.Log, flags byte) error {
 		if i == 0 {
 			header[1] |= firstPart | flags
 		}
-		if position += lsn.Position(len(part) + recordOverhead); i == len(tx.parts)-1 {
+		position += lsn.Position(len(part) + recordOverhead)
+		if i == len(tx.parts)-1 {
 			header, position = tx.appendCommit(header), tx.position
 		}
 		if err := log.Append(position, header, part); err != nil {
@@ -113,7 +114,8 @@ func (tx *transaction) appendTo(log *changelog.Log, flags byte) error {
 }
 
 func (tx *transaction) appendCommit(header []byte) []byte {
-	if header[1] |= lastPart; tx.setsCatalog {
+	header[1] |= lastPart
+	if tx.setsCatalog {
 		header[1] |= setsCatalog
 	}
 	header = binary.AppendVarint(binary.AppendVarint(header, tx.micros), int64(len(tx.sequences)))

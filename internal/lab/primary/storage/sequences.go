@@ -79,7 +79,8 @@ func (s *Sequences) Set(def *catalog.Sequence, value int64, given bool) {
 }
 
 func (s *Sequences) set(id catalog.TableID, c counter) {
-	if s.counters[id] = c; !slices.Contains(s.owed, id) {
+	s.counters[id] = c
+	if !slices.Contains(s.owed, id) {
 		s.owed = append(s.owed, id)
 	}
 }

@@ -82,7 +82,8 @@ func (s *Slots) load(storage *Storage) error {
 	}
 	s.system, s.saved = document.System, document.Slots
 	for _, slot := range document.Slots {
-		if s.all[slot.Name] = &slot; slot.Catalog != nil {
+		s.all[slot.Name] = &slot
+		if slot.Catalog != nil {
 			slot.Catalog.Upgrade()
 		}
 	}
@@ -131,7 +132,8 @@ func (s *Slots) save() (needed lsn.Position, err error) {
 		if !slot.Lost {
 			needed = min(needed, slot.Restart)
 		}
-		if slot.Holder = 0; !slot.Temporary {
+		slot.Holder = 0
+		if !slot.Temporary {
 			lasting = append(lasting, slot)
 		}
 	}

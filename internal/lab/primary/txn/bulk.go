@@ -60,7 +60,8 @@ func newBulkInsert(s *stepRun) *bulkInsert {
 	b := &bulkInsert{stepRun: s, filling: &batch{}}
 	for _, e := range s.Row {
 		serial := !isPure(e)
-		if b.isSerial = append(b.isSerial, serial); serial {
+		b.isSerial = append(b.isSerial, serial)
+		if serial {
 			b.serial = append(b.serial, e)
 		}
 	}

@@ -22,7 +22,8 @@ import (
 // make a deadlock. To give them back could starve the statement, so only its first attempts do.
 func (s *stepRun) lockSource(c candidate) (source value.Row, err error) {
 	mark := s.tx.owner.Held()
-	if s.rechecked = false; s.Action == plan.Lock {
+	s.rechecked = false
+	if s.Action == plan.Lock {
 		source, err = s.lockWithKeys(c.source)
 	} else {
 		source, err = s.lockToChange(c)

@@ -183,7 +183,8 @@ func (r *run) execute(p *plan.Write, call *Call) (result Result, err error) {
 			result.Output = append(result.Output, i)
 		}
 	}
-	if result.Columns = p.Columns; err != nil || each == nil {
+	result.Columns = p.Columns
+	if err != nil || each == nil {
 		return result, err
 	}
 	return result, result.Each(each)

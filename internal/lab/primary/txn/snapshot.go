@@ -15,7 +15,8 @@ func (tx *Tx) Fix(pin *store.Pin) { tx.fixed = pin }
 
 // FixNow makes all further statements read the tables as they are now.
 func (tx *Tx) FixNow(mayWrite bool) {
-	if tx.watching = mayWrite; mayWrite {
+	tx.watching = mayWrite
+	if mayWrite {
 		tx.written.watch(1)
 	}
 	tx.fixed, tx.repeatable = tx.storage.Tables.PinHead(), true

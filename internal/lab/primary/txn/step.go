@@ -50,7 +50,8 @@ func (s *stepRun) readSource(yield func(value.Row) error) error {
 
 // done counts a row, and computes what it returns.
 func (s *stepRun) done(row value.Row) error {
-	if s.count++; len(s.Returning) == 0 && s.Output == 0 {
+	s.count++
+	if len(s.Returning) == 0 && s.Output == 0 {
 		return nil
 	}
 	s.env.Row = row
@@ -157,7 +158,8 @@ func (s *stepRun) changeRow(c candidate) error {
 	if source == "" {
 		return err
 	}
-	if s.changed[key]++; s.rechecked {
+	s.changed[key]++
+	if s.rechecked {
 		if old, c.updated = s.targetOf(source), ""; source != c.source && s.changed[target{s.Table.ID, old}] > 0 {
 			return nil // An upsert in the statement has made it.
 		}

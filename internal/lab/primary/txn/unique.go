@@ -272,7 +272,8 @@ func (r *run) scanForKey(s *shape, u *unique, key []access.Equal, grant lock.Gra
 	f := keyFilter{position: r.tx.storage.Tables.Head(), names: map[uint64]bool{}}
 	err = r.scan(r.latest(), s.table.ID, func(row value.Row) error {
 		other, err := r.uniqueKey(u, row)
-		if f.names[keyName(u.seed, other)] = true; sameKey(key, other) {
+		f.names[keyName(u.seed, other)] = true
+		if sameKey(key, other) {
 			found = row
 		}
 		return err

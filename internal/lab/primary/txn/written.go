@@ -73,8 +73,11 @@ func (w *written) record(position lsn.Position, cat *catalog.Catalog, ops []entr
 	}
 	if !byRow {
 		w.floor = max(w.floor, position)
-	} else if w.recent.last = max(w.recent.last, position); w.recent.rows == nil {
-		w.recent.rows, w.recent.keys = map[uint64]lsn.Position{}, map[uint64]lsn.Position{}
+	} else {
+		w.recent.last = max(w.recent.last, position)
+		if w.recent.rows == nil {
+			w.recent.rows, w.recent.keys = map[uint64]lsn.Position{}, map[uint64]lsn.Position{}
+		}
 	}
 	var t *catalog.Table
 	for _, op := range ops {
@@ -84,7 +87,8 @@ func (w *written) record(position lsn.Position, cat *catalog.Catalog, ops []entr
 		}
 		if t == nil || t.ID != op.Table || op.Kind == entry.Truncate {
 			last := w.tables[op.Table]
-			if last.any = max(last.any, position); op.Kind == entry.Truncate {
+			last.any = max(last.any, position)
+			if op.Kind == entry.Truncate {
 				last.emptied = position
 			}
 			t, w.tables[op.Table] = cat.Table(op.Table), last

@@ -60,7 +60,8 @@ func Start(t testing.TB, adjust ...func(*gateway.Config)) *Node {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	Check(t, err)
 	n.Gateway, n.Address = g, listener.Addr().String()
-	if n.URL = "ws://" + n.Address; config.TLS != nil {
+	n.URL = "ws://" + n.Address
+	if config.TLS != nil {
 		n.URL = "wss://" + n.Address
 	}
 	ctx, cancel := context.WithCancel(context.Background())

@@ -127,7 +127,8 @@ func (b *Balancer) Judge(r Reading) Verdict {
 	var ready, calm []member.Load
 	allKnown, total := true, r.Connections
 	for _, peer := range r.Peers {
-		if allKnown = allKnown && peer.Known; peer.Ready {
+		allKnown = allKnown && peer.Known
+		if peer.Ready {
 			ready, total = append(ready, peer), total+peer.Connections
 		}
 		if peer.Calm {
@@ -225,7 +226,8 @@ func share(own int, ready []member.Load, mean float64) (targets []member.Load, p
 	allExcess := excess
 	for _, peer := range ready {
 		short := mean - float64(peer.Connections)
-		if allExcess += max(-short, 0); peer.Room && short > 0 {
+		allExcess += max(-short, 0)
+		if peer.Room && short > 0 {
 			targets = append(targets, peer)
 			perSecond += min(mean/fillTime.Seconds(), short/fillEnd.Seconds())
 		}

@@ -122,7 +122,8 @@ func readICU(release int) map[string]*icuTable {
 				t.ascii[c] = &w
 			}
 		}
-		if tables[name] = t; unsupported {
+		tables[name] = t
+		if unsupported {
 			tables[name] = nil
 		}
 	}

@@ -161,9 +161,11 @@ func (l *libcLocale) asStrcollReads(text string) string {
 	read := make([]rune, len(elements))
 	start, shift := 0, 0 // of the current run, and the weightless letters just before it
 	for i, e := range elements {
-		if read[i] = e.char; e.reading == backward {
+		read[i] = e.char
+		if e.reading == backward {
 			if i > start { // The element before this one is not the run's last, so it may be misread.
-				if read[i-1] = elements[i-1-shift].char; i-1-shift < start {
+				read[i-1] = elements[i-1-shift].char
+				if i-1-shift < start {
 					read[i-1] = nothing
 				}
 			}
@@ -172,7 +174,8 @@ func (l *libcLocale) asStrcollReads(text string) string {
 		if i-start >= 2 {
 			read[i-2] = nothing
 		}
-		if shift++; i > start || e.reading == forward {
+		shift++
+		if i > start || e.reading == forward {
 			shift = 0
 		}
 		start = i + 1

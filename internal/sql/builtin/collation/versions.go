@@ -16,7 +16,8 @@ func Versioned(c catalog.Collation, in *catalog.Catalog) catalog.Collation {
 	case "icu":
 		c.Version = in.ICU
 	case "builtin":
-		if c.Version = fmt.Sprint(in.Release, ".0"); c.Locale == "PG_UNICODE_FAST" && in.Unfixed(value.LoneSigmas) != 0 {
+		c.Version = fmt.Sprint(in.Release, ".0")
+		if c.Locale == "PG_UNICODE_FAST" && in.Unfixed(value.LoneSigmas) != 0 {
 			c.Version += loneSigmas
 		}
 	default:

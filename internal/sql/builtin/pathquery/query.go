@@ -54,7 +54,8 @@ func (q *Query) prepare(n *node, letters collation.Letters) (err error) {
 				return err
 			}
 		}
-		if q.HasVariables = q.HasVariables || n.Op == jsonpath.Variable; n.Op == jsonpath.LikeRegex {
+		q.HasVariables = q.HasVariables || n.Op == jsonpath.Variable
+		if n.Op == jsonpath.LikeRegex {
 			err = q.addPattern(n, letters)
 		}
 	}

@@ -143,7 +143,8 @@ func (r *run) step(n *node, d item, out *[]item) (err error) {
 		outer := r.current
 		r.current = d
 		holds, err := r.test(n.Args[0], d)
-		if r.current = outer; holds != yes || err != nil {
+		r.current = outer
+		if holds != yes || err != nil {
 			return err
 		}
 	case jsonpath.Plus, jsonpath.Minus:
@@ -159,7 +160,8 @@ func (r *run) step(n *node, d item, out *[]item) (err error) {
 func (r *run) member(d item, quoted string) item {
 	if d[0] == '{' {
 		for key, child := range d.Items() {
-			if r.work -= len(key) + len(child); string(key) == quoted {
+			r.work -= len(key) + len(child)
+			if string(key) == quoted {
 				return child
 			}
 		}
@@ -198,7 +200,8 @@ func (r *run) subscripts(n *node, d item, elements []item, out *[]item) (err err
 		r.last = len(elements) - 1
 		var from, to int
 		from, err = r.index(ends[0], d)
-		if to = from; ends[1] != nil && err == nil {
+		to = from
+		if ends[1] != nil && err == nil {
 			to, err = r.index(ends[1], d)
 		}
 		if err == nil && (from < 0 || from > to || to > r.last) {
@@ -234,7 +237,8 @@ func (r *run) descend(n *node, d item, level int, out *[]item) error {
 		err := r.chain(n.Next, d, out)
 		// PostgreSQL forgets a mismatch of a container itself, unless it has raised that already.
 		forgotten := level == 0 && (r.Silent || r.testing > 0) && (d[0] == '[' || d[0] == '{')
-		if r.forgiving = outer; err != nil && (!forgotten || !isMismatch(err)) {
+		r.forgiving = outer
+		if err != nil && (!forgotten || !isMismatch(err)) {
 			return err
 		}
 	}

@@ -99,7 +99,8 @@ func (s *walk) find(from int) (best []int) {
 				break
 			}
 			if instruction.Op == syntax.InstMatch {
-				if best = with(p.offsets, 1, at); !s.longest {
+				best = with(p.offsets, 1, at)
+				if !s.longest {
 					break
 				}
 			} else if size > 0 && instruction.MatchRune(r) {

@@ -39,7 +39,8 @@ func scan(template string, keywords []string) iter.Seq[token] {
 			}
 			_, size := utf8.DecodeRuneInString(rest)
 			size = max(size, len(t.keyword))
-			if t.text, rest = rest[:size], rest[size:]; !yield(t) {
+			t.text, rest = rest[:size], rest[size:]
+			if !yield(t) {
 				return
 			}
 		}

@@ -44,7 +44,8 @@ func FormatTime(s *value.Style, v value.Value, template string) (value.Value, er
 	} else {
 		var days int64
 		days, w.micros, w.offset = s.Zone.Local(v)
-		if w.date = value.Calendar(days, 0); w.kind == value.KindTimestampTZ {
+		w.date = value.Calendar(days, 0)
+		if w.kind == value.KindTimestampTZ {
 			w.abbreviation = s.Zone.AbbreviationAt(v.Split())
 		}
 		w.year, w.month, w.day = positiveYear(w.date.Year()), int(w.date.Month()), w.date.Day()
@@ -69,7 +70,8 @@ func FormatTime(s *value.Style, v value.Value, template string) (value.Value, er
 			}
 		}
 		out.WriteString(t.text)
-		if modifier, lastField = "", t; t.keyword == "TH" {
+		modifier, lastField = "", t
+		if t.keyword == "TH" {
 			lastField = token{}
 		}
 	}
@@ -231,7 +233,8 @@ func (w *timeWriter) word(keyword string, fill bool) (word string, ok bool) {
 		}
 		return "A" + keyword[1:], true
 	case "AD", "BC", "A.D.", "B.C.":
-		if word = "A.D."; w.date.Year() <= 0 {
+		word = "A.D."
+		if w.date.Year() <= 0 {
 			word = "B.C."
 		}
 		if len(keyword) == 2 {

@@ -160,7 +160,8 @@ func (m *matcher) findWord(q *lexeme.Query) (f finding) {
 	}
 	entries := entriesOf(m.vector, q)
 	for _, e := range entries {
-		if m.steps -= 1 + 8*len(e.Positions); len(e.Positions) == 0 {
+		m.steps -= 1 + 8*len(e.Positions)
+		if len(e.Positions) == 0 {
 			return finding{unplaced: true}
 		}
 		for _, p := range e.Positions {

@@ -137,7 +137,8 @@ func rankWords(v lexeme.Vector, operands []*lexeme.Query, w Weights, steps *int)
 			var sum, heaviest, share float32 = 0, -1, 0
 			for i, p := range positionsOf(&e) {
 				part := w[p.Weight] / float32((i+1)*(i+1))
-				if sum += part; w[p.Weight] > heaviest {
+				sum += part
+				if w[p.Weight] > heaviest {
 					heaviest, share = w[p.Weight], part
 				}
 			}

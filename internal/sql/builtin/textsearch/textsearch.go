@@ -69,7 +69,8 @@ func (c Configuration) Vector(texts ...string) (string, error) {
 				return
 			}
 			i, known := index[word]
-			if found = true; !known {
+			found = true
+			if !known {
 				i, index[word], entries = len(entries), len(entries), append(entries, lexeme.Entry{Word: word})
 			}
 			p, e := lexeme.Position{Place: uint16(min(before+place, lexeme.MaxPlace))}, &entries[i]
@@ -80,7 +81,8 @@ func (c Configuration) Vector(texts ...string) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		if before += places; found {
+		before += places
+		if found {
 			before++
 		}
 	}

@@ -55,7 +55,8 @@ const (
 )
 
 func (t *tokenizer) classAt(i int) (c class, size int) {
-	if t.steps--; i >= len(t.text) {
+	t.steps--
+	if i >= len(t.text) {
 		return 0, 0
 	}
 	r, size := rune(t.text[i]), 1

@@ -122,7 +122,8 @@ func bestStretch(sought, within *Text, whole bool) (best float32, err error) {
 		if u.latest <= kept.start {
 			kept.distinct, kept.shared = kept.distinct+1, kept.shared+u.shared
 		}
-		if inOrder[end], u.latest = u, end+1; whole && !startsWord[end+1] || !whole && u.shared == 0 {
+		inOrder[end], u.latest = u, end+1
+		if whole && !startsWord[end+1] || !whole && u.shared == 0 {
 			continue
 		}
 		if steps -= end - kept.start; steps < 0 {

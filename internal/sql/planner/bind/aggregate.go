@@ -133,7 +133,8 @@ func (s *scope) filterAhead(a *logical.Aggregate) {
 	filtered := map[expr]expr{} // DISTINCT sorts by the very arguments.
 	guard := func(e expr) expr {
 		if filtered[e] == nil {
-			if filtered[e] = e; s.reuse(1, s.actual(e)).Subquery {
+			filtered[e] = e
+			if s.reuse(1, s.actual(e)).Subquery {
 				filtered[e] = s.onlyIf(a.Filter, e)
 			}
 		}

@@ -42,7 +42,8 @@ func (s *scope) systemTypes(c *choice, args []operand) ([]value.Type, resolve.Ty
 	s.awaitBuiltIn(args, types)
 	takes := make([]value.Type, len(args))
 	for i, arg := range args {
-		if takes[i] = arg.typ; s.rules.Base(given[i]) != s.rules.Base(types[i]) && arg.typ.Base != value.BaseRecord {
+		takes[i] = arg.typ
+		if s.rules.Base(given[i]) != s.rules.Base(types[i]) && arg.typ.Base != value.BaseRecord {
 			takes[i] = s.held(types[i], args...)
 		}
 		if takes[i].Base == value.BaseOpaque && !builtin.IsOperandType(takes[i]) && takes[i].Understood() == "" && c.Takes[i] != resolve.Any && !c.Takes[i].Polymorphic() {

@@ -45,7 +45,8 @@ func (a *arms) stopAt(condition expr) {
 func (a *arms) when(condition expr, bind func()) {
 	mayBeKnown, from := a.late == a.scope.late, len(a.scope.constants)
 	bind()
-	if a.late = a.scope.late; mayBeKnown {
+	a.late = a.scope.late
+	if mayBeKnown {
 		a.skip(stop{from, logical.Not(&plan.Coalesce{Terms: []expr{condition, logical.False}})})
 		a.stopAt(condition)
 	}

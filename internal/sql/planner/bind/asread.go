@@ -34,7 +34,8 @@ func (e *eachElement) Eval(env *plan.Env) (value.Value, error) {
 func (s *scope) elementsAsRead(o operand, written string) expr {
 	for written != "" {
 		domain, array := s.domainOf(written)
-		if written = domain.Over; !array || !o.typ.Array {
+		written = domain.Over
+		if !array || !o.typ.Array {
 			continue
 		}
 		element := operand{expr: &plan.Arg{}, typ: o.typ.Element()}

@@ -138,7 +138,8 @@ func (in *interpreter) protect(checks []expr, before *routine, rest []parse.Stat
 	certain := isCertain(checks[0])
 	if certain {
 		v, err := (&plan.Caught{Value: checks[0]}).Eval(&plan.Env{})
-		if failure = (&plan.Const{Value: v}); err != nil {
+		failure = (&plan.Const{Value: v})
+		if err != nil {
 			refuse("RAISE of SQLSTATE %s in a block with EXCEPTION", sqlerr.From(err).Code)
 		}
 		if v.IsNull() { // It is only a notice.

@@ -116,7 +116,8 @@ func (s *selection) applyWindows() []logical.Sort {
 	ofAll, ofPartitions := s.windowGuards()
 	s.rel = logical.Lastly(s.evaluating(s.rel, ofAll), ofPartitions)
 	for _, w := range s.calls.windows {
-		if w.Input, s.rel = s.rel, w; len(w.By) == 0 && len(w.Order) > 0 {
+		w.Input, s.rel = s.rel, w
+		if len(w.By) == 0 && len(w.Order) > 0 {
 			order = w.Order
 		}
 	}
@@ -124,7 +125,8 @@ func (s *selection) applyWindows() []logical.Sort {
 		if len(w.Order) > 0 || len(w.Totals) == len(w.Calls) {
 			continue
 		}
-		if w.Order = order; len(w.By) > 0 {
+		w.Order = order
+		if len(w.By) > 0 {
 			w.Order = s.calls.order
 		}
 		w.AllPeers = w.Peers && len(w.Order) > 0

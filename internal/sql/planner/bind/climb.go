@@ -58,7 +58,8 @@ func (c *climb) follow(e expr, conditions []expr) {
 	switch {
 	case isChoice:
 		for i, condition := range choice.Conditions {
-			if c.unfit = c.unfit || logical.FailsByRow(c.uncounted(condition)); logical.IsForce(condition) {
+			c.unfit = c.unfit || logical.FailsByRow(c.uncounted(condition))
+			if logical.IsForce(condition) {
 				continue
 			}
 			// If the goal is reached anyway, it does no harm to go on as well, unless that loses a bound on the rounds.

@@ -40,7 +40,8 @@ func (o operand) hasCollation() bool { return o.derivation == implicit || o.deri
 
 // exported is o as it leaves a subquery.
 func (o operand) exported() operand {
-	if o.listed = false; o.hasCollation() {
+	o.listed = false
+	if o.hasCollation() {
 		o.derivation = implicit
 	} else {
 		o.collation, o.derivation = nil, lacking

@@ -40,7 +40,8 @@ func (s *scope) with(clause *pg.WithClause) *scope {
 		}
 		visible := s
 		c.define = func() {
-			if c.define = nil; clause.GetRecursive() {
+			c.define = nil
+			if clause.GetRecursive() {
 				visible = s
 			}
 			c.read = visible.define(c, clause.GetRecursive())
@@ -90,7 +91,8 @@ func (s *scope) define(c *cte, recursive bool) func() *query {
 	return func() *query {
 		q := first
 		s.constants = append(s.constants, constants...)
-		if first = nil; q == nil {
+		first = nil
+		if q == nil {
 			refuseIf(volatile, "reading a volatile WITH query twice")
 			q, materialized = s.withQuery(definition, recursive, s.query), materialized || hint != pg.CTEMaterialize_CTEMaterializeNever
 		} else {
@@ -126,7 +128,8 @@ func (s *scope) readCTE(c *cte, reference *pg.RangeVar) *query {
 		c.define()
 	}
 	refuseIf(c.read == nil, "mutual recursion between WITH queries")
-	if c.references[reference] = true; c.plannedAlone() {
+	c.references[reference] = true
+	if c.plannedAlone() {
 		c.denial.add(s.apart(func() {
 			s.denial.add(c.denied)
 			for _, column := range c.columns {

@@ -26,7 +26,8 @@ type ownWrites struct {
 
 // begin notes the statement that is to be bound.
 func (o *ownWrites) begin(statement *pg.Node, mode Mode) {
-	if o.statement = statement; mode != Writing {
+	o.statement = statement
+	if mode != Writing {
 		return
 	}
 	if o.locks = statement.GetSelectStmt() == nil; o.locks {

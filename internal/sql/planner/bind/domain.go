@@ -32,7 +32,8 @@ func (s *scope) toDomain(o operand, from, domain string) operand {
 	if typed := s.ofType(o.typ, domain); typed.collation != nil && o.derivation != explicit {
 		o.collation, o.derivation = typed.collation, implicit
 	}
-	if o.domain = domain; domain == "" {
+	o.domain = domain
+	if domain == "" {
 		return o
 	}
 	return s.once(o, func(o operand) operand { return o.as(logical.After(s.guards(o, from, domain), o.expr)) })
@@ -47,7 +48,8 @@ func (s *scope) guards(o operand, from, domain string) []expr {
 	defer s.restoreMutable(s.mutable)
 	var guards []expr
 	for _, check := range s.domainChecks(domain, o) {
-		if s.late++; !alwaysHolds(check.Holds) {
+		s.late++
+		if !alwaysHolds(check.Holds) {
 			guards = append(guards, logical.If(check.Holds, logical.Null, logical.Raise(check.Err)))
 			if s.routine != nil {
 				s.routine.checksDomain = true

@@ -35,7 +35,8 @@ func (s *scope) prunable(stmt *pg.SelectStmt) *query {
 }
 
 func (b *Binder) notePruned(stmt *pg.SelectStmt, how pruning) {
-	if b.pruned[stmt] = how; len(stmt.GetDistinctClause())+len(stmt.GetLockingClause()) > 0 {
+	b.pruned[stmt] = how
+	if len(stmt.GetDistinctClause())+len(stmt.GetLockingClause()) > 0 {
 		b.pruned[stmt] = pruneNothing
 	}
 }
@@ -210,7 +211,8 @@ func (s *scope) arm(bind func() operand) (a arm) {
 	before, sets := s.varying, s.setCalls
 	a.mutableBefore = s.mutable
 	a.denied = s.callsApart(func() { a.operand = bind() })
-	if a.constant = s.varying == before; s.setCalls > sets { // Its rows are joined to the query's.
+	a.constant = s.varying == before
+	if s.setCalls > sets { // Its rows are joined to the query's.
 		s.denial.add(a.denied)
 	}
 	return a
@@ -274,7 +276,8 @@ func (s *scope) withoutRuledOut(e expr) expr {
 func (s *scope) unlessNulled(bind func() operand) operand {
 	a := s.arm(bind)
 	nulled := a.expr == s.dropped || a.expr == s.nulled
-	if s.nulled = nil; a.denied == nil || !nulled {
+	s.nulled = nil
+	if a.denied == nil || !nulled {
 		s.denial.add(a.denied)
 		return a.operand
 	}

@@ -179,7 +179,8 @@ func (s *scope) logic(e *pg.BoolExpr) operand {
 		s.restoreMutable(before)
 	}
 	if len(bound) > 1 && s.decided(bound, value.Bool(or)) {
-		if s.dropped = logical.False; or {
+		s.dropped = logical.False
+		if or {
 			s.dropped = logical.True
 		}
 		return boolean(s.dropped)

@@ -69,7 +69,8 @@ func (s *scope) folded(node *pg.Node) operand {
 	case isName, isVar:
 		s.names++
 	}
-	if o.known = nil; s.varying != before {
+	o.known = nil
+	if s.varying != before {
 		return o
 	}
 	if c, ok := o.expr.(*plan.Call); ok { // It computes its arguments, so they need no place of their own.
@@ -77,7 +78,8 @@ func (s *scope) folded(node *pg.Node) operand {
 			s.constants = s.constants[:len(s.constants)-1]
 		}
 	}
-	if o = s.asConstant(o); s.fromUser && s.entered == entered && len(s.constants) > first {
+	o = s.asConstant(o)
+	if s.fromUser && s.entered == entered && len(s.constants) > first {
 		s.written[o.expr] = true
 	}
 	s.doubtIf(func() bool { return s.isKnownNull(o) })
@@ -86,7 +88,8 @@ func (s *scope) folded(node *pg.Node) operand {
 
 func (f *folding) asConstant(o operand) operand {
 	c, isCall := o.expr.(*plan.Call)
-	if o.known = o.expr; len(logical.Operands(o.expr)) > 0 || isCall && logical.IsRaise(c) {
+	o.known = o.expr
+	if len(logical.Operands(o.expr)) > 0 || isCall && logical.IsRaise(c) {
 		f.constants = append(f.constants, o.expr)
 	}
 	return o
@@ -145,7 +148,8 @@ func (b *Binder) noteCallee(c *callee) {
 // noteCall is for a call of the application's function, whose body has been bound since before.
 // PostgreSQL runs an immutable one on constants, whatever its body does.
 func (f *folding) noteCall(function *catalog.Function, before varying) {
-	if f.dropped = nil; function.Volatility == "immutable" && !function.ReturnsSet {
+	f.dropped = nil
+	if function.Volatility == "immutable" && !function.ReturnsSet {
 		f.varying = before
 	}
 }

@@ -114,7 +114,8 @@ func (s *scope) rangeFunction(r *pg.RangeFunction) source {
 	}
 	if q == nil {
 		q = &query{columns: []*column{{name: cmp.Or(s.outputName, name), operand: s.resolve(o)}}, ordinality: logical.One}
-		if q.Rel = computeVolatile(&logical.Select{}, q.columns); s.mayFail(q.columns[0].expr) {
+		q.Rel = computeVolatile(&logical.Select{}, q.columns)
+		if s.mayFail(q.columns[0].expr) {
 			q.Rel = logical.Filter(q.Rel, logical.Not(logical.Force(q.columns[0].expr)))
 		}
 	}
@@ -257,7 +258,8 @@ func (n namespace) slots() []*expr {
 // below the join, or they would not become NULL.
 func (b *Binder) nullable(side source) logical.Rel {
 	for _, e := range side.entries {
-		if e.nullable = true; e.present == nil {
+		e.nullable = true
+		if e.present == nil {
 			e.present = logical.True
 		}
 	}
@@ -287,7 +289,8 @@ func (s *scope) fullJoin(left, right logical.Rel, on expr, visible namespace) lo
 		if renamed[v] == nil {
 			renamed[v] = s.standFor(&logical.Var{Name: v.Name}, v)
 			union.Vars, matched.Exprs = append(union.Vars, renamed[v]), append(matched.Exprs, v)
-			if unmatched.Exprs = append(unmatched.Exprs, logical.Null); onRight[v] {
+			unmatched.Exprs = append(unmatched.Exprs, logical.Null)
+			if onRight[v] {
 				unmatched.Exprs[len(unmatched.Exprs)-1] = v
 			}
 		}

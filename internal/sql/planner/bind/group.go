@@ -54,7 +54,8 @@ func (s *selection) group() {
 	s.targets = s.targets[:targets]
 	g.node.Keys = logical.Each(g.keys, func(key groupKey) logical.Def { return logical.Def{Var: key.Var, Expr: s.actual(key.Expr)} })
 	g.node.Aggregates = s.actualRel(&logical.Group{Input: &logical.Select{}, Aggregates: s.calls.aggregates}).(*logical.Group).Aggregates
-	if s.rel, s.calls.order = g.node, nil; len(sets) > 1 || len(s.calls.groupings) > 0 {
+	s.rel, s.calls.order = g.node, nil
+	if len(sets) > 1 || len(s.calls.groupings) > 0 {
 		s.rel = g.union()
 	}
 	if having != logical.True {

@@ -99,7 +99,8 @@ func (g *grouping) union() logical.Rel {
 		for _, c := range g.calls.groupings {
 			var absent int64
 			for _, arg := range c.args {
-				if absent *= 2; !g.groupingArgument(arg).in(set) {
+				absent *= 2
+				if !g.groupingArgument(arg).in(set) {
 					absent++
 				}
 			}

@@ -55,7 +55,8 @@ func (s *selection) tellColumnsApart() {
 				v = &logical.Var{Name: c.name}
 				s.standIns.actuals[v], c.expr = actual, v
 			}
-			if done[c] = true; first[actual] == nil {
+			done[c] = true
+			if first[actual] == nil {
 				first[actual] = c.expr
 			}
 		}

@@ -15,7 +15,8 @@ func (w *writer) insert(stmt *pg.InsertStmt) []*column {
 	w.step.Change.Row = make([]expr, len(w.table.Columns))
 	for i, c := range w.table.Columns {
 		ignored := c.Identity != "" && stmt.GetOverride() == pg.OverridingKind_OVERRIDING_USER_VALUE
-		if w.step.Change.Row[i] = given[i]; given[i] == nil || ignored {
+		w.step.Change.Row[i] = given[i]
+		if given[i] == nil || ignored {
 			w.step.Change.Row[i] = w.defaultOf(c).expr
 		}
 	}
@@ -74,7 +75,8 @@ func (w *writer) insertSource(stmt *pg.InsertStmt) map[int]expr {
 	if len(q.columns) < len(stmt.GetCols()) {
 		fail(sqlerr.SyntaxError, "INSERT has more target columns than expressions")
 	}
-	if w.step.Source = q.Rel; w.own.scans == 0 || lastSort(q.Rel, q.Order) == nil { // Sorting again would compute all rows before the first is written.
+	w.step.Source = q.Rel
+	if w.own.scans == 0 || lastSort(q.Rel, q.Order) == nil { // Sorting again would compute all rows before the first is written.
 		w.step.Order = q.Order
 	}
 	given := map[int]expr{}

@@ -29,14 +29,16 @@ func (s *scope) jsonRecords(in invocation) (*query, operand) {
 	document, base := s.coerce(in.args[len(in.args)-1], value.Of(value.Base(kind)), builtin.Implicit), operand{expr: logical.Null, typ: recordType}
 	refuseIf(s.reuse(1, document.expr).Volatile, "a volatile argument of "+in.name)
 	if len(in.args) == 2 {
-		if base = s.baseRow(in.args[0]); in.definitions != nil {
+		base = s.baseRow(in.args[0])
+		if in.definitions != nil {
 			fail(sqlerr.SyntaxError, "a column definition list is redundant for a function returning a named composite type")
 		}
 	} else {
 		base.shape = s.definedColumns(in)
 	}
 	q := &query{composite: true, rowType: base.rowType, ordinality: logical.One}
-	if q.Rel = (&logical.Select{}); strings.HasSuffix(in.name, "set") {
+	q.Rel = (&logical.Select{})
+	if strings.HasSuffix(in.name, "set") {
 		items := s.setFunction(kind+"_array_elements", []operand{document})
 		q.Rel, q.ordinality, document = items.Rel, items.ordinality, items.columns[0].operand
 	}
@@ -88,7 +90,8 @@ func (s *scope) jsonColumn(object operand, c *column) operand {
 	member := s.builtin("->", object, operand{expr: &plan.Const{Value: value.Text(c.name)}, typ: textType})
 	read := builtin.JSONColumn(member.typ, c.typ.Array, c.typ.Base == value.BaseJSON || c.typ.Base == value.BaseJSONB)
 	o := operand{expr: call(s.styled(read), member.expr), typ: read.Result}
-	if o = s.coerce(s.coerce(o, c.typ.Unmodified(), builtin.Explicit), c.typ, builtin.Assignment); c.expr != logical.Null {
+	o = s.coerce(s.coerce(o, c.typ.Unmodified(), builtin.Explicit), c.typ, builtin.Assignment)
+	if c.expr != logical.Null {
 		o.expr = logical.If(&plan.IsNull{Value: member.expr}, c.expr, o.expr)
 	}
 	return c.as(s.toDomain(o, "", c.domain).expr)

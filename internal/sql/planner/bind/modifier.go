@@ -40,7 +40,8 @@ func (s *scope) modifiedExtensionType(name *pg.TypeName) (value.Type, bool) {
 func (b *Binder) fitOpaque(o operand, to value.Type, context builtin.CastContext) operand {
 	fits := o.typ.Name == to.Name && o.typ.Mod == to.Mod
 	o = b.coerce(o, to.Unmodified(), context)
-	if o.typ.Mod = to.Mod; !fits && !isNullConstant(o) {
+	o.typ.Mod = to.Mod
+	if !fits && !isNullConstant(o) {
 		o.expr = call(builtin.UnchangedByModifier(o.typ), o.expr)
 	}
 	return o

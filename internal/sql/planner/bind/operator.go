@@ -76,7 +76,8 @@ func (s *scope) operator(name string, args ...operand) operand {
 		var key *builtin.Func
 		if orders(op) {
 			both := left.from(right)
-			if key = s.sortKey(both); !both.hasCollation() { // That fails only if neither side is NULL.
+			key = s.sortKey(both)
+			if !both.hasCollation() { // That fails only if neither side is NULL.
 				return boolean(&plan.Compare{Op: op, Left: call(key, left.expr, right.expr), Right: logical.Null})
 			}
 		}
@@ -239,7 +240,8 @@ func (s *scope) in(op plan.Operator, leftNode *pg.Node, list []*pg.Node) operand
 			if constants := s.withheld(func() { item = s.row(node) }); len(item) > 0 {
 				item[0].constants = constants
 			}
-			if items = append(items, item); s.resolved == before && len(item) == 1 {
+			items = append(items, item)
+			if s.resolved == before && len(item) == 1 {
 				fixed = append(fixed, item[0])
 			} else {
 				others = append(others, item)

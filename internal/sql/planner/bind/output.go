@@ -62,7 +62,8 @@ func (in *interpreter) allParts() *query {
 	for i, c := range q.columns {
 		c.expr = in.standFor(union.Vars[i], logical.Each(in.parts, func(part *query) expr { return part.columns[i].expr })...)
 	}
-	if q.Rel = union; len(in.parts) == 0 {
+	q.Rel = union
+	if len(in.parts) == 0 {
 		q.Rel = &logical.Values{Vars: union.Vars}
 	}
 	for _, part := range in.parts {

@@ -29,7 +29,8 @@ func (s *scope) ownAggregate(c *choice, args []operand, distinct bool) (gathered
 	for i, arg := range args {
 		args[i] = s.convertImplicitly(arg, s.held(types[i], args...), types[i])
 	}
-	if gathered = slices.Clone(args); packed || args[0].typ.Array {
+	gathered = slices.Clone(args)
+	if packed || args[0].typ.Array {
 		gathered, packed = []operand{{expr: tuple(logical.Each(args, func(o operand) expr { return o.expr })...), typ: recordType}}, true
 	}
 	return gathered, func(list operand) operand {
@@ -52,7 +53,8 @@ func (s *scope) foldRows(c *callee, like operand, args []operand, list expr, pac
 	}
 	inputs, skipped := []operand{state}, logical.False
 	for i, arg := range args {
-		if arg.expr, arg.known = slot(round, plan.ItemSlot), nil; packed {
+		arg.expr, arg.known = slot(round, plan.ItemSlot), nil
+		if packed {
 			arg.expr = slot(arg.expr, i)
 		}
 		inputs, skipped = append(inputs, arg), logical.Or(skipped, &plan.IsNull{Value: arg.expr})

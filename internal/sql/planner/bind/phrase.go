@@ -56,7 +56,8 @@ func (s *scope) keepPhrase(p *phrase) {
 		around.parts = append(around.parts, p)
 	}
 	if s.calls != nil && (around == nil || around.level != s.calls) {
-		if s.calls.latest = p; s.clause == "" {
+		s.calls.latest = p
+		if s.clause == "" {
 			s.calls.phrases = append(s.calls.phrases, p)
 		}
 	}
@@ -103,7 +104,8 @@ func (s *scope) fieldOf(o operand, name string) operand {
 		return field
 	}
 	i := slices.Index(o.shape, findColumn(o.shape, name))
-	if p.parts[0] = row.parts[i]; row.row.nullable { // The column is NULL wherever the row is.
+	p.parts[0] = row.parts[i]
+	if row.row.nullable { // The column is NULL wherever the row is.
 		return field.as(row.parts[i].expr)
 	}
 	return field

@@ -139,7 +139,8 @@ func (in *interpreter) run(stmts []parse.Statement, guard expr) expr {
 		logical.Fail(refusal)
 	}
 	if err != nil {
-		if next = endsWith(logical.Raise(err)); len(in.handlers(stmts[1:])) > 0 {
+		next = endsWith(logical.Raise(err))
+		if len(in.handlers(stmts[1:])) > 0 {
 			in.checks = []expr{next(nil)}
 		} else {
 			in.checks = nil

@@ -22,7 +22,8 @@ func (b *Binder) joinedColumns(target []*logical.Var, rows *logical.Select) (col
 	var joins []expr
 	var unions []*logical.Var
 	for _, item := range rows.Items {
-		if joins = append(joins, &logical.Subquery{Rel: item.Rel}); b.mergesUnion(item.Rel) {
+		joins = append(joins, &logical.Subquery{Rel: item.Rel})
+		if b.mergesUnion(item.Rel) {
 			unions = append(unions, item.Rel.Exposed()...)
 		}
 	}

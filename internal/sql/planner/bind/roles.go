@@ -116,7 +116,8 @@ func (s *scope) amongRoles(name operand, invalid error, passes func(string) bool
 	}
 	var all, passing []value.Value
 	for _, r := range s.catalog.AllRoles() {
-		if all = append(all, value.Text(r.Name)); passes(r.Name) {
+		all = append(all, value.Text(r.Name))
+		if passes(r.Name) {
 			passing = append(passing, value.Text(r.Name))
 		}
 	}

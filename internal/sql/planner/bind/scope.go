@@ -359,7 +359,8 @@ func (s *scope) wholeRow(e *entry) operand {
 	row.listed = true
 	// A USING alias stands for ROW of its columns, which no outer join makes NULL. Before version 16, so does a join's alias.
 	spelledOut := e.merged || e.hidden != nil && s.catalog.Release != 0 && s.catalog.Release < 16
-	if row.rowType = e.rowType; e.nullable && !spelledOut {
+	row.rowType = e.rowType
+	if e.nullable && !spelledOut {
 		row.expr = logical.If(&plan.IsNull{Value: e.present}, logical.Null, row.expr)
 	}
 	s.noteRow(e, row)

@@ -21,7 +21,8 @@ func (s *scope) mustSeal(r logical.Rel) bool {
 
 // sealed keeps all conditions out of r. If the call itself fails, it does so whatever rows r has.
 func (b *Binder) sealed(r logical.Rel, called expr) logical.Rel {
-	if r = onlyIf(called, r); b.mayFail(called) {
+	r = onlyIf(called, r)
+	if b.mayFail(called) {
 		r = forcing(called, r)
 	}
 	return fenced(&logical.Limit{Input: r})
@@ -63,7 +64,8 @@ func (b *Binder) apartFromFixed(r logical.Rel, secret bool) (failing expr, rest 
 		risky = append(risky, e)
 		return &plan.Param{} // Like that, the user may have chosen it.
 	}).(*logical.Subquery).Rel
-	if failing = logical.False; len(risky) > 0 {
+	failing = logical.False
+	if len(risky) > 0 {
 		failing = &plan.TrueOrFails{Value: logical.Force(risky...)}
 	}
 	return failing, logical.WithoutSizeFailures(rest, secret, b.mayFail)

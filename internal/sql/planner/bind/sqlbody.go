@@ -93,7 +93,8 @@ func (s *scope) expansion(guards [][]expr) (e expr) {
 	s.routine.expanded = true
 	var checked []*plan.Case
 	for i, c := range s.routine.variables {
-		if c.expr = logical.After(guards[i], c.expr); len(guards[i]) > 0 {
+		c.expr = logical.After(guards[i], c.expr)
+		if len(guards[i]) > 0 {
 			checked = append(checked, c.expr.(*plan.Case))
 		}
 	}
@@ -174,7 +175,8 @@ func (s *scope) sqlRows() *query {
 	if result.shape != nil && isWholeResult(q, result) {
 		q.columns[0].demand()
 		row := s.returnedRow(q.columns[0].operand, result)
-		if q.columns = s.expand(row); !isRowCall(row.expr) {
+		q.columns = s.expand(row)
+		if !isRowCall(row.expr) {
 			q.present = row.expr
 		}
 		return q

@@ -86,7 +86,8 @@ func (s *scope) jsonBuilder(kind string, output *pg.JsonOutput, args []operand) 
 
 func (s *scope) jsonOutput(output *pg.JsonOutput, usual value.Type) value.Type {
 	s.late++
-	if s.mutable = true; output == nil {
+	s.mutable = true
+	if output == nil {
 		return usual
 	}
 	t, domain := s.typeNamed(output.GetTypeName())

@@ -109,7 +109,8 @@ func parseDateStyle(text string) (d dateStyle, ok bool) {
 		case strings.HasPrefix(word, "postgres"):
 			d.format = int(value.PostgresDates)
 		case word == "german":
-			if d.format = int(value.GermanDates); d.order < 0 {
+			d.format = int(value.GermanDates)
+			if d.order < 0 {
 				d.order = int(value.DMY)
 			}
 		case word == "ymd":

@@ -55,7 +55,8 @@ func (s *scope) rangeVar(name *pg.RangeVar) source {
 	s.requireAny("table", &table.Object, table.Columns)
 	rel, row := s.rowsOf(table, name.GetInh())
 	e := s.tableEntry(table, row, name.GetAlias())
-	if e.scan, _ = rel.(*logical.Scan); e.hasHeirs() {
+	e.scan, _ = rel.(*logical.Scan)
+	if e.hasHeirs() {
 		e.present = nil
 	}
 	return source{rel: rel, namespace: e.namespace()}
@@ -293,7 +294,8 @@ func (s *scope) policy(t *catalog.Table, row []*logical.Var, command string, cla
 		}
 		one, before := permission{name: p.Name}, s.varying
 		one.denied = s.apart(func() { one.constants = s.withheld(func() { one.expr = condition() }) })
-		if one.constant = s.varying == before; one.denied != nil && !onlyCalls(one.denied) {
+		one.constant = s.varying == before
+		if one.denied != nil && !onlyCalls(one.denied) {
 			one.expr, one.constants = logical.False, nil
 		}
 		permissive = append(permissive, one)
@@ -337,7 +339,8 @@ func (s *scope) view(v *catalog.View) *query {
 	s.requireAny("view", &v.Object, v.Columns)
 	refuseFor("view "+v.Name, v.Unsupported)
 	body := s.storedText().boundBy(v.Bindings)
-	if body.reader = s.user; !v.SecurityInvoker {
+	body.reader = s.user
+	if !v.SecurityInvoker {
 		body.reader = s.owner(&v.Object, "view")
 	}
 	enclosure := s.encloseView(body, v)

@@ -61,7 +61,8 @@ func (s *scope) typeNamed(name *pg.TypeName) (t value.Type, written string) {
 	}
 	if len(name.GetArrayBounds()) > 0 {
 		refuseIf(t.Array, "an array of a domain over an array")
-		if t.Array = true; domain != nil {
+		t.Array = true
+		if domain != nil {
 			written += "[]"
 		}
 	}

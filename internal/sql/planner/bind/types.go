@@ -96,7 +96,8 @@ func (b *Binder) coerce(o operand, to value.Type, context builtin.CastContext) o
 	if o.domain != "" && o.typ == to && to.Mod != 0 { // PostgreSQL applies the modifier again.
 		b.refuseAlteredCast(string(to.Base), resolve.Type(to.Base))
 	}
-	if o.domain = ""; o.typ == to {
+	o.domain = ""
+	if o.typ == to {
 		return o
 	}
 	if to.Base == value.BaseOpaque && to.Mod != 0 {
@@ -124,7 +125,8 @@ func (b *Binder) coerce(o operand, to value.Type, context builtin.CastContext) o
 	}
 	cast := b.styled(b.castFunction(o, to, context), o)
 	convert := func(e expr) expr {
-		if e = call(cast, e); to.Base == value.BaseEnum && o.typ.Name != to.Name {
+		e = call(cast, e)
+		if to.Base == value.BaseEnum && o.typ.Name != to.Name {
 			return call(builtin.EnumCheck(to, b.labels(to)), e)
 		}
 		if to.Base == value.BaseOpaque && to.Understood() == "" && !builtin.IsOperandType(o.typ) {

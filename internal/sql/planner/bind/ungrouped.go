@@ -73,7 +73,8 @@ func (k phraseCheck) ungrouped(p *phrase, nested bool) (name string) {
 			continue
 		}
 		if column := k.ungrouped(part, nested); column != "" {
-			if failing = append(failing, part); name == "" {
+			failing = append(failing, part)
+			if name == "" {
 				name = column
 			}
 		}

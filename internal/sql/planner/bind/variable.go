@@ -114,12 +114,14 @@ func (in *interpreter) reserve(variables []parse.Variable) {
 func (in *interpreter) declare(number int, label string) {
 	var d declaration
 	v := in.variables[number]
-	if d.expr = logical.Null; v.Record != nil {
+	d.expr = logical.Null
+	if v.Record != nil {
 		d.name, d.typ = v.Record.Name, recordType
 	} else {
 		d.name, d.operand, d.notNull = v.Scalar.Name, in.declared(strings.TrimSpace(v.Scalar.Type.Type.Name)), v.Scalar.NotNull
 	}
-	if in.declarations[number], in.routine.labels[number] = d, label; v.Scalar == nil {
+	in.declarations[number], in.routine.labels[number] = d, label
+	if v.Scalar == nil {
 		in.put(number, &d.column)
 		return
 	}
@@ -299,7 +301,8 @@ func (in *interpreter) declarationOf(number int) declaration {
 // set assigns to a variable, or to a field of one.
 func (in *interpreter) set(number int, o operand) {
 	d := in.declarationOf(number)
-	if o = in.convert(o, d.operand); d.notNull {
+	o = in.convert(o, d.operand)
+	if d.notNull {
 		in.requireValue(o, fmt.Sprintf("null value cannot be assigned to variable %q declared NOT NULL", d.name))
 	}
 	if holder := in.holder(number); holder != number {
@@ -338,7 +341,8 @@ func (in *interpreter) takeParameters() string {
 			break
 		}
 		position := cmp.Or(c.Position, len(r.Args)+i+1)
-		if outputs, modes[position] = append(outputs, position), "INOUT "; byPosition[position] == nil {
+		outputs, modes[position] = append(outputs, position), "INOUT "
+		if byPosition[position] == nil {
 			byPosition[position] = &column{name: c.Name, operand: r.collated(in.ofType(c.Type, c.Domain))}
 		}
 	}

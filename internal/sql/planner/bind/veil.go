@@ -194,7 +194,8 @@ func (s *scope) noteConstantCall(f *catalog.Function, e *enclosure) {
 		return
 	}
 	call := s.constantCalls[f]
-	if call.inPolicy = call.inPolicy || !s.forSubscriber(); e != nil {
+	call.inPolicy = call.inPolicy || !s.forSubscriber()
+	if e != nil {
 		call.enclosures = append(call.enclosures, e)
 	}
 	s.constantCalls[f] = call

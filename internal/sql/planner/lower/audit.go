@@ -143,7 +143,8 @@ func (a *audit) node(node plan.Node) *trail {
 		a.test(t, n.Where)
 		a.compute(t, n.Columns...)
 	case *plan.Join:
-		if t = a.node(n.Left); n.Outer {
+		t = a.node(n.Left)
+		if n.Outer {
 			t.run(a.subplan(n.Right.Plan))
 		} else {
 			t.pass(a.subplan(n.Right.Plan))

@@ -127,7 +127,8 @@ func (s *scope) ahead(in stream, passed []expr, own logical.Set) stream {
 	if scan := plan.Driver(in.node); scan != nil && scan.Gate == nil {
 		computed := f.expr(logical.Not(logical.Force(values...)))
 		for i, probe := range scan.Probes {
-			if scan.Probes[i].When = computed; probe.When != nil {
+			scan.Probes[i].When = computed
+			if probe.When != nil {
 				scan.Probes[i].When = logical.And(computed, probe.When)
 			}
 		}

@@ -150,10 +150,14 @@ func (p prober) computed(e expr) choice {
 	if !ok {
 		return nil
 	}
-	if found.rating = broad; len(found.bounds) > 0 {
+	found.rating = broad
+	if len(found.bounds) > 0 {
 		found.bounds[0].column = column
-	} else if found.keys[0].column = column; !found.keys[0].null {
-		found.rating = p.rateKey(found.keys[0])
+	} else {
+		found.keys[0].column = column
+		if !found.keys[0].null {
+			found.rating = p.rateKey(found.keys[0])
+		}
 	}
 	return choice{found}
 }

@@ -75,7 +75,8 @@ func (s *scope) groupEarly(r *logical.Group, aggregates []logical.Aggregate, wan
 			continue
 		}
 		rows := s.relation(whole, below)
-		if rows.identity = nil; want.identified {
+		rows.identity = nil
+		if want.identified {
 			rows.identity = r.Ties()
 		}
 		return rows, true

@@ -122,7 +122,8 @@ func (s *scope) guardScan(guard expr, scan *plan.Scan) (applied bool) {
 	}
 	holds := f.expr(guard)
 	for i, probe := range scan.Probes {
-		if scan.Probes[i].When = holds; probe.When != nil {
+		scan.Probes[i].When = holds
+		if probe.When != nil {
 			scan.Probes[i].When = logical.If(holds, probe.When, logical.False)
 		}
 	}

@@ -91,7 +91,8 @@ func (g *graph) filters(st step, placed logical.Set) bool {
 func (g *graph) rank(candidates []step, placed logical.Set) {
 	scores := map[*member]int{}
 	for _, st := range candidates {
-		if scores[st.member] = 2 * g.score(st, placed); g.filters(st, placed) {
+		scores[st.member] = 2 * g.score(st, placed)
+		if g.filters(st, placed) {
 			scores[st.member]++
 		}
 	}

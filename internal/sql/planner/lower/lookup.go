@@ -34,7 +34,8 @@ func (s *scope) lookup(r logical.Rel, want request, kept []expr) (stream, bool) 
 		return &plan.Lookup{From: from, Columns: positions(rows.layout, k.inner), Values: f.exprs(k.outer)}
 	})
 	s.audit.note(lookups[0], logical.And(keys...))
-	if rows.node = lookups[0]; len(lookups) > 1 {
+	rows.node = lookups[0]
+	if len(lookups) > 1 {
 		rows.node = &plan.Union{Inputs: lookups}
 	}
 	return s.filter(rows, rest), true

@@ -82,7 +82,8 @@ func (c choice) trivial() bool {
 }
 
 func (l *Lowerer) note(scan *plan.Scan) {
-	if l.scans = append(l.scans, scan); !slices.Contains(l.tables, scan.Table.ID) {
+	l.scans = append(l.scans, scan)
+	if !slices.Contains(l.tables, scan.Table.ID) {
 		l.tables = append(l.tables, scan.Table.ID)
 	}
 }

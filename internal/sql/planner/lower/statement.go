@@ -18,7 +18,8 @@ func (l *Lowerer) Query(q *logical.Query) *plan.Query {
 	l.asksUntil = l.budget.Left - askingSteps
 	first := s.plan(q)
 	first.HashesTies = l.hashes
-	if first.Args = s.sessionArgs(); s.inDoubt(q) {
+	first.Args = s.sessionArgs()
+	if s.inDoubt(q) {
 		first.Alternatives = sync.OnceValue(func() []*plan.Query { return s.alternatives(q, first) })
 	}
 	return first

@@ -67,7 +67,8 @@ func (l *Lowerer) newTurning(r logical.Rel) *turning {
 		return nil
 	}
 	t.walk = t.others.Items[at].Rel.(*logical.Recursive)
-	if t.others.Items = slices.Delete(t.others.Items, at, at+1); !l.summarizeRel(t.walk).Reads.Within(t.outer) {
+	t.others.Items = slices.Delete(t.others.Items, at, at+1)
+	if !l.summarizeRel(t.walk).Reads.Within(t.outer) {
 		return nil
 	}
 	t.unknown = t.outer.With(logical.Exprs(t.walk.Previous)...).With(t.walk.Vars[len(t.walk.Vars)-1])
@@ -140,7 +141,8 @@ func (t *turning) turn() turned {
 	onward := logical.Equals(step.Exprs[column], leads.Previous[0])
 	leads.Seed = logical.Branch{Rel: t.loosen(t.arrival(edges, step.Exprs), from), Exprs: []expr{from}}
 	further := t.loosen(logical.Filter(edges, onward), from)
-	if leads.Step = (logical.Branch{Rel: further, Exprs: []expr{from}}); !slices.Contains(further.Where, onward) {
+	leads.Step = (logical.Branch{Rel: further, Exprs: []expr{from}})
+	if !slices.Contains(further.Where, onward) {
 		return turned{}
 	}
 	if bounds != nil {

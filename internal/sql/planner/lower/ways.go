@@ -76,7 +76,8 @@ func (p prober) splits(e expr, implied choice) (factors []choice) {
 		found := p.keysOfRows(sub)
 		return append(factors, logical.Each(found[len(factors):], func(k keyed) choice { return k.probes })...)
 	}
-	if p.anyKeys = true; len(factors) == 0 {
+	p.anyKeys = true
+	if len(factors) == 0 {
 		if bold := p.implied(e); bold.sourced() {
 			factors = append(factors, bold)
 		}

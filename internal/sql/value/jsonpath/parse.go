@@ -41,14 +41,16 @@ func Parse(text string, scalars Scalars) (*Path, error) {
 		return nil, sqlerr.New(sqlerr.InvalidText, "invalid input syntax for type jsonpath: %q", text)
 	}
 	path := &Path{Strict: !p.take("lax") && p.take("strict")}
-	if path.Root = p.binary(0); p.token.kind != end {
+	path.Root = p.binary(0)
+	if p.token.kind != end {
 		p.fail(errSyntax)
 	}
 	return path, p.err
 }
 
 func (p *parser) fail(err error) {
-	if p.token, p.rest = (token{}), ""; p.err == nil {
+	p.token, p.rest = (token{}), ""
+	if p.err == nil {
 		p.err = err
 	}
 }
@@ -174,7 +176,8 @@ func (p *parser) operand() (n *Node) {
 	case p.token != token{symbol, "("}:
 		n = p.primary()
 	default:
-		if n = p.enclosed(); p.take("is") {
+		n = p.enclosed()
+		if p.take("is") {
 			p.require(p.take("unknown"))
 			return p.node(IsUnknown, true, n)
 		}
@@ -247,7 +250,8 @@ func (p *parser) elements() *Node {
 		var ends []*Node
 		p.subscripts++
 		for more := true; more; more = p.take(",") {
-			if ends = append(ends, p.binary(sum), nil); p.take("to") {
+			ends = append(ends, p.binary(sum), nil)
+			if p.take("to") {
 				ends[len(ends)-1] = p.binary(sum)
 			}
 		}
@@ -262,7 +266,8 @@ func (p *parser) levels() *Node {
 	n := &Node{Op: AnyLevel, Levels: [2]int{0, LastLevel}}
 	if p.take("{") {
 		first := p.level()
-		if n.Levels = [2]int{first, first}; p.take("to") {
+		n.Levels = [2]int{first, first}
+		if p.take("to") {
 			n.Levels[1] = p.level()
 		}
 		p.require(p.take("}"))

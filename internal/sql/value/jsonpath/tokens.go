@@ -44,7 +44,8 @@ func (p *parser) advance() {
 	case p.rest == "" || p.err != nil:
 		p.token = token{}
 	case digits != "":
-		if p.token, p.rest = (token{number, digits}), p.rest[len(digits):]; p.bare() != "" {
+		p.token, p.rest = (token{number, digits}), p.rest[len(digits):]
+		if p.bare() != "" {
 			p.refuse("a number that is not plainly decimal") // Releases differ on these.
 		}
 	case strings.HasPrefix(p.rest, "/*"):

@@ -98,7 +98,8 @@ func (p *queryParser) operand() (q *Query) {
 		if p.depth++; p.depth > maxNesting {
 			p.fail(sqlerr.New(sqlerr.ProgramLimitExceeded, "a tsquery exceeds the limit of %d levels", maxNesting))
 		}
-		if q = p.chain(Or); !p.take(')') {
+		q = p.chain(Or)
+		if !p.take(')') {
 			p.malformed()
 		}
 		p.depth--

@@ -161,7 +161,8 @@ func (p *printer) print(q *Query, needs Op) {
 }
 
 func (p *printer) word(q *Query) {
-	if p.text = AppendQuoted(p.text, q.Word); q.Prefix || q.Weights != 0 {
+	p.text = AppendQuoted(p.text, q.Word)
+	if q.Prefix || q.Weights != 0 {
 		p.text = append(p.text, ':')
 	}
 	if q.Prefix {

@@ -17,7 +17,8 @@ type scanner struct {
 }
 
 func (s *scanner) fail(err error) {
-	if s.rest = ""; s.err == nil {
+	s.rest = ""
+	if s.err == nil {
 		s.err = err
 	}
 }

@@ -53,7 +53,8 @@ type Vector []Entry
 func (v Vector) Text() (string, error) {
 	size, printed := 0, 0
 	for _, e := range v {
-		if size += len(e.Word); len(e.Positions) > 0 {
+		size += len(e.Word)
+		if len(e.Positions) > 0 {
 			size += size&1 + 2 + 2*len(e.Positions)
 		}
 		printed += len(e.Word) + 3 + 5*len(e.Positions)
@@ -68,7 +69,8 @@ func (v Vector) Text() (string, error) {
 		}
 		text = AppendQuoted(text, e.Word)
 		for j, p := range e.Positions {
-			if text = strconv.AppendInt(append(text, ":,"[min(j, 1)]), int64(p.Place), 10); p.Weight > 0 {
+			text = strconv.AppendInt(append(text, ":,"[min(j, 1)]), int64(p.Place), 10)
+			if p.Weight > 0 {
 				text = append(text, weightLetters[p.Weight])
 			}
 		}
@@ -80,7 +82,8 @@ func (v Vector) Text() (string, error) {
 func AppendQuoted(dst []byte, word string) []byte {
 	dst = append(dst, '\'')
 	for i := range len(word) {
-		if dst = append(dst, word[i]); word[i] == '\'' || word[i] == '\\' {
+		dst = append(dst, word[i])
+		if word[i] == '\'' || word[i] == '\\' {
 			dst = append(dst, word[i])
 		}
 	}
@@ -98,7 +101,8 @@ func Cut(printed string) (word, positions, rest string) {
 			end, doubled = end+1, true
 		}
 	}
-	if word = printed[1:end]; doubled {
+	word = printed[1:end]
+	if doubled {
 		word = undouble.Replace(word)
 	}
 	positions, rest, _ = strings.Cut(printed[min(end+1, len(printed)):], " ")
@@ -219,7 +223,8 @@ func (s *scanner) position() (p Position) {
 	p.Place = uint16(min(place, MaxPlace))
 	for s.rest != "" && s.rest[0] != ',' && !s.atSpace() {
 		c := s.rest[0]
-		if s.rest = s.rest[1:]; c == '*' {
+		s.rest = s.rest[1:]
+		if c == '*' {
 			c = 'A'
 		}
 		if w, ok := WeightOf(c); ok && p.Weight == 0 {

@@ -193,7 +193,8 @@ func (r *rewriter) replace(l leaf) {
 // release ends the use of a rewriter. One that served a bulk load would keep much memory alive.
 func (r *rewriter) release() {
 	clear(r.leaves) // A pooled rewriter must keep no tree's memory alive.
-	if r.arena = nil; cap(r.leaves) <= nodeChildren {
+	r.arena = nil
+	if cap(r.leaves) <= nodeChildren {
 		rewriters.Put(r)
 	}
 }

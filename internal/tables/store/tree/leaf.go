@@ -149,7 +149,8 @@ func (u *unpacker) add(l leaf, horizon lsn.Position) {
 		begin, end := lsn.Position(0), Live
 		if stamped&(1<<i) != 0 {
 			begin, end = readStamp(stamps)
-			if stamps = stamps[stampBytes:]; end <= horizon {
+			stamps = stamps[stampBytes:]
+			if end <= horizon {
 				continue
 			}
 		}
