@@ -90,3 +90,43 @@ Neither failure is fixed.
 
 - **The slot** was still behind 4 s after the reader was killed. In the two runs that were examined, that followed a huge transaction, on cores that another run shared. It was not compared with an earlier build.
 - **The two resets** came when an unread column was added and dropped within 30 ms, and the next write had the table copied. The earlier build resets at any change of a column, which probably hid it. The first run's 20 had another reason, so they may have another cause.
+
+## With the witness and receipts
+
+A model that wrote none of the code added these promises to a copy of the recorder, and changed no existing rule.
+
+| id | promise | how the copy checks it |
+|---|---|---|
+| W1 | A witness that is late, silent or cut costs only time. | The existing rules, under the faults below. |
+| W2 | The witness counts towards the 8 connections. | The existing samples. |
+| W3 | It leaves two senders free, and nodes work without it. | Not checked. The flag for `max_wal_senders = 3` was written, but there was no time to run it. |
+| R1 | A wait for a receipt resolves only if the database has the commit. | Eight writers roll back one write in 12, and also ask about earlier receipts. |
+| R2 | The results then include the write. | A result's position after the wait. |
+| R3 | `lost` is never said of a commit that the database has. | The recorder's own slot. |
+| R4 | `unknown` needs a write older than the history or the last copy. | Any is allowed once a fault has started a new history. |
+| R5 | A wait goes on through an outage, and ends in one of the three outcomes. | It has 60 s. |
+
+Each of R1 to R5 has a planted fault. The proxy delays only the connection that asks for the physical log. Seven faults come amid changes of policies and roles: it is late by 7 ms, 150 ms or 2.5 s, silent for 6 s,
+closed with a migration on its way, closed at each try, or silent while the reader is killed. It is also late or closed at random beside all other faults.
+
+Both runs were on PostgreSQL 18, at e59660d8 of the witness's branch. That is before the fixes of the witness's start, which a tester found and the recorder did not.
+
+| seed | options | faults | steps | result |
+|---|---|--:|--:|---|
+| 137779956 | the copy, with `-owner -clients 24 -light 40 -herd 0 -rate 300 -no-probes` | 52 | 1,668,758 | `BROKEN`, by 690 violations. None is a wrong row, a leak, a gap or a ninth connection. |
+| 341468678 | the defaults | 45 | | No verdict: its record was still being checked when the cores were due back. |
+
+In the first, the witness passed 99,080 commits on 76 connections. All 7,525 waits kept R1 to R5: 6,650 were done, 574 lost and 301 unknown. All 95 planted faults were found.
+
+| rule | count | belongs to, by its time and reason |
+|---|--:|---|
+| D2c, D2-roles-again, D2a | 134, 295, 1 | known-13: an outage or a takeover, under a login that may not read `pg_authid`. A few stale marks long after either were not traced. |
+| D2g | 170 | 66 to known-12, which the recorder provokes, as may be some of the 67 amid overlapping faults. The others follow one harmless change at a takeover or in an outage, where known-62 lists only two. |
+| D2b | 11 | known-14 |
+| F1h | 1 | known-4 |
+| D7x, D7 | 37, 4 | **Not listed.** A table with a key was copied after two changes of unread columns, 1.8 s apart, while the nodes were starved: "its columns changed in more than one way". |
+| D7x, D7 | 5, 32 | **Not listed.** A table was copied after `TRUNCATE`, `TRUNCATE` and `VACUUM FULL` within 4 s, with no fault. |
+
+Neither copy was reproduced, or compared with 0.3.0.
+
+**A wrong guess.** That seven cores would hold both runs at once. They were saturated, so the first had pauses of up to 37 s, and the second took 27 minutes for its faults. Checking the first one's record took about 25 minutes of CPU.
