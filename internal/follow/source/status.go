@@ -2,18 +2,16 @@ package source
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"log/slog"
 	"time"
 
-	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/follow/source/hosts"
+	"github.com/fanlight/fanlight/internal/follow/source/physical"
 )
 
 const (
@@ -60,26 +58,12 @@ func (st *Stream) report(ctx context.Context) error {
 		}
 		var messages []byte
 		if flushed > uint64(st.start) { // Some releases would move the slot back.
-			messages = appendStatus(messages, flushed, flushed, false)
+			messages = physical.AppendStatus(messages, flushed, flushed, false)
 		}
-		if _, err := st.conn.Conn.Write(appendStatus(messages, max(st.sent.Load(), flushed), 0, st.socket.Silence() > askAfter)); err != nil {
+		if _, err := st.conn.Conn.Write(physical.AppendStatus(messages, max(st.sent.Load(), flushed), 0, st.socket.Silence() > askAfter)); err != nil {
 			return err
 		}
 	}
-}
-
-// appendStatus is not pglogrepl's, which replaces a zero flush position with the received one.
-func appendStatus(messages []byte, received, flushed uint64, wantsReply bool) []byte {
-	status := []byte{pglogrepl.StandbyStatusUpdateByteID}
-	for _, field := range []uint64{received, flushed, flushed, 0 /* the clock */} {
-		status = binary.BigEndian.AppendUint64(status, field)
-	}
-	var reply byte
-	if wantsReply {
-		reply = 1
-	}
-	messages, _ = (&pgproto3.CopyData{Data: append(status, reply)}).Encode(messages) // It fails only if too long.
-	return messages
 }
 
 // keepTables starts what a stream from PostgreSQL does beside reading. It precedes report.

@@ -20,18 +20,13 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
 	"github.com/fanlight/fanlight/internal/follow/source/pacing"
+	"github.com/fanlight/fanlight/internal/follow/source/physical"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/follow/stages"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
-)
-
-// The lengths of the replication protocol's two messages from the primary, without log data.
-const (
-	dataHeader      = 25
-	keepaliveLength = 18
 )
 
 // reportBytes is how much of one transaction arrives between two lines of progress.
@@ -353,16 +348,16 @@ func (st *Stream) nextData() ([]byte, lsn.Position, error) {
 		switch message := message.(type) {
 		case *pgproto3.CopyData:
 			switch data := message.Data; {
-			case len(data) >= dataHeader && data[0] == pglogrepl.XLogDataByteID:
-				st.holdback.SentAt = time.Duration(binary.BigEndian.Uint64(data[dataHeader-8:])) * time.Microsecond
+			case len(data) >= physical.DataHeader && data[0] == pglogrepl.XLogDataByteID:
+				st.holdback.SentAt = time.Duration(binary.BigEndian.Uint64(data[physical.DataHeader-8:])) * time.Microsecond
 				position := lsn.Position(binary.BigEndian.Uint64(data[1:]))
 				st.newest = max(st.newest, position)
-				return data[dataHeader:], position, nil
-			case len(data) >= keepaliveLength && data[0] == pglogrepl.PrimaryKeepaliveMessageByteID:
+				return data[physical.DataHeader:], position, nil
+			case len(data) >= physical.KeepaliveLength && data[0] == pglogrepl.PrimaryKeepaliveMessageByteID:
 				if sent := binary.BigEndian.Uint64(data[1:]); st.sent.Swap(sent) != sent && st.fence != nil {
 					st.fence.Stir()
 				}
-				if data[keepaliveLength-1] != 0 {
+				if data[physical.KeepaliveLength-1] != 0 {
 					queue.Signal(st.pinged)
 				}
 			default:

@@ -2,9 +2,7 @@ package physical
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"io"
 	"slices"
 
@@ -43,10 +41,8 @@ func lastShutdown(start lsn.Position, pages []byte) lsn.Position {
 	if at < 0 {
 		return 0
 	}
-	record := records[at:][:checkpointBytes]
-	checksum := crc32.Checksum(slices.Concat(record[recordHeader:], record[:checksumAt]), crc32.MakeTable(crc32.Castagnoli))
-	if binary.LittleEndian.Uint32(record) != checkpointBytes || record[kindAt]&0xf0 != 0 || record[managerAt] != 0 ||
-		binary.LittleEndian.Uint32(record[checksumAt:]) != checksum {
+	last := record(records[at:][:checkpointBytes])
+	if order.Uint32(last) != checkpointBytes || last[kindAt]&0xf0 != 0 || last[managerAt] != 0 || !last.intact() {
 		return 0
 	}
 	return positions[at]

@@ -1,0 +1,141 @@
+package physical
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/source/queue"
+)
+
+// maxChanges bounds those that a witness keeps for its user, and the open transactions that it knows to have written a catalog.
+const maxChanges = 1 << 16
+
+var errTooManyChanges = errors.New("too many transactions have written to the catalogs")
+
+// Change is a commit that may have changed a catalog.
+type Change struct {
+	// End is that of its record, which is the commit's position.
+	End         lsn.Position
+	Transaction uint32
+}
+
+// Testimony is what a witness has seen. All its testimonies together list the changes that end after From, and by To.
+// Both are zero until it has seen where a record starts.
+type Testimony struct {
+	From, To lsn.Position
+	// Changes has those since the last testimony, in order.
+	Changes []Change
+}
+
+// Witness follows the log, and lists the commits that may have changed a catalog: those that carry invalidations, and those
+// of transactions that it has seen write to one. journal/the-witness.md has the assumptions.
+//
+// One goroutine runs Follow, and another may call the other methods.
+type Witness struct {
+	news chan struct{}
+
+	mu        sync.Mutex
+	testimony Testimony
+	// awaited is zero if no position is.
+	awaited lsn.Position
+}
+
+// NewWitness signals news when it has a change, or has reached a position that is awaited.
+func NewWitness(news chan struct{}) *Witness { return &Witness{news: news} }
+
+// Take gives the next testimony.
+func (w *Witness) Take() Testimony {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	t := w.testimony
+	w.testimony.Changes = nil
+	return t
+}
+
+// Await replaces the position that is awaited.
+func (w *Witness) Await(position lsn.Position) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.awaited = position
+	w.signalIfReached()
+}
+
+func (w *Witness) signalIfReached() {
+	if w.awaited != 0 && w.awaited <= w.testimony.To {
+		w.awaited = 0
+		queue.Signal(w.news)
+	}
+}
+
+// Follow reads from the page of a position on, until ctx ends or something fails. It uses the connection up.
+// What it has testified stays true after that.
+func (w *Witness) Follow(ctx context.Context, conn *pgconn.PgConn, from lsn.Position) error {
+	finder := newChangeFinder(from - from%PageBytes)
+	for log := open(ctx, conn, finder.at, 0); ; {
+		data, err := log.take()
+		if err == nil {
+			err = finder.scan(data)
+		}
+		if err == nil && finder.version != 0 && !slices.Contains(checkedVersions, finder.version) {
+			err = fmt.Errorf("%w: its version is %X", errMalformed, finder.version)
+		}
+		if err == nil {
+			err = w.testify(finder)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (w *Witness) testify(finder *changeFinder) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.testimony.Changes) > maxChanges || len(finder.writers) > maxChanges {
+		return errTooManyChanges
+	}
+	w.testimony = Testimony{finder.from, finder.to, append(w.testimony.Changes, finder.changes...)}
+	if len(finder.changes) > 0 {
+		finder.changes = finder.changes[:0]
+		queue.Signal(w.news)
+	}
+	w.signalIfReached()
+	return nil
+}
+
+// changeFinder picks the changes from the records. It does no I/O.
+type changeFinder struct {
+	scanner
+	// writers has the open transactions that have written to a catalog. That shows even a direct edit of one that no session caches.
+	writers map[uint32]bool
+	changes []Change
+}
+
+func newChangeFinder(page lsn.Position) *changeFinder {
+	f := &changeFinder{writers: map[uint32]bool{}}
+	f.scanner = scanner{at: page, visit: f.take}
+	return f
+}
+
+func (f *changeFinder) take(r record, end lsn.Position) error {
+	switch {
+	case r.writesCatalog():
+		write, err := r.catalogWrite()
+		f.writers[write.transaction] = true
+		return err
+	case r.endsTransaction():
+		o, err := r.outcome(f.version)
+		if o.committed && (o.invalidates || f.writers[o.transaction]) {
+			f.changes = append(f.changes, Change{end, o.transaction})
+		}
+		delete(f.writers, o.transaction)
+		return err
+	}
+	return nil
+}
