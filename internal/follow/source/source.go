@@ -134,6 +134,7 @@ func Open(config Config) (*Source, error) {
 	conns, err := connect.Open(connect.Config{
 		URL: config.URL, AlternatePassword: config.AlternatePassword, ID: id, Node: config.Node, Private: config.Private,
 		Timeline: config.Timeline, Fenced: config.Fenced || config.Private, Registerer: config.Registerer, Lookup: config.lookup,
+		DialBeside:      pacing.Dialer(new(atomic.Int64)),
 		DialReplication: pacing.Dialer(&s.window), BeforeReplication: func(pooled *pgconn.PgConn) { s.window.Store(int64(pacing.WindowTo(pooled))) },
 	})
 	if err != nil {

@@ -123,7 +123,7 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 		st.commits = queue.New[*decode.Commit]()
 		st.fence = fence.New(fence.Config{
 			Lookout: s.conns.Lookout, Replicate: s.conns.ReplicateBeside, Head: head, HeadMicros: headMicros, Catalog: cat,
-			In: st.commits, Out: st.entries, Expect: decoder.Expect, Seals: s.seals,
+			In: st.commits, Out: st.entries, Expect: decoder.Expect, Seals: s.seals, Witness: !s.config.Private,
 		})
 		st.running.Go(func() { stop(s.checkFence(st.fence.Run(ctx))) })
 		st.keepTables(ctx)

@@ -5,6 +5,7 @@ package connect
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"sync/atomic"
@@ -54,6 +55,8 @@ type Config struct {
 	// is shown another connection to the same PostgreSQL.
 	DialReplication   pgconn.DialFunc
 	BeforeReplication func(*pgconn.PgConn)
+	// DialBeside opens those of ReplicateBeside.
+	DialBeside pgconn.DialFunc
 	// Registerer and Lookup may be nil.
 	Registerer prometheus.Registerer
 	Lookup     pgconn.LookupFunc
@@ -71,10 +74,11 @@ type Connections struct {
 
 	config Config
 	// seat configures the connection that holds a seat.
-	seat      *pgx.ConnConfig
-	limiter   *limiter
-	passwords passwords
-	silence   silence.Judge
+	seat       *pgx.ConnConfig
+	dialBeside pgconn.DialFunc
+	limiter    *limiter
+	passwords  passwords
+	silence    silence.Judge
 	// polling makes the statements of a node that has one place take turns.
 	polling *semaphore.Weighted
 	pin     atomic.Pointer[pin]
@@ -109,7 +113,7 @@ func Open(config Config) (*Connections, error) {
 	c.Pool, err = pgxpool.NewWithConfig(context.Background(), pooled)
 	c.Lookout = fence.NewLookout(c.Pool)
 	if err == nil && config.Registerer != nil {
-		err = config.Registerer.Register(c.Lookout.Missed)
+		err = errors.Join(config.Registerer.Register(c.Lookout.Missed), config.Registerer.Register(c.Lookout.Witnessed))
 	}
 	return c, err
 }
@@ -125,11 +129,13 @@ func (c *Connections) configureLogins(pooled *pgx.ConnConfig, open prometheus.Ga
 	c.Hosts, c.Replication = c.listHosts(login), login.Copy()
 	silent := newSilentServers(login.DialFunc)
 	login.DialFunc, c.Replication.DialFunc = unblocked(login.DialFunc), c.config.DialReplication
-	for _, config := range []*pgconn.Config{login, c.Replication} {
+	beside := &pgconn.Config{DialFunc: c.config.DialBeside}
+	for _, config := range []*pgconn.Config{login, c.Replication, beside} {
 		c.vetLogins(config)
 		c.meter(config, open)
 		silent.passOver(config)
 	}
+	c.dialBeside = beside.DialFunc
 	configure(login, c.Replication)
 	pooled.Tracer = schemaGuard{}
 

@@ -87,7 +87,7 @@ func (c *Connections) ReplicateBeside(ctx context.Context) (*pgconn.PgConn, erro
 	defer release()
 	return WithEitherPassword(c, func() (*pgconn.PgConn, error) {
 		config := c.Replication.Copy()
-		config.DialFunc = c.seat.DialFunc // A stream's socket is read at a pace.
+		config.DialFunc = c.dialBeside // A stream's socket has a narrow window.
 		if !c.Hosts.AimAtChosen(config) {
 			return nil, ErrOtherServer
 		}

@@ -43,10 +43,7 @@ type blindSpan struct {
 // doubtBlind takes the snapshot of a look that could not tell which roles had changed. The span ends
 // when the probes began to tell, or with the commits that will pass before they are asked again.
 func (f *Fence) doubtBlind(look moment) {
-	s := blindSpan{span{doubt: attributeDoubt(f.account.catalog), until: f.watch.since}, look, f.config.Seals}
-	if len(f.held) > 0 {
-		s.until = max(s.until, f.held[len(f.held)-1].Position)
-	}
+	s := blindSpan{span{doubt: attributeDoubt(f.account.catalog), until: max(f.watch.since, f.gate.Needed())}, look, f.config.Seals}
 	f.account.unproven = append(f.account.unproven, s)
 }
 
@@ -94,12 +91,12 @@ func (f *Fence) foresee(ctx context.Context, n int) error {
 	if len(f.account.unproven) == 0 {
 		return nil
 	}
-	first := slices.IndexFunc(f.held[:n], func(c *decode.Commit) bool { return c.Position > f.config.Head })
+	first := slices.IndexFunc(f.gate.Held()[:n], func(c *decode.Commit) bool { return c.Position > f.config.Head })
 	if first < 0 {
 		return nil
 	}
 	for asked := false; ; asked = true {
-		if f.account.judgeBlind(f.held[first:], f.heldBytes < queue.MaxBytes); len(f.account.unproven) == 0 {
+		if f.account.judgeBlind(f.gate.Held()[first:], f.gate.HeldBytes() < queue.MaxBytes); len(f.account.unproven) == 0 {
 			return nil
 		}
 		if !asked {

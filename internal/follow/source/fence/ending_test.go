@@ -10,6 +10,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/follow/source/fence/gate"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
@@ -53,7 +54,7 @@ func TestEveryChangeToTheCatalogShowsInTheSizeOfItsCommitRecord(t *testing.T) {
 		statements[i] = "BEGIN; " + sql + "; COMMIT"
 	}
 	for i, c := range r.commitsOf(statements...) {
-		if !r.watch.mayChangeCatalog(c) {
+		if !r.gate.MayChangeCatalog(c) {
 			t.Errorf("%s has a record of only %d bytes", statements[i], c.Position-c.RecordAt)
 		}
 	}
@@ -72,7 +73,7 @@ func TestARecordIsJudgedAlikeAcrossTheEndOfAPage(t *testing.T) {
 		}
 		for _, c := range commits {
 			const segment = 16 << 20 // Its first page has a longer header, which errs on the safe side.
-			if got := r.watch.mayChangeCatalog(c); got != changes && (changes || c.RecordAt/segment == c.Position/segment) {
+			if got := r.gate.MayChangeCatalog(c); got != changes && (changes || c.RecordAt/segment == c.Position/segment) {
 				t.Fatalf("%s, from %s to %s: %v", sql, c.RecordAt, c.Position, got)
 			}
 		}
@@ -80,7 +81,7 @@ func TestARecordIsJudgedAlikeAcrossTheEndOfAPage(t *testing.T) {
 }
 
 // A snapshot does not list a transaction that began after the last one to end.
-func TestNoCommitPassesBeforeItIsVisible(t *testing.T) {
+func TestAGlanceSeesNoCommitBeforeItIsVisible(t *testing.T) {
 	r := parallelRig(t)
 	writer := pgtest.Connect(t, r.url)
 	plain := r.commitsOf("SELECT", "SELECT")[0]
@@ -94,27 +95,32 @@ func TestNoCommitPassesBeforeItIsVisible(t *testing.T) {
 	}{{writer, "SELECT", false}, {r.owner, "INSERT INTO private VALUES (1)", false}, {writer, "COMMIT", true}} {
 		_, err := step.conn.Exec(t.Context(), step.sql)
 		check(t, err)
-		seen, err := r.watch.glance(t.Context(), nil)
-		if check(t, err); seen.unseenFrom == 0 || r.watch.holdsUp(&seen.endings, plain) == step.passes {
-			t.Errorf("after %s: %+v", step.sql, seen.endings)
+		if seen := r.glance(nil); seen.UnseenFrom == 0 || seen.Runs(plain.Transaction) == step.passes {
+			t.Errorf("after %s: %+v", step.sql, seen.Activity)
 		}
 	}
 }
 
-func TestASnapshotAnswersForALateArrivalOnlyIfItChangedNoCatalog(t *testing.T) {
+func (r *rig) glance(ended []uint32) glanceAnswer {
+	glances := startGlances(r.t.Context(), r.watch)
+	defer glances.stop()
+	check(r.t, glances.ask(r.watch.withEpochs(ended)))
+	answer := <-glances.answers
+	check(r.t, answer.err)
+	return answer
+}
+
+func TestGlancesInFlightLeaveTheSessionReadyAfterOneFails(t *testing.T) {
 	r := parallelRig(t)
-	commits := r.commitsOf("SELECT", "COMMENT ON TABLE private IS 'x'", "SELECT")
-	for _, c := range commits {
-		check(t, r.owner.QueryRow(t.Context(), "SELECT pg_current_xact_id()::xid").Scan(&c.Transaction))
+	glances := startGlances(t.Context(), r.watch)
+	for i := range gate.MaxInFlight {
+		check(t, glances.ask([]uint64{r.watch.next - 1 + uint64(i%2)<<20})) // The status of a future transaction is an error.
 	}
-	r.exec("INSERT INTO private VALUES (1)")
-	seen, err := r.watch.glance(t.Context(), nil)
-	check(t, err)
-	if r.calm, r.counting.census = nil, (&census{counted: seen.endings}); r.answersFor(commits...) != 1 {
-		t.Errorf("a snapshot answers for %d commits", r.answersFor(commits...))
+	glances.stop()
+	for i := range gate.MaxInFlight {
+		if answer := <-glances.answers; (answer.err != nil) != (i%2 == 1) {
+			t.Errorf("glance %d gave %v", i, answer.err)
+		}
 	}
-	r.held = commits
-	if cleared, err := r.round(t.Context()); cleared != len(commits) || err != nil {
-		t.Errorf("with the locks %d commits were cleared: %v", cleared, err)
-	}
+	check(t, r.nothingFound())
 }

@@ -1,84 +1,152 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
+	"net"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/source/fence/gate"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // The statements of a glance. The position has one of its own, because it must be read before the snapshot is taken.
 const (
 	writtenSQL    = "SELECT pg_current_wal_lsn()"
-	snapshotSQL   = "SELECT pg_current_snapshot(), pg_conf_load_time(), age('3'::xid)"
+	snapshotSQL   = "SELECT pg_current_snapshot(), pg_conf_load_time(), age('3'::xid), pg_current_wal_insert_lsn()"
 	rolledBackSQL = "SELECT id::xid FROM unnest($1::xid8[]) id WHERE pg_xact_status(id) = 'aborted'"
 )
 
+// firstTransaction is the least ID that is given out. Its age tells the next.
+const firstTransaction = 3
+
 var errMalformed = errors.New("the database gave a malformed answer about its transactions")
 
-// snapshot sees the transactions before next, apart from those that are running.
-type snapshot struct {
-	next    uint64
-	running []uint32
-}
-
 // parseSnapshot reads a pg_snapshot in binary: a count, the oldest ID, the next, and those that are running.
-func parseSnapshot(data []byte) (snapshot, error) {
+func parseSnapshot(data []byte) (gate.Snapshot, error) {
 	const header = 4 + 8 + 8
 	if len(data) < header || len(data)-header != 8*int(binary.BigEndian.Uint32(data)) {
-		return snapshot{}, errMalformed
+		return gate.Snapshot{}, errMalformed
 	}
-	s := snapshot{next: binary.BigEndian.Uint64(data[header-8:]), running: make([]uint32, (len(data)-header)/8)}
-	for i := range s.running {
-		s.running[i] = uint32(binary.BigEndian.Uint64(data[header+8*i:]))
+	s := gate.Snapshot{Next: binary.BigEndian.Uint64(data[header-8:]), Running: make([]uint32, (len(data)-header)/8)}
+	for i := range s.Running {
+		s.Running[i] = uint32(binary.BigEndian.Uint64(data[header+8*i:]))
 	}
 	return s, nil
 }
 
-func (s snapshot) endings(written lsn.Position) endings {
-	return endings{written: written, running: s.running, unseenFrom: uint32(s.next)}
+// glanceAnswer is a glance, unless err is set.
+type glanceAnswer struct {
+	gate.Glance
+	askedAt      time.Time
+	loadedMicros int64
+	err          error
 }
 
-// glance is the part of a tick that a census cannot stand in for. It reads no catalog.
-type glance struct {
-	endings
-	reloaded   bool
-	rolledBack []uint32
+// glances keeps several in flight on a watch's session, which nothing else may use while one is.
+// The driver's pipelines are for one goroutine, so the requests go straight to the socket.
+type glances struct {
+	answers chan glanceAnswer
+
+	conn   *pgconn.PgConn
+	socket net.Conn
+	// request has the statements of every glance, and rolledBack is the name of the one that some add.
+	request    []byte
+	rolledBack string
+	asked      chan time.Time
+	reader     sync.WaitGroup
 }
 
-// glance also asks which of some transactions that have ended were rolled back.
-func (w *watch) glance(ctx context.Context, ended []uint32) (g glance, err error) {
-	inBinary := []int16{pgx.BinaryFormatCode}
-	var batch pgconn.Batch
-	batch.ExecStatement(w.written, nil, nil, inBinary)
-	batch.ExecStatement(w.snapshot, nil, nil, inBinary)
+// startGlances reads answers until stop. If ctx ends while one is awaited, the session is closed.
+func startGlances(ctx context.Context, w *watch) *glances {
+	g := &glances{
+		answers: make(chan glanceAnswer, gate.MaxInFlight), asked: make(chan time.Time, gate.MaxInFlight),
+		conn: w.conn.PgConn(), socket: w.conn.PgConn().Conn(), rolledBack: w.rolledBack.Name,
+		request: appendExecute(appendExecute(nil, w.written.Name), w.snapshot.Name),
+	}
+	g.reader.Go(func() {
+		for askedAt := range g.asked {
+			answer := glanceAnswer{askedAt: askedAt}
+			answer.err = g.read(ctx, &answer)
+			answer.Took = time.Since(askedAt)
+			g.answers <- answer
+		}
+	})
+	return g
+}
+
+// stop waits for those in flight.
+func (g *glances) stop() {
+	close(g.asked)
+	g.reader.Wait()
+}
+
+func appendExecute(request []byte, statement string, args ...[]byte) []byte {
+	bind := &pgproto3.Bind{PreparedStatement: statement, Parameters: args, ResultFormatCodes: []int16{pgx.BinaryFormatCode}}
+	for _, message := range []pgproto3.FrontendMessage{bind, &pgproto3.Execute{}} {
+		request, _ = message.Encode(request) // It fails only if too long.
+	}
+	return request
+}
+
+// ask also asks which of some transactions that have ended were rolled back.
+func (g *glances) ask(ended []uint64) error {
+	request := slices.Clip(g.request)
 	if len(ended) > 0 {
-		batch.ExecStatement(w.rolledBack, [][]byte{arrayOf(w.withEpochs(ended))}, nil, inBinary)
+		request = appendExecute(request, g.rolledBack, arrayOf(ended))
 	}
-	results, err := w.conn.PgConn().ExecBatch(ctx, &batch).ReadAll()
-	if err != nil {
-		return g, err
-	}
-	s, err := parseSnapshot(results[1].Rows[0][0])
-	if err != nil {
-		return g, err
-	}
-	w.next = s.next
-	g.endings = s.endings(lsn.Position(binary.BigEndian.Uint64(results[0].Rows[0][0])))
-	g.next = firstTransaction + binary.BigEndian.Uint32(results[1].Rows[0][2])
-	w.forerunners.noteGlance(&g.endings)
-	g.reloaded = int64(binary.BigEndian.Uint64(results[1].Rows[0][1]))+value.EpochSeconds*value.Second != w.loadedMicros
-	for _, result := range results[2:] {
-		for _, row := range result.Rows {
-			g.rolledBack = append(g.rolledBack, binary.BigEndian.Uint32(row[0]))
+	request, _ = new(pgproto3.Sync).Encode(request)
+	g.asked <- time.Now()
+	_, err := g.socket.Write(request)
+	return err
+}
+
+// read leaves the session ready for the next answer, or closed.
+func (g *glances) read(ctx context.Context, a *glanceAnswer) (failure error) {
+	for statement := 0; ; {
+		message, err := g.conn.ReceiveMessage(ctx)
+		if err != nil {
+			g.conn.Close(ctx)
+			return err
+		}
+		switch message := message.(type) {
+		case *pgproto3.DataRow:
+			failure = cmp.Or(failure, a.takeRow(statement, message.Values))
+		case *pgproto3.CommandComplete:
+			statement++
+		case *pgproto3.ErrorResponse:
+			failure = pgconn.ErrorResponseToPgError(message)
+		case *pgproto3.ReadyForQuery:
+			if failure == nil && a.Inserted == 0 {
+				return errMalformed
+			}
+			return failure
 		}
 	}
-	return g, nil
+}
+
+func (a *glanceAnswer) takeRow(statement int, row [][]byte) (err error) {
+	switch statement {
+	case 0:
+		a.Written = lsn.Position(binary.BigEndian.Uint64(row[0]))
+	case 1:
+		a.Snapshot, err = parseSnapshot(row[0])
+		a.Activity = a.Snapshot.Activity(a.Written)
+		a.loadedMicros = int64(binary.BigEndian.Uint64(row[1])) + value.EpochSeconds*value.Second
+		a.Next, a.Inserted = firstTransaction+binary.BigEndian.Uint32(row[2]), lsn.Position(binary.BigEndian.Uint64(row[3]))
+	default:
+		a.RolledBack = append(a.RolledBack, binary.BigEndian.Uint32(row[0]))
+	}
+	return err
 }
 
 // withEpochs completes recent IDs.

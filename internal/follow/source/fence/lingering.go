@@ -14,7 +14,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
-// Most forerunners end within a tick. For one that lingers, the commits behind it go on as soon as
+// Most transactions end within a tick. For one that lingers, and that no witness speaks for, the commits behind it go on as soon as
 //
 //   - its session is seen at something that comes before a commit record,
 //   - or the catalogs have no uncommitted row that an answer could depend on,
@@ -41,28 +41,19 @@ var errLogUnsearchable = errors.New("the log has pages of another size")
 // logged before it, whatever its session and the catalogs show now.
 const stillOpenSQL = "SELECT ARRAY(SELECT id::xid FROM unnest($1::xid8[]) id WHERE pg_xact_status(id) <> 'committed')"
 
-// excuseLingering moves a tick's complete on, as far as the held commits need and the database allows.
+// excuseLingering marks the transactions that hold up commits as harmless or doubted, as far as the database allows.
 func (f *Fence) excuseLingering(ctx context.Context, t *tick) error {
-	if len(f.held) == 0 {
-		return nil
-	}
-	all, needed := &f.watch.forerunners, f.needed()
-	if f.lingers = len(all.before(min(needed, t.previous), t.running)) > 0 || slices.ContainsFunc(f.excused, t.runs); !f.lingers {
-		return nil
-	}
-	suspects := all.before(needed, t.running)
-	f.excused = suspects
+	all, needed, suspects := f.watch.migrations, f.gate.Needed(), f.gate.Suspects(&t.Tick)
 	working, err := f.watch.working(ctx, suspects)
 	if err != nil {
 		return err
 	}
-	all.excuse(t.written, working...)
-	suspects = all.before(needed, suspects)
-	if held, doubted := all.hold(suspects, time.Now()); held >= searchAfter && !time.Now().Before(f.searchAt) {
-		err = f.excuseByCatalogs(ctx, t, suspects, held, doubted)
+	all.MarkHarmless(t.Written, working...)
+	suspects = all.Before(needed, suspects)
+	if held, doubted := all.NoteHoldUp(needed, suspects, time.Now()); held >= searchAfter && !time.Now().Before(f.searchAt) {
+		return f.excuseByCatalogs(ctx, t, suspects, held, doubted)
 	}
-	t.complete = all.completeUpTo(&t.endings)
-	return err
+	return nil
 }
 
 // working lists those of some transactions that are seen not to have logged their commits.
@@ -94,7 +85,7 @@ func (w *watch) stillOpen(ctx context.Context, ids []uint32) (open []uint32, err
 
 // excuseByCatalogs excuses the suspects if they have changed nothing, or have held commits for long enough, or if one is doubted already.
 func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32, held time.Duration, doubted bool) error {
-	all := &f.watch.forerunners
+	all := f.watch.migrations
 	doubt, err := f.uncommittedDoubt(ctx, t, suspects)
 	for _, tail := range searchedTails {
 		if err != nil || doubt == nil || doubted {
@@ -112,10 +103,10 @@ func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32
 		if unlogged, err = f.watch.stillOpen(ctx, unlogged); err != nil {
 			break
 		}
-		all.excuse(f.needed(), unlogged...)
+		all.MarkHarmless(f.gate.Needed(), unlogged...)
 		// A busy application always has one that is committing, so that counts only for one that has lingered.
-		suspects = all.before(f.needed(), suspects)
-		if held, _ = all.hold(suspects, time.Now()); len(suspects) == 0 || held < f.readLogAfter {
+		suspects = all.Before(f.gate.Needed(), suspects)
+		if held, _ = all.NoteHoldUp(f.gate.Needed(), suspects, time.Now()); len(suspects) == 0 || held < f.readLogAfter {
 			return nil
 		}
 		doubt, err = f.uncommittedDoubt(ctx, t, suspects) // The rows may have been the others'.
@@ -127,16 +118,13 @@ func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32
 		return err
 	}
 	if doubt == nil {
-		all.excuse(t.written, suspects...)
+		all.MarkHarmless(t.Written, suspects...)
 	} else {
-		f.account.prolong(f.account.catalog.WithAncestors(doubt, nil), t.written)
-		all.excuseInDoubt(t.written, suspects...)
+		f.account.prolong(f.account.catalog.WithAncestors(doubt, nil), t.Written)
+		all.MarkDoubted(t.Written, suspects...)
 	}
 	return nil
 }
-
-// needed is the position of the last held commit.
-func (f *Fence) needed() lsn.Position { return f.held[len(f.held)-1].Position }
 
 func (f *Fence) uncommittedDoubt(ctx context.Context, t *tick, suspects []uint32) (*catalog.Doubt, error) {
 	began := time.Now()
@@ -150,14 +138,17 @@ func (f *Fence) uncommittedDoubt(ctx context.Context, t *tick, suspects []uint32
 
 // unlogged lists the suspects that some bytes before the last held commit show to have no commit record which matters up to there.
 func (f *Fence) unlogged(ctx context.Context, suspects []uint32, tail lsn.Position) ([]uint32, error) {
+	if suspects = slices.DeleteFunc(slices.Clone(suspects), f.gate.Logged); len(suspects) == 0 {
+		return nil, nil
+	}
 	knownUpTo := func(ids ...uint32) lsn.Position {
-		known := f.watch.forerunners.earliest(ids)
+		known := f.watch.migrations.Earliest(ids)
 		if f.config.Catalog.Doubt == nil { // So no migration was in the log there without having ended.
 			known = max(known, f.config.Head)
 		}
 		return known
 	}
-	to := f.needed()
+	to := f.gate.Needed()
 	from := max(knownUpTo(suspects...), to-min(to, tail))
 	signs, err := f.searchLog(ctx, from, to, suspects)
 	if err != nil {
@@ -175,6 +166,7 @@ func (f *Fence) searchLog(ctx context.Context, from, to lsn.Position, ids []uint
 	if f.watch.pageBytes != physical.PageBytes {
 		return nil, errLogUnsearchable
 	}
+	f.dismissWitness() // It has the search's seat.
 	ctx, cancel := context.WithTimeout(ctx, readLogLimit)
 	defer cancel()
 	conn, err := f.config.Replicate(ctx)
@@ -196,10 +188,10 @@ func (w *watch) uncommitted(ctx context.Context, stamp *catalog.Stamp, words []s
 	if err := w.conn.QueryRow(ctx, lockedSQL, suspects).Scan(&locksAny, &locksRoles, &tables, &types); err != nil {
 		return nil, err
 	}
-	others := slices.DeleteFunc(slices.Clone(t.running), func(id uint32) bool { return slices.Contains(suspects, id) })
+	others := slices.DeleteFunc(slices.Clone(t.Running), func(id uint32) bool { return slices.Contains(suspects, id) })
 	oldest := slices.Min(w.withEpochs(suspects))
 	var found changes
-	if err := w.conn.QueryRow(ctx, replacedSQL, int64(oldest), t.next-uint32(oldest), others, locksAny).Scan(&found); err != nil {
+	if err := w.conn.QueryRow(ctx, replacedSQL, int64(oldest), t.Next-uint32(oldest), others, locksAny).Scan(&found); err != nil {
 		return nil, err
 	}
 	if found.add(kindName, types...); locksRoles {

@@ -9,7 +9,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -43,14 +42,14 @@ func (r *rig) logOnly(conn *pgx.Conn, statements ...string) (end func()) {
 
 // passWrite runs rounds until a new commit is cleared, and tells what is then in doubt.
 func (r *rig) passWrite() string {
-	r.held = []*decode.Commit{r.commitOf("SELECT")}
+	r.hold(r.commitOf("SELECT"))
 	r.commitOf("SELECT")
 	testkit.Eventually(r.t, "the write to pass", func() bool {
 		cleared, err := r.round(r.t.Context())
 		check(r.t, err)
 		return cleared == 1
 	})
-	r.held = nil
+	r.hold()
 	return r.doubts()
 }
 
@@ -211,18 +210,5 @@ func TestAMigrationThatRunsItsDeferredTriggersDoubtsNobody(t *testing.T) {
 	_, err := r.owner.Exec(ctx, "SELECT pg_cancel_backend($1)", conn.PID())
 	if check(t, err); commit.Close() == nil {
 		t.Error("the commit was not held up")
-	}
-}
-
-// Transaction 7 is logged between the tick and the first glance, is visible at the second, and still has its lock at the next tick.
-func TestATransactionThatIsVisibleAndHasNotEndedStillHoldsCommitsUp(t *testing.T) {
-	var all forerunners
-	all.noteTick(&endings{written: 10, next: 7})
-	first := endings{written: 20, unseenFrom: 7, next: 8}
-	all.noteGlance(&first)
-	all.noteGlance(&endings{written: 30, unseenFrom: 8, next: 8})
-	last := endings{written: 40, running: []uint32{7}, next: 8}
-	if all.noteTick(&last); first.complete != 10 || last.complete != 10 {
-		t.Errorf("commits pass up to %d at the glance, and %d at the tick", first.complete, last.complete)
 	}
 }

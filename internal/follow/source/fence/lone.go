@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/follow/source/fence/gate"
 )
 
 // Nobody sees a state of the catalogs unless one transaction commits it, and it is gone only once another has. So if at
@@ -20,7 +21,7 @@ const maxEnded, maxUnexcused = 1 << 16, 256
 // interval is the time since a moment up to which rounds have answered for all changes.
 type interval struct {
 	// from is zero if there is no such moment.
-	from endings
+	from gate.Activity
 	// harmless lists transactions that were running then or began later, and have changed no catalog.
 	harmless []uint32
 }
@@ -28,26 +29,28 @@ type interval struct {
 // restart follows a round that has answered for its tick. It waits while a transaction is visible and still has its lock,
 // since another may have undone that one's change with no alarm yet.
 func (i *interval) restart(t *tick) {
-	switch seen := t.snapshot.endings(0); {
+	switch seen := t.Snapshot.Activity(0); {
 	case t.loneAt != nil:
-		i.from = *t.loneAt
-	case !slices.ContainsFunc(t.running, func(id uint32) bool { return !seen.runs(id) }):
-		i.from = seen
+		i.startAt(*t.loneAt)
+	case !slices.ContainsFunc(t.Running, func(id uint32) bool { return !seen.Runs(id) }):
+		i.startAt(seen)
 	case len(i.harmless) > maxEnded:
 		*i = interval{}
-	default:
-		return
 	}
-	i.harmless = slices.DeleteFunc(i.harmless, func(id uint32) bool { return !i.from.runs(id) })
+}
+
+func (i *interval) startAt(moment gate.Activity) {
+	i.from = moment
+	i.harmless = slices.DeleteFunc(i.harmless, func(id uint32) bool { return !i.from.Runs(id) })
 }
 
 // unexcused lists the other transactions that have ended by a snapshot, and reports whether it could.
-func (i *interval) unexcused(at endings) ([]uint32, bool) {
-	if i.from.unseenFrom == 0 || at.unseenFrom-i.from.unseenFrom > maxEnded {
+func (i *interval) unexcused(at gate.Activity) ([]uint32, bool) {
+	if i.from.UnseenFrom == 0 || at.UnseenFrom-i.from.UnseenFrom > maxEnded {
 		return nil, false
 	}
 	harmless := setOf(i.harmless)
-	ids := slices.DeleteFunc(i.from.endedBy(at), func(id uint32) bool { return harmless[id] })
+	ids := slices.DeleteFunc(i.from.EndedBy(at), func(id uint32) bool { return harmless[id] })
 	return ids, len(ids) <= maxUnexcused
 }
 
@@ -56,7 +59,7 @@ func (f *Fence) noteHarmless(commits []*decode.Commit) {
 	i := &f.interval
 	i.harmless = append(i.harmless, f.nudger.takeUnstreamed()...)
 	for _, c := range commits {
-		if !f.watch.mayChangeCatalog(c) {
+		if !f.gate.MayChangeCatalog(c) {
 			i.harmless = append(i.harmless, c.Transaction)
 		}
 	}
@@ -66,7 +69,7 @@ const committedSQL = "SELECT count(*) FROM unnest($1::xid8[]) id WHERE coalesce(
 
 // readLone gives the snapshot of the look's transaction if the look is lone, and otherwise nil.
 // Subtransactions, other databases' commits and those that the stream has yet to bring all count against that.
-func (f *Fence) readLone(ctx context.Context) (*endings, error) {
+func (f *Fence) readLone(ctx context.Context) (*gate.Activity, error) {
 	var encoded pgtype.UndecodedBytes
 	if err := f.watch.conn.QueryRow(ctx, "SELECT pg_current_snapshot()", pgx.QueryResultFormats{pgx.BinaryFormatCode}).Scan(&encoded); err != nil {
 		return nil, err
@@ -76,7 +79,7 @@ func (f *Fence) readLone(ctx context.Context) (*endings, error) {
 		return nil, err
 	}
 	f.noteHarmless(f.config.In.Peek())
-	seen := s.endings(0)
+	seen := s.Activity(0)
 	ids, listed := f.interval.unexcused(seen)
 	if !listed {
 		return nil, nil

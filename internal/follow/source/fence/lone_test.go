@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/follow/source/fence/gate"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
@@ -57,7 +58,7 @@ func TestEachCommitThatMayHaveChangedTheCatalogsCountsAgainstALook(t *testing.T)
 	for statement, doubted := range map[string]bool{"INSERT INTO teams VALUES (1)": false, "REVOKE SELECT ON teams FROM authenticated": true} {
 		c := r.commitOf(statement)
 		if !doubted {
-			c.RecordAt = c.Position - leastChangingRecord + 1
+			c.RecordAt = c.Position - gate.LeastChangingRecord + 1
 		}
 		check(t, r.config.In.Put(t.Context(), 0, c))
 		r.wantDoubted(doubted, query, "GRANT INSERT ON teams TO barred; GRANT SELECT ON teams TO authenticated")
@@ -79,9 +80,9 @@ func TestOneMigrationThatDropsAllCachesDoubtsNoRole(t *testing.T) {
 // Transaction 7 is visible at the second tick and still has its lock, while 8 has ended.
 func TestAnIntervalLastsWhileATransactionIsEnding(t *testing.T) {
 	var i interval
-	i.restart(&tick{snapshot: snapshot{next: 7}})
-	i.restart(&tick{snapshot: snapshot{next: 9}, endings: endings{running: []uint32{7}}})
-	if ids, _ := i.unexcused(endings{unseenFrom: 9}); len(ids) != 2 {
+	i.restart(&tick{Tick: gate.Tick{Snapshot: gate.Snapshot{Next: 7}}})
+	i.restart(&tick{Tick: gate.Tick{Snapshot: gate.Snapshot{Next: 9}, Activity: gate.Activity{Running: []uint32{7}}}})
+	if ids, _ := i.unexcused(gate.Activity{UnseenFrom: 9}); len(ids) != 2 {
 		t.Errorf("the interval has the transactions %d", ids)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -142,9 +143,21 @@ func (r *rig) start(cat *catalog.Catalog) {
 		r.watch.conn.Close(r.t.Context())
 	}
 	r.Fence = r.fenceFrom(cat, 0)
-	var err error
-	r.watch, err = newWatch(r.t.Context(), r.connect())
+	w, err := newWatch(r.t.Context(), r.connect())
 	check(r.t, err)
+	r.attach(w)
+}
+
+// round also counts the commits that are then cleared.
+func (r *rig) round(ctx context.Context) (int, error) {
+	err := r.Fence.round(ctx)
+	return r.gate.Cleared(time.Now()), err
+}
+
+// hold replaces the commits that the gate holds.
+func (r *rig) hold(commits ...*decode.Commit) {
+	r.gate.Release(len(r.gate.Held()))
+	r.gate.Hold(commits, time.Now())
 }
 
 func (r *rig) fenceFrom(cat *catalog.Catalog, head lsn.Position) *Fence {

@@ -21,8 +21,8 @@ const lookoutIdle = 2 * time.Second
 // session that was open at the time. So the session is kept between two fences, and the node that is next
 // in line keeps one too. Their first fence then resets nobody for roles that did not change.
 type Lookout struct {
-	// Missed counts the changes that only an audit has found.
-	Missed prometheus.Counter
+	// Missed counts the changes that only an audit has found, and Witnessed the commits that the witness has cleared.
+	Missed, Witnessed prometheus.Counter
 
 	pool *pgxpool.Pool
 
@@ -43,6 +43,10 @@ func NewLookout(pool *pgxpool.Pool) *Lookout {
 		Name: "fanlight_schema_changes_missed_total",
 		Help: "Changes to the database's schema that this node found only by its periodic comparison.",
 	})}
+	l.Witnessed = prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "fanlight_commits_witnessed_total",
+		Help: "Commits that this node passed because the database's physical log showed no change to the schema before them.",
+	})
 	l.auditedAt.Store(new(time.Now()))
 	l.surveyedAt.Store(new(time.Now()))
 	return l

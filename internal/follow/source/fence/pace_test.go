@@ -22,9 +22,9 @@ func (r *rig) commitOf(statement string) *decode.Commit {
 
 // answersFor counts the commits that pass with no further tick, if they arrive now.
 func (r *rig) answersFor(commits ...*decode.Commit) int {
-	r.held, r.tickedAt = commits, time.Now().Add(time.Hour)
-	defer func() { r.held = nil }()
-	return r.answered(0)
+	r.hold(commits...)
+	defer r.hold()
+	return r.gate.Cleared(time.Now())
 }
 
 func TestATickAnswersOnlyForLateCommitsThatHadEndedBeforeIt(t *testing.T) {
@@ -54,12 +54,9 @@ func TestATickAnswersOnlyForLateCommitsThatHadEndedBeforeIt(t *testing.T) {
 	check(t, other.QueryRow(t.Context(), "SELECT pg_current_xact_id()::xid").Scan(&ending.Transaction))
 	r.commitOf("INSERT INTO teams VALUES (3)")
 	tick()
-	last := &decode.Commit{Entry: &entry.Entry{Position: r.calm.written}}
+	last := &decode.Commit{Entry: &entry.Entry{}}
+	check(t, r.owner.QueryRow(t.Context(), writtenSQL+" - '0/0'").Scan((*uint64)(&last.Position)))
 	if a, b := r.answersFor(later, ending, later), r.answersFor(later, last); a != 1 || b != 1 {
 		t.Errorf("it answers for %d commits around one that had not ended, and %d up to the end of the log beside that", a, b)
-	}
-	r.held, r.tickedAt = []*decode.Commit{later}, time.Now().Add(-idleEvery)
-	if r.answered(0) != 0 {
-		t.Error("a backlog would keep the session from ticking")
 	}
 }

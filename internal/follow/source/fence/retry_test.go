@@ -20,7 +20,7 @@ func TestARoundThatMeetsALockLetsGoAndIsMadeUpFor(t *testing.T) {
 			defer r.close()
 			r.exec("CREATE POLICY bar ON notes USING (true)", "DROP POLICY bar ON notes", "ALTER ROLE auditor NOBYPASSRLS", "ALTER ROLE auditor BYPASSRLS")
 			r.exec("BEGIN; LOCK " + locked)
-			r.held = []*decode.Commit{{Entry: &entry.Entry{}}}
+			r.hold(&decode.Commit{Entry: &entry.Entry{}})
 			for range maxFailures + 1 {
 				if cleared, err := r.round(t.Context()); cleared != 0 || err != nil {
 					t.Fatalf("a round cleared %d commits, with the error %v", cleared, err)

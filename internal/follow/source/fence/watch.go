@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/source/fence/gate"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -41,8 +42,8 @@ type watch struct {
 	written, snapshot, rolledBack *pgconn.StatementDescription
 	server                        catalog.Server
 	// next is that of the last snapshot.
-	next        uint64
-	forerunners forerunners
+	next       uint64
+	migrations *gate.PossibleMigrations
 	// pageBytes is the size of the log's pages.
 	pageBytes lsn.Position
 	// versioned is set if the session could read the roles' versions when it last tried.
@@ -72,9 +73,7 @@ type watch struct {
 
 // tick is what one round trip found.
 type tick struct {
-	endings
-	// snapshot was taken first.
-	snapshot snapshot
+	gate.Tick
 	// floor is as floorAt gives it.
 	floor uint32
 	// The rest was read after those.
@@ -100,7 +99,7 @@ type alarm struct {
 	// audit, if set, ended before the tick.
 	audit *audit
 	// loneAt is the snapshot of the look that has answered it, if that was lone.
-	loneAt *endings
+	loneAt *gate.Activity
 }
 
 func (a *alarm) note(catalog string, stirred bool) {
@@ -125,7 +124,7 @@ func (a *alarm) join(earlier alarm) {
 }
 
 func newWatch(ctx context.Context, conn *pgx.Conn) (w *watch, err error) {
-	w = &watch{conn: conn, read: make([]readCatalog, len(countedCatalogs)), stirredRoles: map[string]lsn.Position{}, forerunners: forerunners{byID: map[uint32]forerunner{}}}
+	w = &watch{conn: conn, read: make([]readCatalog, len(countedCatalogs)), stirredRoles: map[string]lsn.Position{}, migrations: gate.NewPossibleMigrations()}
 	if _, err = conn.Exec(ctx, byIndex+";"+patient); err != nil {
 		return nil, err
 	}
@@ -225,9 +224,9 @@ func (w *watch) tick(ctx context.Context) (t tick, err error) {
 		t.note(cachedCatalogs[i].name, fired || w.failed)
 	}
 	for i, c := range countedCatalogs {
-		t.note(c.name, w.read[i].stirred(digests[i], deadRows[i], t.running, w.oldest))
+		t.note(c.name, w.read[i].stirred(digests[i], deadRows[i], t.Running, w.oldest))
 	}
-	t.floor = floorAt(w.oldest, t.running)
+	t.floor = floorAt(w.oldest, t.Running)
 	t.other, t.reloaded = digest != w.digest, loaded.UnixMicro() != w.loadedMicros
 	w.digest, w.loadedMicros, w.oldest, w.failed, w.rolesFailed = digest, loaded.UnixMicro(), oldest, false, false
 	return t, nil
@@ -256,12 +255,12 @@ func arrayOf[T ~uint32 | ~uint64](numbers []T) []byte {
 func (w *watch) scanEndings(pipeline *pgconn.Pipeline, t *tick) (err error) {
 	var encoded pgtype.UndecodedBytes
 	var age int32
-	if err = w.scan(pipeline, (*uint64)(&t.written), &t.running, &age, &encoded); err != nil {
+	if err = w.scan(pipeline, (*uint64)(&t.Written), &t.Running, &age, &encoded); err != nil {
 		return err
 	}
-	if t.snapshot, err = parseSnapshot(encoded); err == nil {
-		t.next, w.next = firstTransaction+uint32(age), t.snapshot.next
-		w.forerunners.noteTick(&t.endings)
+	if t.Snapshot, err = parseSnapshot(encoded); err == nil {
+		t.Next, w.next = firstTransaction+uint32(age), t.Snapshot.Next
+		w.migrations.NoteTick(&t.Activity)
 	}
 	return err
 }

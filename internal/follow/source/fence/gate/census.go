@@ -1,4 +1,4 @@
-package fence
+package gate
 
 import (
 	"slices"
@@ -10,10 +10,10 @@ import (
 // and each has an ID. So nothing has changed if every ID that has ended since the tick is known to be harmless:
 // the stream has its commit, in a record too short to hold a change, or it was rolled back.
 //
-// It does no I/O. journal/census.md has the assumptions.
+// journal/census.md has the assumptions.
 type census struct {
 	// counted is the last snapshot of which that is proved, and latest is the last of all.
-	counted, latest endings
+	counted, latest Activity
 	// open has the snapshots after counted, in order.
 	open []count
 	// harmless has IDs that are running in counted.
@@ -24,32 +24,32 @@ type census struct {
 
 // count is a snapshot, with the IDs that had ended since the one before and are yet to be ticked off.
 type count struct {
-	endings
+	Activity
 	ended []uint32
 }
 
 // newCensus starts from a tick that took a snapshot, and then listed the locks. The tick's probes may have missed
 // a transaction that was visible and still had its lock, so that one counts as running.
-func newCensus(s snapshot, locked []uint32) *census {
-	base := s.endings(0)
+func newCensus(s Snapshot, locked []uint32) *census {
+	base := s.Activity(0)
 	for _, id := range locked {
-		if !base.runs(id) {
-			base.running = append(base.running, id)
+		if !base.Runs(id) {
+			base.Running = append(base.Running, id)
 		}
 	}
 	return &census{counted: base, latest: base, harmless: map[uint32]struct{}{}}
 }
 
-// excuse takes a transaction that has changed no catalog.
-func (c *census) excuse(id uint32) {
-	if c.counted.runs(id) {
+// markHarmless takes a transaction that has changed no catalog.
+func (c *census) markHarmless(id uint32) {
+	if c.counted.Runs(id) {
 		c.harmless[id] = struct{}{}
 	}
 }
 
 // add takes the next snapshot.
-func (c *census) add(next endings) {
-	c.open, c.latest = append(c.open, count{next, c.latest.endedBy(next)}), next
+func (c *census) add(next Activity) {
+	c.open, c.latest = append(c.open, count{next, c.latest.EndedBy(next)}), next
 }
 
 // settle moves counted on as far as it can.
@@ -64,17 +64,17 @@ func (c *census) settle() {
 		if len(first.ended) > 0 {
 			return
 		}
-		c.counted, c.open = first.endings, c.open[1:]
+		c.counted, c.open = first.Activity, c.open[1:]
 	}
 }
 
 // awaitsSender reports whether the stream is short of the last snapshot, and may yet bring every ID that holds up settle.
-func (c *census) awaitsSender() bool { return c.streamed < c.latest.written && len(c.missing()) == 0 }
+func (c *census) awaitsSender() bool { return c.streamed < c.latest.Written && len(c.missing()) == 0 }
 
 // missing lists the IDs that hold up settle although the stream has passed their snapshot.
 func (c *census) missing() (ids []uint32) {
 	for _, open := range c.open {
-		if open.written > c.streamed {
+		if open.Written > c.streamed {
 			break
 		}
 		for _, id := range open.ended {

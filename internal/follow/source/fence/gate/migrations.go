@@ -1,0 +1,135 @@
+package gate
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+)
+
+// A migration counts from its place in the log. But one that writes no published row is not in the stream, and stirs no
+// probe until it has ended, which may be much later, as beside a synchronous standby. So any transaction that was running
+// when a commit was logged may be a migration that lies before it.
+
+// possibleMigration is a transaction that may be running.
+type possibleMigration struct {
+	// harmless is a position up to which it has logged no change that is neither known nor in doubt.
+	harmless lsn.Position
+	// heldAt is when it was first found to hold up commits past that, the last of which is at heldUp. It is zero until then.
+	heldAt time.Time
+	heldUp lsn.Position
+	// doubted is set if it was last excused with a doubt. Otherwise it has no commit record before harmless, or none that matters.
+	doubted bool
+}
+
+// PossibleMigrations has those that one session has seen. It is told of each of that session's ticks, also between two gates.
+type PossibleMigrations struct {
+	byID map[uint32]possibleMigration
+	// last is the last tick or glance, and listed the end of the log at the last tick.
+	last   Activity
+	listed lsn.Position
+}
+
+// NewPossibleMigrations knows of none.
+func NewPossibleMigrations() *PossibleMigrations {
+	return &PossibleMigrations{byID: map[uint32]possibleMigration{}}
+}
+
+// noteGlance completes a glance. It forgets nobody, since one that is visible may not have ended.
+func (p *PossibleMigrations) noteGlance(a *Activity) {
+	for id := p.last.Next; int32(id-a.Next) < 0; id++ {
+		if _, known := p.byID[id]; !known {
+			p.byID[id] = possibleMigration{harmless: p.last.Written}
+		}
+	}
+	a.complete, p.last = p.completeUpTo(a), *a
+}
+
+// NoteTick completes a tick.
+func (p *PossibleMigrations) NoteTick(a *Activity) {
+	running := make(map[uint32]possibleMigration, len(a.Running))
+	for _, id := range a.Running {
+		m, known := p.byID[id]
+		switch {
+		case known:
+		case int32(id-p.last.Next) >= 0:
+			m.harmless = p.last.Written
+		default: // It had its ID, and not yet its lock.
+			m.harmless = p.listed
+		}
+		running[id] = m
+	}
+	p.byID, p.listed, a.previous = running, a.Written, p.last.Written
+	a.complete, p.last = p.completeUpTo(a), *a
+}
+
+// completeUpTo gives an activity's complete.
+func (p *PossibleMigrations) completeUpTo(a *Activity) lsn.Position {
+	complete := min(a.Written, p.Earliest(a.Running))
+	for id := a.UnseenFrom; a.UnseenFrom != 0 && int32(id-a.Next) < 0; id++ {
+		complete = min(complete, p.byID[id].harmless)
+	}
+	return complete
+}
+
+// MarkHarmless takes transactions that hold up no commit up to a position.
+func (p *PossibleMigrations) MarkHarmless(upTo lsn.Position, ids ...uint32) {
+	for _, id := range ids {
+		p.byID[id] = possibleMigration{harmless: upTo}
+	}
+}
+
+// MarkDoubted is MarkHarmless for those whose changes are in doubt.
+func (p *PossibleMigrations) MarkDoubted(upTo lsn.Position, ids ...uint32) {
+	for _, id := range ids {
+		p.byID[id] = possibleMigration{harmless: upTo, doubted: true}
+	}
+}
+
+// extend is MarkHarmless for what a witness says, which may be old news, or too little for the commits that wait.
+func (p *PossibleMigrations) extend(upTo lsn.Position, id uint32) {
+	switch m := p.byID[id]; {
+	case upTo <= m.harmless:
+	case upTo < m.heldUp:
+		m.harmless, m.doubted = upTo, false
+		p.byID[id] = m
+	default:
+		p.MarkHarmless(upTo, id)
+	}
+}
+
+// forgetDoubts is for a new gate, whose head may lie before them.
+func (p *PossibleMigrations) forgetDoubts() {
+	for id, m := range p.byID {
+		if m.doubted {
+			p.byID[id] = possibleMigration{}
+		}
+	}
+}
+
+// Earliest is the least position up to which all of some transactions are harmless.
+func (p *PossibleMigrations) Earliest(ids []uint32) lsn.Position {
+	least := lsn.Position(math.MaxUint64)
+	for _, id := range ids {
+		least = min(least, p.byID[id].harmless)
+	}
+	return least
+}
+
+// Before lists those of some transactions that may have logged a change before a position.
+func (p *PossibleMigrations) Before(position lsn.Position, ids []uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool { return p.byID[id].harmless >= position })
+}
+
+// NoteHoldUp takes transactions that hold up the commit at a position. It gives the longest that one has, and whether any is doubted.
+func (p *PossibleMigrations) NoteHoldUp(position lsn.Position, ids []uint32, now time.Time) (longest time.Duration, doubted bool) {
+	for _, id := range ids {
+		m := p.byID[id]
+		if m.heldAt.IsZero() {
+			m.heldAt, m.heldUp = now, position
+		}
+		p.byID[id], longest, doubted = m, max(longest, now.Sub(m.heldAt)), doubted || m.doubted
+	}
+	return longest, doubted
+}

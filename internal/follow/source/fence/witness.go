@@ -1,0 +1,127 @@
+package fence
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/physical"
+	"github.com/fanlight/fanlight/internal/follow/source/queue"
+)
+
+// A witness only saves time, so it must not keep a backup or a standby from connecting. It starts if it leaves
+// sendersLeft free, which is what pg_basebackup takes, and gives its own up if none is.
+const (
+	sendersLeft      = 2
+	countSendersEach = 5 * time.Second
+	freeSendersSQL   = "SELECT int4in(textout(current_setting('max_wal_senders'))) - count(*) FROM pg_stat_replication"
+)
+
+var (
+	errFewSenders    = errors.New("max_wal_senders leaves too few senders free")
+	errWitnessBehind = errors.New("it arrives more slowly than the commits")
+)
+
+// witness follows the physical log beside the fence.
+type witness struct {
+	*physical.Witness
+	stop context.CancelFunc
+	// ended gets the reason, once its connection is closed.
+	ended chan error
+}
+
+func (f *Fence) callWitness(ctx context.Context, from lsn.Position) {
+	ctx, stop := context.WithCancel(ctx)
+	w := &witness{physical.NewWitness(f.testified), stop, make(chan error, 1)}
+	f.witness = w
+	go func() {
+		w.ended <- f.followLog(ctx, w.Witness, from)
+		queue.Signal(f.testified)
+	}()
+}
+
+func (f *Fence) followLog(ctx context.Context, w *physical.Witness, from lsn.Position) error {
+	if err := f.wantFreeSenders(ctx, sendersLeft+1); err != nil {
+		return err
+	}
+	conn, err := f.config.Replicate(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	both, following := errgroup.WithContext(ctx)
+	both.Go(func() error { return w.Follow(following, conn, from) })
+	both.Go(func() error {
+		for wait.Sleep(following, countSendersEach) == nil {
+			if err := f.wantFreeSenders(following, 1); errors.Is(err, errFewSenders) {
+				return err
+			}
+		}
+		return nil
+	})
+	return both.Wait()
+}
+
+func (f *Fence) wantFreeSenders(ctx context.Context, least int) error {
+	var free int
+	err := WithSpare(ctx, f.pool, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, freeSendersSQL).Scan(&free) })
+	if err == nil && free < least {
+		return errFewSenders
+	}
+	return err
+}
+
+// hearWitness gives the gate its latest testimony.
+func (f *Fence) hearWitness() {
+	if f.witness == nil {
+		return
+	}
+	f.gate.Testify(f.witness.Take())
+	if len(f.witness.ended) > 0 {
+		f.loseWitness(nil)
+	}
+}
+
+// noteWitnessed takes what the witness has shown. While no round is needed, the moment up to which all is answered for
+// moves on all the same, so that the next look doubts no more than it would after frequent ticks.
+func (f *Fence) noteWitnessed() {
+	if s := f.gate.TakeSettled(); s != nil {
+		f.interval.startAt(s.Activity(0))
+		f.floor, f.watch.oldest = s.Oldest(), s.Oldest()
+	}
+	if n := f.gate.TakeWitnessed(); n > 0 {
+		f.config.Lookout.Witnessed.Add(float64(n))
+		if f.witnessLost {
+			slog.Info("following the database's physical log again")
+			f.witnessLost = false
+		}
+	}
+}
+
+// loseWitness logs a reason, or else the witness's own.
+func (f *Fence) loseWitness(reason error) {
+	reason = cmp.Or(reason, f.dismissWitness())
+	if !f.witnessLost && !errors.Is(reason, context.Canceled) {
+		slog.Warn("cannot follow the database's physical log, so commits wait longer beside open transactions", "error", reason)
+		f.witnessLost = true
+	}
+}
+
+// dismissWitness returns when there is none, and says what ended it.
+func (f *Fence) dismissWitness() error {
+	w := f.witness
+	if w == nil {
+		return nil
+	}
+	w.stop()
+	f.witness = nil
+	f.gate.LoseWitness(time.Now())
+	return <-w.ended
+}
