@@ -16,7 +16,7 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
-var doubtSeeds = flag.Int("doubt-seeds", 2, "how many random histories of the catalog to compare with PostgreSQL")
+var doubtSeeds = flag.Int("doubt-seeds", 3, "how many random histories of the catalog to compare with PostgreSQL")
 
 // Each of these roles is named by a policy, so that every membership in it counts.
 var randomRoles = []string{"a", "b", "c", "d"}
@@ -73,8 +73,8 @@ type history struct {
 	truths [][]string
 }
 
-func newHistory(t *testing.T, seed int) *history {
-	return &history{mirror: follow(t, pgtest.Start(t).URL(), guarded), random: rand.New(rand.NewPCG(uint64(seed), 0))}
+func newHistory(t *testing.T, seed int, witness attendance) *history {
+	return &history{mirror: followWith(t, witness, guarded), random: rand.New(rand.NewPCG(uint64(seed), 0))}
 }
 
 func (h *history) extend(steps int, between func()) {
@@ -139,7 +139,7 @@ func TestTheCatalogIsRightOrDoubtedAtEveryCommit(t *testing.T) {
 	t.Parallel()
 	for seed := range *doubtSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			h := newHistory(t, seed)
+			h := newHistory(t, seed, attendances[seed%len(attendances)])
 			first := h.catalog()
 			var entries []*entry.Entry
 			h.observe = func(e *entry.Entry) { entries = append(entries, e) }
@@ -179,7 +179,7 @@ func link(t *testing.T, head chain.Mark, entries []*entry.Entry) *chain.Batch {
 // holds the first log up to any later commit either refuses the rest of the second, or has a right log.
 func TestTwoReadersLogsAreSplicedAtEveryCommit(t *testing.T) {
 	t.Parallel()
-	h := newHistory(t, 1)
+	h := newHistory(t, 1, present)
 	cat, origin := h.catalog(), chain.Origin(1, h.tables.Head())
 	var first []*entry.Entry
 	h.observe = func(e *entry.Entry) { first = append(first, e) }

@@ -8,10 +8,10 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
-// Only the physical log shows that a prepared migration has not committed.
+// Only the physical log shows that a prepared migration has not committed. Without a witness, it is searched.
 func TestAnOpenMigrationIsLookedUpInThePhysicalLog(t *testing.T) {
 	t.Parallel()
-	m := follow(t, pgtest.Start(t, "autovacuum=off", "max_prepared_transactions=1").URL(), notes)
+	m := follow(t, pgtest.Start(t, "autovacuum=off", "max_prepared_transactions=1", tooFewSenders).URL(), notes)
 	m.verify()
 	m.exec("BEGIN; CREATE ROLE visitor; PREPARE TRANSACTION 'open'")
 	m.observe = func(e *entry.Entry) {

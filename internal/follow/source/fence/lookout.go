@@ -44,7 +44,7 @@ func NewLookout(pool *pgxpool.Pool) *Lookout {
 		Help: "Changes to the database's schema that this node found only by its periodic comparison.",
 	})}
 	l.Witnessed = prometheus.NewCounter(prometheus.CounterOpts{
-		Name: "fanlight_commits_witnessed_total",
+		Name: "fanlight_witnessed_commits_total",
 		Help: "Commits that this node passed because the database's physical log showed no change to the schema before them.",
 	})
 	l.auditedAt.Store(new(time.Now()))

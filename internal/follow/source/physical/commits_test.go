@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
@@ -47,12 +45,7 @@ func TestJustTheCommitsInAStretchOfTheLogAreFound(t *testing.T) {
 	ask("SELECT pg_current_wal_flush_lsn() - '0/0'", (*uint64)(&end))
 
 	find := func(from, to lsn.Position) []uint32 {
-		config := &conn.Config().Config
-		config.RuntimeParams["replication"] = "database"
-		sender, err := pgconn.ConnectConfig(ctx, config)
-		testkit.Check(t, err)
-		defer sender.Close(ctx)
-		signs, err := Search(ctx, sender, from, to, ids)
+		signs, err := Search(ctx, replicate(t, conn), from, to, ids)
 		testkit.Check(t, err)
 		return slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool { return signs[id] != Committed })
 	}

@@ -141,7 +141,7 @@ func (g *Gate) Cleared(now time.Time) int {
 	}
 	for _, c := range g.waiting() {
 		if g.witnessClears(c) {
-			g.witness.cleared++
+			g.witness.cleared, g.witness.proven = g.witness.cleared+1, true
 		} else if !g.censusClears(c) && (g.calm == nil || !g.clears(&g.calm.Activity, c)) {
 			break
 		}

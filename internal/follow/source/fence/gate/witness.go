@@ -32,8 +32,9 @@ type witness struct {
 	// changes lists those that end after from and by to, and that no round has answered for. from is zero until the first testimony.
 	from, to lsn.Position
 	changes  []physical.Change
-	// joined is set once rounds have answered for all changes up to from.
-	joined bool
+	// joined is set once rounds have answered for all changes up to from, apart from those that the stream has.
+	// proven is set once it has cleared a commit, which comes after those.
+	joined, proven bool
 
 	// chased is a position that the stream had at chasedAt, and the witness has yet to reach. It is zero if there is none.
 	chased   lsn.Position
@@ -69,7 +70,7 @@ func (g *Gate) LoseWitness(now time.Time) {
 		g.applyTestimony(g.calm)
 	}
 	rest := min(max(2*w.rest, firstRest), longestRest)
-	if w.joined && !w.late && now.Sub(w.calledAt) >= w.rest {
+	if w.proven && !w.late && now.Sub(w.calledAt) >= w.rest {
 		rest = firstRest
 	}
 	*w = witness{restUntil: now.Add(rest), rest: rest, cleared: w.cleared}
@@ -114,7 +115,7 @@ func (w *witness) forgetAnswered(t *Tick) {
 
 func (w *witness) noteGlance(glance *Glance) {
 	w.seen = glance
-	if w.joined && len(w.unsettled) < maxUnsettled {
+	if w.proven && len(w.unsettled) < maxUnsettled {
 		w.unsettled = append(w.unsettled, glance)
 		w.settle()
 	}
