@@ -1,7 +1,6 @@
 package fence
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -33,16 +32,18 @@ var (
 type witness struct {
 	*physical.Witness
 	stop context.CancelFunc
-	// ended gets the reason, once its connection is closed.
-	ended chan error
+	// ended is closed after its connection, when err is set.
+	ended chan struct{}
+	err   error
 }
 
 func (f *Fence) callWitness(ctx context.Context, from lsn.Position) {
 	ctx, stop := context.WithCancel(ctx)
-	w := &witness{physical.NewWitness(f.testified), stop, make(chan error, 1)}
+	w := &witness{Witness: physical.NewWitness(f.testified), stop: stop, ended: make(chan struct{})}
 	f.witness = w
 	go func() {
-		w.ended <- f.followLog(ctx, w.Witness, from)
+		w.err = f.followLog(ctx, w.Witness, from)
+		close(w.ended)
 		queue.Signal(f.testified)
 	}()
 }
@@ -84,8 +85,10 @@ func (f *Fence) hearWitness() {
 		return
 	}
 	f.gate.Testify(f.witness.Take())
-	if len(f.witness.ended) > 0 {
-		f.loseWitness(nil)
+	select {
+	case <-f.witness.ended:
+		f.loseWitness(f.witness.err)
+	default:
 	}
 }
 
@@ -105,23 +108,21 @@ func (f *Fence) noteWitnessed() {
 	}
 }
 
-// loseWitness logs a reason, or else the witness's own.
+// loseWitness logs the first failure of a series.
 func (f *Fence) loseWitness(reason error) {
-	reason = cmp.Or(reason, f.dismissWitness())
+	f.dismissWitness()
 	if !f.witnessLost && !errors.Is(reason, context.Canceled) {
 		slog.Warn("cannot follow the database's physical log, so commits wait longer beside open transactions", "error", reason)
 		f.witnessLost = true
 	}
 }
 
-// dismissWitness returns when there is none, and says what ended it.
-func (f *Fence) dismissWitness() error {
-	w := f.witness
-	if w == nil {
-		return nil
+// dismissWitness returns when there is none.
+func (f *Fence) dismissWitness() {
+	if w := f.witness; w != nil {
+		w.stop()
+		<-w.ended
+		f.witness = nil
+		f.gate.LoseWitness(time.Now())
 	}
-	w.stop()
-	f.witness = nil
-	f.gate.LoseWitness(time.Now())
-	return <-w.ended
 }

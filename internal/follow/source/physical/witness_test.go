@@ -2,6 +2,7 @@ package physical
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -111,7 +112,9 @@ func (h *history) testimony(t *testing.T) Testimony {
 		all = Testimony{next.From, next.To, append(all.Changes, next.Changes...)}
 	}
 	stop()
-	<-ended
+	if err := <-ended; !errors.Is(err, context.Canceled) {
+		t.Error(err)
+	}
 	return all
 }
 
