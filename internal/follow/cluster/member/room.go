@@ -5,8 +5,8 @@ import "slices"
 // A login with no limit of its own lets in every node that knocks, and a stalled database has each give its
 // turn to the next. So nodes tell each other when they may have a connection, and wait for room.
 const (
-	// guestPlaces is what the reader's five connections leave of the cluster's eight.
-	guestPlaces = 3
+	// guestPlaces is what the reader's six connections leave of the cluster's eight.
+	guestPlaces = 2
 	// visitorPlaces keeps nodes that have never reached the database from crowding out a takeover.
 	visitorPlaces = guestPlaces - 1
 )

@@ -16,6 +16,8 @@ import (
 const (
 	connectionLimit = 8
 	copyConnections = 4
+	// readerConnections is the most that a real reader has, with its stream and its witness.
+	readerConnections = 6
 )
 
 var (

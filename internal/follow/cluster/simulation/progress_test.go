@@ -187,7 +187,7 @@ func TestAFrozenDatabaseLinesUpNoMoreNodesThanThereIsRoomFor(t *testing.T) {
 			most = max(most, calling)
 			return false
 		})
-		if most > connectionLimit-copyConnections-1 {
+		if most > connectionLimit-readerConnections {
 			t.Errorf("%d nodes beside the reader called at once", most)
 		}
 		thaw()
