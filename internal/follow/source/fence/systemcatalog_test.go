@@ -97,3 +97,16 @@ func TestNoRowOfACatalogChangesUnseen(t *testing.T) {
 		r.wantTruth()
 	}
 }
+
+func TestTheWitnessIgnoresOnlyInertCatalogs(t *testing.T) {
+	r := parallelRig(t)
+	var files []uint32
+	check(t, r.watch.conn.QueryRow(t.Context(), interestSQL, namesOf(inertCatalogs)).Scan(nil, &files))
+	var names []string
+	check(t, r.owner.QueryRow(t.Context(), `SELECT array_agg(DISTINCT relname::text) FROM pg_class
+		WHERE relkind = 'r' AND (pg_relation_filenode(oid) = ANY ($1) OR pg_relation_filenode(reltoastrelid) = ANY ($1))`, files).Scan(&names))
+	if want := slices.Sorted(slices.Values(namesOf(inertCatalogs))); !slices.Contains(names, "pg_statistic") ||
+		slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(want, name) }) {
+		t.Errorf("it ignores %q, want %q", names, want)
+	}
+}

@@ -23,6 +23,10 @@ const (
 	freeSendersSQL   = "SELECT int4in(textout(current_setting('max_wal_senders'))) - count(*) FROM pg_stat_replication"
 )
 
+// interestSQL gives a physical.Interest for the inert catalogs in $1. Each has the file of its OID until it is rewritten, and then counts again.
+const interestSQL = `SELECT oid, ARRAY(SELECT file FROM pg_class, unnest(ARRAY[pg_class.oid, reltoastrelid]) file
+	WHERE relnamespace = 11 AND relname = ANY ($1) AND file BETWEEN 1 AND 9999) FROM pg_database WHERE datname = current_database()`
+
 var (
 	errFewSenders    = errors.New("max_wal_senders leaves too few senders free")
 	errWitnessBehind = errors.New("it arrives more slowly than the commits")
@@ -52,13 +56,20 @@ func (f *Fence) followLog(ctx context.Context, w *physical.Witness, from lsn.Pos
 	if err := f.wantFreeSenders(ctx, sendersLeft+1); err != nil {
 		return err
 	}
+	var interest physical.Interest
+	err := WithSpare(ctx, f.pool, func(conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, interestSQL, namesOf(inertCatalogs)).Scan(&interest.Database, &interest.InertFiles)
+	})
+	if err != nil {
+		return err
+	}
 	conn, err := f.config.Replicate(ctx)
 	if err != nil {
 		return err
 	}
 	defer conn.Close(ctx)
 	both, following := errgroup.WithContext(ctx)
-	both.Go(func() error { return w.Follow(following, conn, from) })
+	both.Go(func() error { return w.Follow(following, conn, from, interest) })
 	both.Go(func() error {
 		for wait.Sleep(following, countSendersEach) == nil {
 			if err := f.wantFreeSenders(following, 1); errors.Is(err, errFewSenders) {

@@ -127,11 +127,15 @@ func (f *fields) preparedID(flags uint32, version uint16) uint32 {
 // catalogWrite is a transaction's, even if a subtransaction made it.
 type catalogWrite struct {
 	transaction uint32
+	// database is zero for a catalog that all share.
+	database, file uint32
 }
 
 func (r record) catalogWrite() (catalogWrite, error) {
 	f := r.data()
 	w := catalogWrite{transaction: f.number()}
+	f.skip(3*4 + 4) // the commands, and the tablespace
+	w.database, w.file = f.number(), f.number()
 	if f.short {
 		return w, errMalformed
 	}

@@ -23,6 +23,19 @@ type Change struct {
 	// End is that of its record, which is the commit's position.
 	End         lsn.Position
 	Transaction uint32
+	// Inert is set if it was seen to write only to catalogs that are of no interest. It may have written to others before the witness began.
+	Inert bool
+}
+
+// Interest says which catalogs matter: those of one database and the shared ones, but for some.
+type Interest struct {
+	Database uint32
+	// InertFiles has the numbers of their files. These must be fixed in PostgreSQL's source, so that no other catalog can get one.
+	InertFiles []uint32
+}
+
+func (i Interest) covers(w catalogWrite) bool {
+	return (w.database == 0 || w.database == i.Database) && !slices.Contains(i.InertFiles, w.file)
 }
 
 // Testimony is what a witness has seen. All its testimonies together list the changes that end after From, and by To.
@@ -75,8 +88,8 @@ func (w *Witness) signalIfReached() {
 
 // Follow reads from the page of a position on, until ctx ends or something fails. It uses the connection up.
 // What it has testified stays true after that.
-func (w *Witness) Follow(ctx context.Context, conn *pgconn.PgConn, from lsn.Position) error {
-	finder := newChangeFinder(from - from%PageBytes)
+func (w *Witness) Follow(ctx context.Context, conn *pgconn.PgConn, from lsn.Position, interest Interest) error {
+	finder := newChangeFinder(from-from%PageBytes, interest)
 	for log := open(ctx, conn, finder.at, 0); ; {
 		data, err := log.take()
 		if err == nil {
@@ -112,13 +125,15 @@ func (w *Witness) testify(finder *changeFinder) error {
 // changeFinder picks the changes from the records. It does no I/O.
 type changeFinder struct {
 	scanner
-	// writers has the open transactions that have written to a catalog. That shows even a direct edit of one that no session caches.
+	interest Interest
+	// writers has the open transactions that have written to a catalog, and whether one was of interest.
+	// That shows even a direct edit of a catalog that no session caches.
 	writers map[uint32]bool
 	changes []Change
 }
 
-func newChangeFinder(page lsn.Position) *changeFinder {
-	f := &changeFinder{writers: map[uint32]bool{}}
+func newChangeFinder(page lsn.Position, interest Interest) *changeFinder {
+	f := &changeFinder{interest: interest, writers: map[uint32]bool{}}
 	f.scanner = scanner{at: page, visit: f.take}
 	return f
 }
@@ -127,12 +142,12 @@ func (f *changeFinder) take(r record, end lsn.Position) error {
 	switch {
 	case r.writesCatalog():
 		write, err := r.catalogWrite()
-		f.writers[write.transaction] = true
+		f.writers[write.transaction] = f.writers[write.transaction] || f.interest.covers(write)
 		return err
 	case r.endsTransaction():
 		o, err := r.outcome(f.version)
-		if o.committed && (o.invalidates || f.writers[o.transaction]) {
-			f.changes = append(f.changes, Change{end, o.transaction})
+		if matters, wrote := f.writers[o.transaction]; o.committed && (o.invalidates || wrote) {
+			f.changes = append(f.changes, Change{end, o.transaction, wrote && !matters})
 		}
 		delete(f.writers, o.transaction)
 		return err

@@ -17,7 +17,13 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
-// Each is a transaction's work, and says whether that changes a catalog.
+const (
+	analyze, shared = "ANALYZE plain", "SAVEPOINT s; ALTER ROLE anon SET app.x = 1"
+	// statisticsFile is that of pg_statistic.
+	statisticsFile = 2619
+)
+
+// Each is a transaction's work, and says whether that writes to a catalog.
 var works = []struct {
 	sql     string
 	changes bool
@@ -25,8 +31,9 @@ var works = []struct {
 	{"INSERT INTO plain VALUES (1)", false},
 	{"SAVEPOINT s; INSERT INTO plain VALUES (1); SAVEPOINT t; INSERT INTO plain VALUES (2); ROLLBACK TO t", false},
 	{"LOCK plain; SELECT pg_logical_emit_message(true, 'test', repeat('x', 20000))", false},
+	{analyze, true},
 	{"GRANT SELECT ON plain TO PUBLIC", true},
-	{"SAVEPOINT s; ALTER ROLE anon SET app.x = 1", true},
+	{shared, true},
 	{"DROP TABLE spare; CREATE TABLE spare (id int PRIMARY KEY, a text)", true},
 	{"DO $$ BEGIN FOR i IN 1..300 LOOP BEGIN COMMENT ON TABLE plain IS 'x'; EXCEPTION WHEN OTHERS THEN END; END LOOP; END $$", true},
 	{"SAVEPOINT s; UPDATE pg_inherits SET inhseqno = inhseqno", true}, // No session caches that.
@@ -36,8 +43,10 @@ var works = []struct {
 type history struct {
 	conn     *pgx.Conn
 	from, to lsn.Position
+	changes  []Change
 	// edits has those of them that carry no invalidation.
-	changes, edits []uint32
+	edits    []uint32
+	interest Interest
 }
 
 func newHistory(t *testing.T) *history {
@@ -45,10 +54,11 @@ func newHistory(t *testing.T) *history {
 	var conns []*pgx.Conn
 	for range 2 {
 		url := server.NewDatabase(t)
-		pgtest.Exec(t, url, "CREATE TABLE plain (id int); CREATE TABLE heir () INHERITS (plain); CREATE TABLE spare ()")
+		pgtest.Exec(t, url, "CREATE TABLE plain (id int); CREATE TABLE heir () INHERITS (plain); CREATE TABLE spare (); INSERT INTO plain VALUES (1); ANALYZE plain")
 		conns = append(conns, pgtest.Connect(t, url))
 	}
-	h := &history{conn: conns[0]}
+	h := &history{conn: conns[0], interest: Interest{InertFiles: []uint32{statisticsFile}}}
+	testkit.Check(t, h.conn.QueryRow(ctx, "SELECT oid FROM pg_database WHERE datname = current_database()").Scan(&h.interest.Database))
 	exec := func(conn *pgx.Conn, sql string) { testkit.Check(t, conn.PgConn().Exec(ctx, sql).Close()) }
 	exec(conns[1], "SELECT pg_replication_origin_create('o'), pg_replication_origin_session_setup('o'); SELECT pg_replication_origin_xact_setup('1/1', now())")
 	exec(h.conn, "SELECT pg_switch_wal()")
@@ -61,7 +71,7 @@ func newHistory(t *testing.T) *history {
 		exec(conn, work.sql)
 		end := []string{"COMMIT", "COMMIT", "ROLLBACK"}[random.IntN(3)]
 		if work.changes && end == "COMMIT" {
-			h.changes = append(h.changes, id)
+			h.changes = append(h.changes, Change{Transaction: id, Inert: work.sql == analyze || conn != h.conn && work.sql != shared})
 		}
 		if work == works[len(works)-1] {
 			h.edits = append(h.edits, id)
@@ -100,7 +110,7 @@ func (h *history) testimony(t *testing.T) Testimony {
 	ctx, stop := context.WithCancel(t.Context())
 	news, ended, sender := make(chan struct{}, 1), make(chan error, 1), replicate(t, h.conn)
 	w := NewWitness(news)
-	go func() { ended <- w.Follow(ctx, sender, h.from) }()
+	go func() { ended <- w.Follow(ctx, sender, h.from, h.interest) }()
 	var all Testimony
 	for w.Await(h.to); all.To < h.to; {
 		select {
@@ -118,12 +128,17 @@ func (h *history) testimony(t *testing.T) Testimony {
 	return all
 }
 
+// lists ignores Inert, which depends on where a witness began.
+func lists(changes []Change, c Change) bool {
+	return slices.ContainsFunc(changes, func(other Change) bool { return other.End == c.End && other.Transaction == c.Transaction })
+}
+
 func TestAWitnessListsJustTheCommitsThatChangeACatalog(t *testing.T) {
 	t.Parallel()
 	h := newHistory(t)
 	all := h.testimony(t)
-	if !slices.EqualFunc(all.Changes, h.changes, func(c Change, id uint32) bool { return c.Transaction == id }) || all.From > h.from {
-		t.Fatalf("from %s on it lists %v, want %d", all.From, all.Changes, h.changes)
+	if !slices.EqualFunc(all.Changes, h.changes, func(got, want Change) bool { return got.Transaction == want.Transaction && got.Inert == want.Inert }) || all.From > h.from {
+		t.Fatalf("from %s on it lists %v, want %v", all.From, all.Changes, h.changes)
 	}
 	first := h.from - h.from%PageBytes
 	log := make([]byte, h.to-first)
@@ -141,7 +156,7 @@ func TestAWitnessListsJustTheCommitsThatChangeACatalog(t *testing.T) {
 		if at := min(len(stretch), PageBytes+alignment*random.IntN(3*PageBytes/alignment)); damaged && len(stretch) == 5*PageBytes {
 			stretch = slices.Delete(stretch, at, at+alignment*(1+random.IntN(40)))
 		}
-		finder := newChangeFinder(start)
+		finder := newChangeFinder(start, h.interest)
 		for err = nil; len(stretch) > 0 && err == nil; {
 			n := min(len(stretch), alignment*(1+random.IntN(1<<random.IntN(12))))
 			err, stretch = finder.scan(stretch[:n]), stretch[n:]
@@ -153,13 +168,13 @@ func TestAWitnessListsJustTheCommitsThatChangeACatalog(t *testing.T) {
 			continue
 		}
 		for _, c := range finder.changes {
-			if !slices.Contains(all.Changes, c) {
+			if !lists(all.Changes, c) {
 				t.Fatalf("from %s it invents %v", start, c)
 			}
 		}
 		// A direct edit shows only in the rows that it wrote, which may lie before the stretch.
 		missed := slices.DeleteFunc(slices.Clone(all.Changes), func(c Change) bool {
-			return c.End <= finder.from || c.End > finder.to || slices.Contains(finder.changes, c)
+			return c.End <= finder.from || c.End > finder.to || lists(finder.changes, c)
 		})
 		if len(missed) > 1 || len(missed) == 1 && !slices.Contains(h.edits, missed[0].Transaction) {
 			t.Fatalf("from %s it misses %v", start, missed)

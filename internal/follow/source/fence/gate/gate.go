@@ -142,6 +142,7 @@ func (g *Gate) Cleared(now time.Time) int {
 	for _, c := range g.waiting() {
 		if g.witnessClears(c) {
 			g.witness.cleared, g.witness.proven = g.witness.cleared+1, true
+			delete(g.migrations.byID, c.Transaction) // The next tick may be far off.
 		} else if !g.censusClears(c) && (g.calm == nil || !g.clears(&g.calm.Activity, c)) {
 			break
 		}

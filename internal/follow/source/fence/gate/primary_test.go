@@ -23,6 +23,8 @@ type transaction struct {
 	begun, locked, logged, visible, ended time.Duration
 	// A migration changes the catalog. A streamed one writes a published row, and a long record is no sign of either.
 	migration, streamed, longRecord, rolledBack bool
+	// inert is set if it wrote to an inert catalog at its end. A migration wrote to another when it had its lock.
+	inert bool
 	// position is the end of its last record. That is written at flushed, which is after it is visible if it is asynchronous.
 	position lsn.Position
 	flushed  time.Duration
@@ -74,6 +76,9 @@ func newPrimary(random *rand.Rand, mix traffic) *primary {
 			tell = 20 * time.Millisecond
 		}
 		t.logged = t.locked + 1 + upTo(random, work)
+		if has(mix.migrations) || t.migration && has(0.5) {
+			t.inert, t.longRecord = true, true
+		}
 		t.flushed = t.logged + upTo(random, flush)
 		t.visible = t.flushed + 1 + upTo(random, standby)
 		if has(mix.unsynced) {
@@ -149,10 +154,12 @@ func (p *primary) reloadsBy(at time.Duration) (n int) {
 
 func (p *primary) transaction(id uint32) *transaction { return p.byID[id-firstID] }
 
-func (p *primary) changesBetween(from, to lsn.Position) (changes []physical.Change) {
+// changesBetween is for a witness that has seen nothing before start.
+func (p *primary) changesBetween(start, from, to lsn.Position) (changes []physical.Change) {
 	for _, t := range p.byPosition[(from-firstPosition)/recordRoom : (to-firstPosition)/recordRoom] {
-		if t.changes() {
-			changes = append(changes, physical.Change{End: t.position, Transaction: t.id})
+		if !t.rolledBack && (t.migration || t.inert) {
+			inert := t.inert && (!t.migration || p.inserted(t.locked) < start)
+			changes = append(changes, physical.Change{End: t.position, Transaction: t.id, Inert: inert})
 		}
 	}
 	return changes

@@ -15,7 +15,7 @@ const (
 	stirredEvery = 10 * time.Millisecond
 	// While the witness clears the application's writes, a tick can only repeat what it says, and commits would wait for
 	// that. So there is one in routineEvery, until no write has come for activeFor.
-	routineEvery, activeFor = 5 * time.Second, time.Second
+	routineEvery, activeFor = 10 * time.Second, time.Second
 
 	// After a burst there is one tick in tickEvery, which bounds what a busy stream costs the primary. See journal/fence-pace.md.
 	tickEvery, tickBurst = 2 * time.Millisecond, 4

@@ -196,7 +196,7 @@ func (w *world) tellNews() {
 
 func (w *world) hearWitness() {
 	if to := w.written(w.now - w.oneWay); w.hasWitness() && w.now >= w.witnessAt && to >= w.witnessStart {
-		w.testimony = physical.Testimony{From: w.witnessStart, To: to, Changes: w.changesBetween(max(w.witnessStart, w.testimony.To), to)}
+		w.testimony = physical.Testimony{From: w.witnessStart, To: to, Changes: w.changesBetween(w.witnessStart, max(w.witnessStart, w.testimony.To), to)}
 		w.gate.Testify(w.testimony)
 	}
 }

@@ -35,6 +35,8 @@ type witness struct {
 	// joined is set once rounds have answered for all changes up to from, apart from those that the stream has.
 	// proven is set once it has cleared a commit, which comes after those.
 	joined, proven bool
+	// elder lists the transactions that were running when it was joined. It has seen all that later ones wrote.
+	elder []uint32
 
 	// chased is a position that the stream had at chasedAt, and the witness has yet to reach. It is zero if there is none.
 	chased   lsn.Position
@@ -53,7 +55,12 @@ type witness struct {
 // Testify takes the next testimony of the witness that the gate has asked for.
 func (g *Gate) Testify(t physical.Testimony) {
 	w := &g.witness
-	w.from, w.to, w.changes = t.From, t.To, append(w.changes, t.Changes...)
+	w.from, w.to = t.From, t.To
+	for _, c := range t.Changes {
+		if !c.Inert || !w.joined || slices.Contains(w.elder, c.Transaction) {
+			w.changes = append(w.changes, c)
+		}
+	}
 	if g.answered != nil && len(t.Changes) > 0 {
 		w.forgetAnswered(g.answered)
 	}
@@ -162,7 +169,9 @@ func (g *Gate) applyTestimony(t *Tick) {
 			g.migrations.extend(w.to, id)
 		}
 	}
-	w.joined = w.joined || all && w.from != 0 && w.from <= t.Written
+	if !w.joined && all && w.from != 0 && w.from <= t.Written {
+		w.joined, w.elder = true, t.Running
+	}
 	t.complete = g.migrations.completeUpTo(&t.Activity)
 }
 
