@@ -1,6 +1,10 @@
 # The burst after a bulk update: the fence, and not the pool
 
-**Problem.** At `slice` on PostgreSQL the p99 was about 75 ms. [The diagnosis](after-a-bulk-update.md) left two leads: batching while the pool is behind, and a fence that held some updates for 20 to 50 ms.
+Topic: Following PostgreSQL
+
+This was measured on 1015f4a9, whose ticks differ from d8c232bd's. Its two rules now matter only where there is no [witness](the-witness.md).
+
+**Problem.** At `slice` on PostgreSQL the p99 was about 75 ms. A diagnosis left two leads: batching while the pool is behind, and a fence that held some updates for 20 to 50 ms.
 
 ## Method
 

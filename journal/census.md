@@ -29,11 +29,11 @@ and the fence ticks as before. **Such a workload gains nothing.** A commit recor
 
 ## What it assumes
 
-- Every change to a catalog that the fence reads puts an invalidation in its commit record. `ending.go` needed that only for the catalogs with probes. Its test covers those that are scanned too.
+- Every change to a catalog that the fence reads puts an invalidation in its commit record. The test of a record's size needed that only for the catalogs with probes. Its test covers those that are scanned too.
 - A transaction that was visible at the tick but still had its lock may have been missed by the probes. So a census starts only from a tick that listed the locks, and counts those as running.
 - The log's end is read before the snapshot is taken, in a statement of its own. A change that is logged and not yet visible then gives its client a position past all that passes.
 - A round learns nothing else that a short commit could change. [A new partition](partitions.md) broke that while this was being built: a commit in the stream may also
-  write to one that is not yet published. `needsRounds` lists such states, and there is no census in them.
+  write to one that is not yet published. `Fence.chores` lists such states, and there is no census in them.
 
 With a planted bug, by which unknown IDs are ignored, all four tests of the time failed: the two of the bookkeeping, the one with eleven kinds of transaction on PostgreSQL, and the random history of a busy stream.
 
