@@ -129,7 +129,7 @@ func (g *Gate) askForGlance(now time.Time) Question {
 
 func (g *Gate) roundDue(now time.Time) time.Time {
 	waiting, counts, witnessed := g.waiting(), g.counting.census != nil, g.witnessServes()
-	chores := g.chores != Chores{}
+	chores, active := g.chores != Chores{}, now.Sub(g.writtenAt) < activeFor
 	pause := IdleEvery
 	switch {
 	case g.roundOwed:
@@ -137,9 +137,9 @@ func (g *Gate) roundDue(now time.Time) time.Time {
 	case counts:
 	case len(waiting) > 0 && (!witnessed || !g.withinWitness(waiting[0])):
 		pause = min(time.Duration(g.blocked*g.blocked)*20*time.Microsecond, maxPause)
-	case len(g.witness.changes) > 0, g.stirredAt.After(g.roundAt) && (!witnessed || chores):
+	case len(g.witness.changes) > 0, g.stirredAt.After(g.roundAt) && (!witnessed || chores && !active):
 		pause = stirredEvery
-	case witnessed && !chores && now.Sub(g.writtenAt) < activeFor:
+	case witnessed && !chores && active:
 		pause = routineEvery
 	}
 	return g.roundAt.Add(pause)
