@@ -1,7 +1,6 @@
 package fence
 
 import (
-	"context"
 	_ "embed"
 	"fmt"
 	"hash/crc32"
@@ -42,21 +41,24 @@ func listedBuiltins(release int) map[string]builtin {
 	return listed
 }
 
-// readBuiltins gives those that a database has. Unless all is set, it reads only the definitions that may have been edited.
-func readBuiltins(ctx context.Context, conn *pgx.Conn, all bool) (map[string]builtin, error) {
+// askBuiltins gives a map that the batch fills with those that a database has. Unless all is set, it reads only the definitions that may have been edited.
+func askBuiltins(statements *batch, all bool) map[string]builtin {
 	present := map[string]builtin{}
 	var key, name string
 	var definition []byte
-	rows, _ := conn.Query(ctx, builtinsSQL, all)
-	_, err := pgx.ForEachRow(rows, []any{&key, &name, &definition}, func() error {
+	add := func() error {
 		b := builtin{name: name}
 		if definition != nil {
 			b.digest = fmt.Sprintf("%08x", crc32.ChecksumIEEE(definition))
 		}
 		present[key] = b
 		return nil
+	}
+	statements.Queue(builtinsSQL, all).Query(func(rows pgx.Rows) error {
+		_, err := pgx.ForEachRow(rows, []any{&key, &name, &definition}, add)
+		return err
 	})
-	return present, err
+	return present
 }
 
 // editedNames gives catalog.Catalog.Edited. What a vendor or a later minor release has added is not listed.

@@ -30,7 +30,9 @@ func TestEveryBuiltInIsListed(t *testing.T) {
 	var version int
 	check(t, conn.QueryRow(t.Context(), "SELECT current_setting('server_version_num')::int").Scan(&version))
 	release, minor := version/10000, version%10000
-	present, err := readBuiltins(t.Context(), conn, true)
+	var statements batch
+	present := askBuiltins(&statements, true)
+	err := statements.send(t.Context(), conn)
 	check(t, err)
 	listed := listedBuiltins(release)
 	if *record {

@@ -50,7 +50,9 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 			return err
 		}
 		stamp.Inventory = in.encode()
-		if stamp.Known, _, err = readKnown(ctx, conn, nil); err != nil {
+		var b batch
+		stamp.Known, _ = askKnown(&b, releaseOf(conn), nil)
+		if err = b.send(ctx, conn); err != nil {
 			return err
 		}
 		if settings, err = readFields(ctx, conn, settingsSQL); err != nil {
@@ -130,9 +132,13 @@ type querier interface {
 	QueryRow(ctx context.Context, sql string, args ...any) pgx.Row
 }
 
+// fieldsOf strips only the nulls inside fields, since one that has become empty must replace the old one.
+func fieldsOf(sql string) string {
+	return "SELECT json_object_agg(key, jsonb_strip_nulls(value)) FROM jsonb_each((" + sql + "))"
+}
+
 func readFields(ctx context.Context, db querier, sql string, args ...any) (read fields, err error) {
-	// A field that has become empty must replace the old one, so only the nulls inside fields are stripped.
-	err = db.QueryRow(ctx, "SELECT json_object_agg(key, jsonb_strip_nulls(value)) FROM jsonb_each(("+sql+"))", args...).Scan(&read)
+	err = db.QueryRow(ctx, fieldsOf(sql), args...).Scan(&read)
 	return read, err
 }
 
@@ -162,36 +168,24 @@ type coverage struct {
 func readDescription(ctx context.Context, session toldSession, s scope) (d *description, err error) {
 	conn := session.conn
 	d = &description{scope: s}
+	var b batch
 	if s.all {
-		d.fields, err = readFields(ctx, conn, "SELECT fanlight.described_relations(NULL::text[])")
+		b.Queue(fieldsOf("SELECT fanlight.described_relations(NULL::text[])")).QueryRow(scan(&d.fields))
 	} else {
-		d.fields, err = readFields(ctx, conn, relationsByIDSQL, s.ids)
+		b.Queue(fieldsOf(relationsByIDSQL), s.ids).QueryRow(scan(&d.fields))
 	}
-	if err != nil {
-		return nil, err
-	}
+	var names fields
 	if s.all || s.names {
-		names, err := readFields(ctx, conn, "SELECT fanlight.described_names()")
-		if err != nil {
-			return nil, err
-		}
-		maps.Copy(d.fields, names)
-		if d.builtins, err = readBuiltins(ctx, conn, false); err != nil {
-			return nil, err
-		}
-		rows, _ := conn.Query(ctx, supportsSQL)
-		if d.supports, err = pgx.CollectRows(rows, pgx.RowToStructByPos[support]); err != nil {
-			return nil, err
-		}
+		b.Queue(fieldsOf("SELECT fanlight.described_names()")).QueryRow(scan(&names))
+		d.builtins = askBuiltins(&b, false)
+		b.Queue(supportsSQL).Query(collect(&d.supports))
 	}
-	rows, _ := conn.Query(ctx, "SELECT id, kind = 'p', coalesce(refusal, ''), coalesce(publication, '') FROM fanlight.coverage")
-	if d.coverage, err = pgx.CollectRows(rows, pgx.RowToStructByPos[coverage]); err != nil {
+	b.Queue("SELECT id, kind = 'p', coalesce(refusal, ''), coalesce(publication, '') FROM fanlight.coverage").Query(collect(&d.coverage))
+	b.Queue(boundsSQL).Query(collect(&d.bounds))
+	if err = b.send(ctx, conn); err != nil {
 		return nil, err
 	}
-	rows, _ = conn.Query(ctx, boundsSQL)
-	if d.bounds, err = pgx.CollectRows(rows, pgx.RowToStructByPos[printedBound]); err != nil {
-		return nil, err
-	}
+	maps.Copy(d.fields, names)
 	var ids []uint32
 	for _, c := range d.coverage {
 		if c.Refusal == "" && !c.Partitioned {

@@ -71,27 +71,25 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding,
 	if found.session, err = awaitTold(ctx, conn); err != nil {
 		return nil, err
 	}
-	if err := f.watch.askVersioned(ctx); err != nil {
-		return nil, err
-	}
 	found.stamp, found.lost = found.before.Stamp.On(f.watch.server, f.config.Head)
 	if found.before.Stamp = found.stamp; found.earlier == nil {
 		found.earlier = inventoryIn(found.stamp, f.watch.server)
 	}
-	if _, err = conn.Exec(ctx, anyPlan); err != nil {
-		return nil, err
-	}
-	if found.versions, found.shares, err = readVersions(ctx, conn); err != nil {
+	var snapshot []byte
+	var b batch
+	b.Queue(versionedSQL).QueryRow(scan(&f.watch.versioned))
+	b.exec(anyPlan)
+	found.versions, found.shares = askDigests(&b, versionsSQL)
+	b.exec(indexPlans)
+	b.Queue(ownSnapshotSQL).QueryRow(scan(&snapshot))
+	if err = b.send(ctx, conn); err != nil {
 		return nil, err
 	}
 	found.changes.addVersions(found.before.Stamp.Versions, found.versions)
 	if found.before.Stamp.Edition < unclaimedEdition {
 		delete(found.changes, kindUnclaimed)
 	}
-	if _, err = conn.Exec(ctx, indexPlans); err != nil {
-		return nil, err
-	}
-	if a.loneAt, err = f.readLone(ctx); err != nil {
+	if a.loneAt, err = f.readLone(ctx, snapshot); err != nil {
 		return nil, err
 	}
 	found.lone = a.loneAt != nil
@@ -183,14 +181,14 @@ func (f *finding) describe(ctx context.Context, conn *pgx.Conn) (_ *description,
 	if err = f.readUnrenamed(ctx, conn); err != nil {
 		return nil, err
 	}
-	if f.known, f.dropped, err = readKnown(ctx, conn, f.before.Stamp.Known); err != nil {
-		return nil, err
-	}
-	rows, _ := conn.Query(ctx, relabelledSQL)
-	if f.relabelled, err = pgx.CollectRows(rows, pgx.RowTo[string]); err != nil {
-		return nil, err
-	}
-	if _, err = conn.Exec(ctx, anyPlan); err != nil {
+	var b batch
+	f.known, f.dropped = askKnown(&b, releaseOf(conn), f.before.Stamp.Known)
+	b.Queue(relabelledSQL).Query(func(rows pgx.Rows) (err error) {
+		f.relabelled, err = pgx.CollectRows(rows, pgx.RowTo[string])
+		return err
+	})
+	b.exec(anyPlan)
+	if err = b.send(ctx, conn); err != nil {
 		return nil, err
 	}
 	if err = f.readDependents(ctx, conn); err != nil {

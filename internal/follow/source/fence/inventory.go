@@ -76,31 +76,22 @@ const filesSQL = `SELECT concat(ARRAY(SELECT pg_relation_filenode(unnest(
 
 // readInventory takes an earlier one, which may be nil, for what has not changed.
 func readInventory(ctx context.Context, conn *pgx.Conn, shares map[share]int64, earlier *inventory) (*inventory, error) {
-	rows, _ := conn.Query(ctx, relationsSQL)
-	relations, err := pgx.CollectRows(rows, pgx.RowToStructByPos[relation])
-	if err != nil {
+	in := &inventory{Shares: shares}
+	var relations []relation
+	var b batch
+	b.Queue(relationsSQL).Query(collect(&relations))
+	b.Queue(filesSQL).QueryRow(scan(&in.Files))
+	b.Queue(databaseSQL).QueryRow(scan(&in.Database.At, &in.Database.CatalogFile, &in.Database.Version))
+	b.Queue(namedSQL).Query(collect(&in.Named))
+	b.Queue(presetsSQL).Query(collect(&in.Presets))
+	if err := b.send(ctx, conn); err != nil {
 		return nil, err
 	}
-	in := &inventory{Relations: make(map[uint32]relation, len(relations)), Shares: shares}
+	in.Relations = make(map[uint32]relation, len(relations))
 	for _, r := range relations {
 		in.Relations[r.ID] = r
 	}
-	if err := conn.QueryRow(ctx, filesSQL).Scan(&in.Files); err != nil {
-		return nil, err
-	}
-	if err := in.readColumns(ctx, conn, cmp.Or(earlier, &inventory{})); err != nil {
-		return nil, err
-	}
-	if err := conn.QueryRow(ctx, databaseSQL).Scan(&in.Database.At, &in.Database.CatalogFile, &in.Database.Version); err != nil {
-		return nil, err
-	}
-	rows, _ = conn.Query(ctx, namedSQL)
-	if in.Named, err = pgx.CollectRows(rows, pgx.RowToStructByPos[namedRow]); err != nil {
-		return nil, err
-	}
-	rows, _ = conn.Query(ctx, presetsSQL)
-	in.Presets, err = pgx.CollectRows(rows, pgx.RowToStructByPos[preset])
-	return in, err
+	return in, in.readColumns(ctx, conn, cmp.Or(earlier, &inventory{}))
 }
 
 // readColumns reads only those of the tables that have changed.
@@ -116,6 +107,9 @@ func (in *inventory) readColumns(ctx context.Context, conn *pgx.Conn, earlier *i
 		} else if r.IsTable {
 			unread = append(unread, id)
 		}
+	}
+	if len(unread) == 0 {
+		return nil
 	}
 	rows, _ := conn.Query(ctx, columnsSQL, unread)
 	columns, err := pgx.CollectRows(rows, pgx.RowToStructByPos[columnRow])

@@ -33,17 +33,12 @@ func (c *systemCatalog) statement(sql string) string {
 	return strings.NewReplacer("CATALOG", c.name, "OBJECTS", cmp.Or(n.objects, c.name), "IDENTITY", cmp.Or(n.identity, "oid"), "INDEX", cmp.Or(n.index, c.name+"_oid_index")).Replace(sql)
 }
 
-// readKnown gives the next stamp's Known and Dropped, in the transaction that read its versions.
-func readKnown(ctx context.Context, conn *pgx.Conn, before map[string]string) (known, dropped map[string]string, err error) {
-	release, err := readRelease(ctx, conn)
-	if err != nil {
-		return nil, nil, err
-	}
+// askKnown gives the next stamp's Known and Dropped, which the batch fills. It is sent in the transaction that read the versions.
+func askKnown(b *batch, release int, before map[string]string) (known, dropped map[string]string) {
 	known, dropped = map[string]string{}, map[string]string{}
-	var batch pgx.Batch
 	for _, n := range numberedCatalogs {
 		if release >= n.numbered.since {
-			batch.Queue(n.statement(knownSQL), cmp.Or(before[n.name], "{}")).QueryRow(func(row pgx.Row) error {
+			b.Queue(n.statement(knownSQL), cmp.Or(before[n.name], "{}")).QueryRow(func(row pgx.Row) error {
 				var ids, gone string
 				err := row.Scan(&ids, &gone)
 				known[n.name], dropped[n.name] = ids, gone
@@ -51,7 +46,7 @@ func readKnown(ctx context.Context, conn *pgx.Conn, before map[string]string) (k
 			})
 		}
 	}
-	return known, dropped, conn.SendBatch(ctx, &batch).Close()
+	return known, dropped
 }
 
 // explains reports whether a stamp knows all the dead rows of a catalog. changed is how the versions differ from it.

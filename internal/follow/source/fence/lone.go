@@ -4,9 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgtype"
-
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/fence/gate"
 )
@@ -67,13 +64,12 @@ func (f *Fence) noteHarmless(commits []*decode.Commit) {
 
 const committedSQL = "SELECT count(*) FROM unnest($1::xid8[]) id WHERE coalesce(pg_xact_status(id), 'committed') = 'committed'"
 
-// readLone gives the snapshot of the look's transaction if the look is lone, and otherwise nil.
+// ownSnapshotSQL gives what parseSnapshot reads.
+const ownSnapshotSQL = "SELECT pg_snapshot_send(pg_current_snapshot())"
+
+// readLone takes the snapshot of the look's transaction. It gives that if the look is lone, and otherwise nil.
 // Subtransactions, other databases' commits and those that the stream has yet to bring all count against that.
-func (f *Fence) readLone(ctx context.Context) (*gate.Activity, error) {
-	var encoded pgtype.UndecodedBytes
-	if err := f.watch.conn.QueryRow(ctx, "SELECT pg_current_snapshot()", pgx.QueryResultFormats{pgx.BinaryFormatCode}).Scan(&encoded); err != nil {
-		return nil, err
-	}
+func (f *Fence) readLone(ctx context.Context, encoded []byte) (*gate.Activity, error) {
 	s, err := parseSnapshot(encoded)
 	if err != nil {
 		return nil, err
@@ -83,6 +79,9 @@ func (f *Fence) readLone(ctx context.Context) (*gate.Activity, error) {
 	ids, listed := f.interval.unexcused(seen)
 	if !listed {
 		return nil, nil
+	}
+	if len(ids) <= 1 {
+		return &seen, nil
 	}
 	var committed int
 	if err := f.watch.conn.QueryRow(ctx, committedSQL, f.watch.withEpochs(ids)).Scan(&committed); err != nil || committed > 1 {

@@ -63,19 +63,30 @@ func readVersions(ctx context.Context, conn *pgx.Conn) (map[string]int64, map[sh
 	return readDigests(ctx, conn, versionsSQL)
 }
 
-func readDigests(ctx context.Context, conn *pgx.Conn, sql string, args ...any) (versions map[string]int64, shares map[share]int64, err error) {
+func readDigests(ctx context.Context, conn *pgx.Conn, sql string, args ...any) (map[string]int64, map[share]int64, error) {
+	var b batch
+	versions, shares := askDigests(&b, sql, args...)
+	return versions, shares, b.send(ctx, conn)
+}
+
+// askDigests gives maps that the batch fills.
+func askDigests(b *batch, sql string, args ...any) (versions map[string]int64, shares map[share]int64) {
 	versions, shares = map[string]int64{}, map[share]int64{}
 	var s share
 	var name string
 	var version int64
-	rows, _ := conn.Query(ctx, sql, args...)
-	_, err = pgx.ForEachRow(rows, []any{&s.Kind, &name, &s.Relation, &version}, func() error {
-		if versions[s.Kind+" "+name] ^= version; s.Kind == kindRelation || s.Kind == kindDetail {
+	add := func() error {
+		versions[s.Kind+" "+name] ^= version
+		if s.Kind == kindRelation || s.Kind == kindDetail {
 			shares[s] = version
 		}
 		return nil
+	}
+	b.Queue(sql, args...).Query(func(rows pgx.Rows) error {
+		_, err := pgx.ForEachRow(rows, []any{&s.Kind, &name, &s.Relation, &version}, add)
+		return err
 	})
-	return versions, shares, err
+	return versions, shares
 }
 
 // touch adds to an alarm the tables that may have changed since it was last called. That must be before the

@@ -2,6 +2,7 @@ package fence
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -40,4 +41,10 @@ func (f *Fence) readSettings(ctx context.Context, reloaded bool, libraries *libr
 		return spare.QueryRow(ctx, "SELECT pg_conf_load_time(), fanlight.configured_at()").Scan(&loaded.at, &loaded.editedAt)
 	})
 	return settings, loaded, err
+}
+
+// releaseOf gives the server's major release, with no round trip.
+func releaseOf(conn *pgx.Conn) (release int) {
+	_, _ = fmt.Sscanf(conn.PgConn().ParameterStatus("server_version"), "%d", &release) // Zero only makes a look doubt more.
+	return release
 }

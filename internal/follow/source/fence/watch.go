@@ -145,12 +145,10 @@ func newWatch(ctx context.Context, conn *pgx.Conn) (w *watch, err error) {
 	if w.server, err = readServer(ctx, conn); err != nil {
 		return nil, err
 	}
-	return w, w.askVersioned(ctx)
+	return w, conn.QueryRow(ctx, versionedSQL).Scan(&w.versioned)
 }
 
-func (w *watch) askVersioned(ctx context.Context) error {
-	return w.conn.QueryRow(ctx, "SELECT EXISTS (SELECT FROM fanlight.role_versions())").Scan(&w.versioned)
-}
+const versionedSQL = "SELECT EXISTS (SELECT FROM fanlight.role_versions())"
 
 // noteRoles keeps what the roles' probes found for a later fence. At the first tick they cannot tell.
 func (w *watch) noteRoles(ctx context.Context, a *alarm) error {

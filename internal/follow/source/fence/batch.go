@@ -1,0 +1,36 @@
+package fence
+
+import (
+	"context"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// batch has statements that need no answer of each other's, and so take one round trip. Everyone waits for a look's.
+// They run in order, and the results are in place once send has succeeded.
+type batch struct{ pgx.Batch }
+
+func (b *batch) send(ctx context.Context, conn *pgx.Conn) error {
+	return conn.SendBatch(ctx, &b.Batch).Close()
+}
+
+// exec takes statements with semicolons between them, and in none.
+func (b *batch) exec(statements string) {
+	for sql := range strings.SplitSeq(statements, ";") {
+		b.Queue(sql)
+	}
+}
+
+// scan is the reader of a statement's one row.
+func scan(into ...any) func(pgx.Row) error {
+	return func(row pgx.Row) error { return row.Scan(into...) }
+}
+
+// collect is the reader of rows that each have the fields of a T.
+func collect[T any](into *[]T) func(pgx.Rows) error {
+	return func(rows pgx.Rows) (err error) {
+		*into, err = pgx.CollectRows(rows, pgx.RowToStructByPos[T])
+		return err
+	}
+}
