@@ -76,7 +76,7 @@ That is 8. Glances use the fence's session, so they take none. Under a login wit
 **A warm standby** needs a replication connection, and so the last row's place. That means three seats, a limit of 5 on the role, and a standby that closes its spare connection while another node
 calls. The witness need not give way, though it could, since nothing but speed depends on it.
 
-The witness also takes one of `max_wal_senders`. It starts only if two stay free, which `pg_basebackup` needs, and it leaves within 5 s when none is.
+The witness also takes one of `max_wal_senders`. It starts only if two stay free, which `pg_basebackup` needs, and it leaves within a second when fewer are.
 
 ## Measured
 
@@ -107,3 +107,4 @@ The reader receives **the whole server's log,** with indexes, whole pages and ot
 - That a joined witness leaves no unanswered change before its start. A migration that is in the stream excuses itself, since it holds up the commits behind it in its turn. Commits were safe, but a
   glance that saw it was taken for settled. Seed 19 of the simulation found that.
 - That glances must be sent ahead for distance to be paid once. On a busy stream, those that earlier commits ask for do as well. It matters only for a quiet one.
+- That the witness need give its sender up only when none is free. With one free, a backup takes that for a moment, fails on its second and exits, so no count ever saw zero. A tester had 5 of 5 backups fail.

@@ -115,13 +115,11 @@ func TestAWriteAfterAMigrationThatWaitsForItsStandbyIsInDoubt(t *testing.T) {
 	}
 }
 
-func TestAWitnessGivesUpTheLastFreeSender(t *testing.T) {
+func TestAWitnessLeavesTwoSendersForABackup(t *testing.T) {
 	t.Parallel()
 	m := follow(t, pgtest.Start(t, "max_wal_senders=4").URL(), notes)
 	m.awaitWitness()
-	for range 2 {
-		defer must(pgconn.Connect(t.Context(), m.ownerURL+"?replication=database"))(t).Close(t.Context())
-	}
+	defer must(pgconn.Connect(t.Context(), m.ownerURL+"?replication=database"))(t).Close(t.Context())
 	eventually(t, "the witness to go", func() bool {
 		m.beatAndApply()
 		return m.ask("SELECT count(*) FROM "+witnesses) == "0"

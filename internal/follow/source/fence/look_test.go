@@ -344,7 +344,7 @@ func TestAFenceThatWasKeptReadyDoubtsOnlyWhatChangedSinceItsHead(t *testing.T) {
 	next.Keep(t.Context())
 	r.Fence = r.fenceFrom(r.account.catalog, head)
 	check(t, next.lend(t.Context(), func(w *watch) error {
-		r.watch = w
+		r.attach(w)
 		if got := r.findings(); got != "teams @auditor" {
 			t.Errorf("found %q", got)
 		}

@@ -15,11 +15,11 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
 )
 
-// A witness only saves time, so it must not keep a backup or a standby from connecting. It starts if it leaves
-// sendersLeft free, which is what pg_basebackup takes, and gives its own up if none is.
+// A witness only saves time, so it must not keep a backup or a standby from connecting. It stays only
+// while sendersLeft are free, which is what pg_basebackup takes.
 const (
 	sendersLeft      = 2
-	countSendersEach = 5 * time.Second
+	countSendersEach = time.Second
 	freeSendersSQL   = "SELECT int4in(textout(current_setting('max_wal_senders'))) - count(*) FROM pg_stat_replication"
 )
 
@@ -72,7 +72,7 @@ func (f *Fence) followLog(ctx context.Context, w *physical.Witness, from lsn.Pos
 	both.Go(func() error { return w.Follow(following, conn, from, interest) })
 	both.Go(func() error {
 		for wait.Sleep(following, countSendersEach) == nil {
-			if err := f.wantFreeSenders(following, 1); errors.Is(err, errFewSenders) {
+			if err := f.wantFreeSenders(following, sendersLeft); errors.Is(err, errFewSenders) {
 				return err
 			}
 		}
