@@ -152,6 +152,24 @@ func (w *twins) compareRows() {
 	}
 }
 
+// checkNothingIsLeft ends the stage, after which slabs must count only the rows of the head.
+func (w *twins) checkNothingIsLeft() {
+	s := w.guessing
+	s.writer.Lock()
+	defer s.writer.Unlock()
+	s.tx.stage.drop(s.Head())
+	for range 10_000 {
+		s.retireReplaced()
+	}
+	v, bytes := s.schema.Load().views[jobs], 0
+	for slot := range v.primary.slots(s.Head()) {
+		bytes += headerBytes + len(v.stored(v.versions.at(v.slots.at(slot).Load())))
+	}
+	if v.slabs.currentBytes != bytes {
+		w.t.Errorf("slabs count %d bytes, and the rows have %d", v.slabs.currentBytes, bytes)
+	}
+}
+
 func (w *twins) restart() {
 	w.guessing = load(w.t, w.saved, w.options)
 	w.guessing.wasteBytes = 0
@@ -198,6 +216,7 @@ func TestGuessesAmidEvictionsMigrationsAndRestarts(t *testing.T) {
 			for range 300 {
 				w.step(w.IntN(1 + seed%2*2))
 			}
+			w.checkNothingIsLeft()
 			t.Logf("%d commits were taken from their guesses", w.guessed)
 			if seed == 0 && w.guessed == 0 {
 				t.Error("no guess was used")

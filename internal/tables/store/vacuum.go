@@ -215,7 +215,7 @@ func (s *Store) vacuum(e *entry.Entry, commitOps, changes int) {
 		s.seconds.Store(seconds)
 		s.dropIdleIndexes(unusedSeconds)
 		if seconds-s.tx.stage.usedAt > stagedSeconds {
-			s.tx.stage = stage{}
+			s.tx.stage.drop(s.Head())
 		}
 	}
 }
