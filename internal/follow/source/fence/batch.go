@@ -34,3 +34,11 @@ func collect[T any](into *[]T) func(pgx.Rows) error {
 		return err
 	}
 }
+
+// forEach is the reader that calls visit after it has scanned each row.
+func forEach(into []any, visit func()) func(pgx.Rows) error {
+	return func(rows pgx.Rows) error {
+		_, err := pgx.ForEachRow(rows, into, func() error { visit(); return nil })
+		return err
+	}
+}

@@ -46,18 +46,13 @@ func askBuiltins(statements *batch, all bool) map[string]builtin {
 	present := map[string]builtin{}
 	var key, name string
 	var definition []byte
-	add := func() error {
+	statements.Queue(builtinsSQL, all).Query(forEach([]any{&key, &name, &definition}, func() {
 		b := builtin{name: name}
 		if definition != nil {
 			b.digest = fmt.Sprintf("%08x", crc32.ChecksumIEEE(definition))
 		}
 		present[key] = b
-		return nil
-	}
-	statements.Queue(builtinsSQL, all).Query(func(rows pgx.Rows) error {
-		_, err := pgx.ForEachRow(rows, []any{&key, &name, &definition}, add)
-		return err
-	})
+	}))
 	return present
 }
 

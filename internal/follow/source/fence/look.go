@@ -75,17 +75,12 @@ func askDigests(b *batch, sql string, args ...any) (versions map[string]int64, s
 	var s share
 	var name string
 	var version int64
-	add := func() error {
+	b.Queue(sql, args...).Query(forEach([]any{&s.Kind, &name, &s.Relation, &version}, func() {
 		versions[s.Kind+" "+name] ^= version
 		if s.Kind == kindRelation || s.Kind == kindDetail {
 			shares[s] = version
 		}
-		return nil
-	}
-	b.Queue(sql, args...).Query(func(rows pgx.Rows) error {
-		_, err := pgx.ForEachRow(rows, []any{&s.Kind, &name, &s.Relation, &version}, add)
-		return err
-	})
+	}))
 	return versions, shares
 }
 
