@@ -25,6 +25,9 @@ so a commit and the glance that sees it travel back together. They stop when 200
 
 So a commit still waits for an unrelated query once in 10 s, and for a look after a migration that does not concern it.
 
+**A look's independent statements are sent together.** After a new policy it takes 18 round trips in place of 35, after a new column 20 for 37, and after a false alarm 10 for 15.
+Most of the rest need the answer before them. The estimate of 8 would take a function on the server.
+
 ## The simulation
 
 A history is made in advance. Each transaction takes its ID, takes its lock, logs its end, is flushed, becomes visible and lets go, each at its own time. A tick or a glance reads those in PostgreSQL's order, with gaps.
