@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/jackc/pgx/v5"
 )
 
 // builtinsText has a line for each row of sql/builtins.sql: the releases that have it, its key, its name and
