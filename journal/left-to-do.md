@@ -10,12 +10,17 @@ Topic: Testing and measuring
 
 ## Not run
 
+- The witness on PostgreSQL 16 and 17, or beside nodes of 0.3.0. No tester had its last change, by which it takes one of the reader's places under a login without a limit.
+- Own aggregates and composite types under the generated tests of hidden rows. The server's libraries, by a tester.
 - Key and settings files in odd encodings, clients over TLS, and `gateway/giveway.go`, by a tester.
 - The fix for tabs that close together, in a real browser for long enough to show the race.
 - The search of the physical log on any managed service, or over a slow link.
 
 ## Leads that nobody has shown
 
+- On partitioned tables, `fanlight_foreseen_commits_total` stayed at 0 over 214 large commits, so the forecast may never serve them.
+- A fast shutdown of PostgreSQL waited about 9 s after only the witness's connection had been lost in silence. By reading, changed zone files can wait 10 s longer for a round.
+- A receipt may be called `lost` while a former primary lives on behind one DNS name. The manual's offline sample can store a token that arrives after a sign-out.
 - A closing tab may save a revoked row within a second ([the entry](bugs/refix-closing-tab-restores-revoked-row.md)). A later try did not reproduce it.
 - Seed 490107 of `TestCatalogsAgainstPostgreSQL` has `6 / round(0, 1)` with `round` revoked. It gives `22012`, where PostgreSQL gives `42501`.
 - Once, after a failover that lost `ALTER ROLE … BYPASSRLS`, the right result had not come after 30 s. It could be a stall or a leak. Over 130 more tries were clean, and so were 16 on the last code, with the slot copied and the crash 0 to 1.5 s after the change. A reading of the fence found no way to a leak: a role's version covers that attribute, and the first look at another server describes everything.

@@ -82,7 +82,10 @@ func takeAllPlaces(t *testing.T, login string) {
 // These are what an operator tries when the application has taken every connection.
 func TestAReaderKeepsItsSessionsOnAFullServer(t *testing.T) {
 	t.Parallel()
-	m := follow(t, pgtest.Start(t, "max_connections=20").URL(), notes+"; CREATE ROLE web LOGIN PASSWORD 'web'")
+	// The reader and the application share 17 places. The others are for the test's own logins, beside
+	// processes that are ending or about to be refused, which hold a place meanwhile.
+	server := pgtest.Start(t, "max_connections=47", "superuser_reserved_connections=30")
+	m := follow(t, server.URL(), notes+"; CREATE ROLE web LOGIN PASSWORD 'web'")
 	m.verify()
 	m.beatAndApply() // The fence's first look has closed the pool's sessions.
 	m.keepASession()
