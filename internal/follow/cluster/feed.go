@@ -165,10 +165,9 @@ func (c *Cluster) openStream(ctx context.Context, f *feed, held *holding) (*sour
 	if err != nil {
 		return nil, err
 	}
-	if err := c.database.Evict(ctx); err != nil {
-		return nil, err
-	}
-	stream, err := c.database.StreamAfter(ctx, f.Generation, f.Skip, head.Position, head.CommitMicros, tables, held.Offer)
+	stream, err := c.database.Lead(ctx, source.Start{
+		Generation: f.Generation, Head: head.Position, HeadMicros: head.CommitMicros, Catalog: tables, Skip: f.Skip, Offer: held.Offer,
+	})
 	if err == nil {
 		c.tell(func(m *member.Member, _ time.Duration) { f.stream = stream; m.Opened(f.ID, stream.Start()) })
 	}

@@ -302,3 +302,12 @@ func countOps(entries []*entry.Entry, kind entry.OpKind) (n int) {
 	}
 	return n
 }
+
+// Stream is Lead with no eviction, or Open for a private source.
+func (s *Source) Stream(ctx context.Context, generation uint64, head lsn.Position, cat *catalog.Catalog, offer func(*entry.Part)) (*Stream, error) {
+	from := Start{Generation: generation, Head: head, Catalog: cat, Offer: offer}
+	if s.config.Private {
+		return s.Open(ctx, from)
+	}
+	return s.open(ctx, from, s.lead)
+}

@@ -51,7 +51,7 @@ type Config struct {
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 	// Private follows the database apart from the cluster, as an audit does. The slot is temporary
-	// and has a name of its own, so Stream can be called once after Copy.
+	// and has a name of its own, so Open can be called once after Copy.
 	Private bool
 	// KeepSlot makes a private slot last until Close, so a stream can be opened again after a failure.
 	KeepSlot bool
@@ -70,7 +70,7 @@ type Config struct {
 
 // Source follows one database. It holds no connection while it is not used.
 // Its methods may be called concurrently, but only one Copy or Stream may run at a time.
-// Those are for the node that has the lease and has evicted the others.
+// Unless the source is private, those are for the node that has the lease, and a Copy comes after Evict.
 type Source struct {
 	config     Config
 	database   string

@@ -10,7 +10,6 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/connect"
-	"github.com/fanlight/fanlight/internal/follow/source/hosts"
 	"github.com/fanlight/fanlight/internal/follow/source/physical"
 )
 
@@ -72,18 +71,6 @@ func (st *Stream) keepTables(ctx context.Context) {
 	st.recopier, st.guard = newRecopier(s, st.fence), &confirmGuard{passed: make(chan struct{}, 1)}
 	st.running.Go(func() { st.recopier.run(ctx) })
 	st.running.Go(func() { st.guard.run(ctx, s.pool, &st.confirmed, &s.waits) })
-	if !s.config.Private {
-		changes := func() <-chan struct{} { _, changed := st.fence.Catalog(); return changed }
-		st.running.Go(func() { (&publisher{Source: s}).run(ctx, changes) })
-		st.running.Go(func() { st.stop(st.watchProgress(ctx)) })
-		st.running.Go(func() { st.explainWaits(ctx) })
-		st.repeat(ctx, "move the slot's restart point", markEvery, s.markRestartPoint)
-		st.repeat(ctx, "read the slot's cap", sweepEvery, s.checkCap)
-		st.repeat(ctx, "look at the URL's other servers", hosts.CheckEvery, st.tendOtherServers)
-		st.repeat(ctx, "look at a former primary", hosts.CheckEvery, st.tendFormerPrimaries)
-		st.running.Go(func() { st.watchOtherServers(ctx) })
-		st.running.Go(func() { st.stop(s.conns.WatchAddress(ctx)) })
-	}
 }
 
 // watch notices a connection that died without a sign. Silence alone proves nothing, since a sender

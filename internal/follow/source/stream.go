@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -22,7 +21,6 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/pacing"
 	"github.com/fanlight/fanlight/internal/follow/source/physical"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
-	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/follow/stages"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -78,19 +76,30 @@ type Stream struct {
 	costlyAt   atomic.Uint64
 }
 
-// Stream follows a generation's slot from its confirmed position, for as long as ctx lasts. The
-// caller holds the log up to head, where cat is the catalog. Unless offer is nil, large transactions
-// are packed as they arrive, and it is called from several goroutines with each of their parts.
-//
-// Entries up to head have no Ops. They let the caller check that the primary made the same commits,
-// because a primary that was restored to its past uses positions again without any error.
-func (s *Source) Stream(ctx context.Context, generation uint64, head lsn.Position, cat *catalog.Catalog, offer func(*entry.Part)) (*Stream, error) {
-	return s.StreamAfter(ctx, generation, 0, head, 0, cat, offer)
+// Start says where a stream begins.
+type Start struct {
+	Generation uint64
+	// The caller holds the log up to Head, where Catalog is the catalog. HeadMicros is the time of that commit, or zero.
+	Head       lsn.Position
+	HeadMicros int64
+	Catalog    *catalog.Catalog
+	// Skip is zero or a commit before Head. PostgreSQL leaves out the commits up to it.
+	Skip lsn.Position
+	// Unless Offer is nil, large transactions are packed as they arrive, and it is called from several goroutines with each of their parts.
+	Offer func(*entry.Part)
 }
 
-// StreamAfter is Stream, but PostgreSQL leaves out the commits up to skip, which is a commit before head.
-// headMicros is the time of the commit at head, or zero.
-func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head lsn.Position, headMicros int64, cat *catalog.Catalog, offer func(*entry.Part)) (*Stream, error) {
+// Open follows a generation's slot from its confirmed position, for as long as ctx lasts. It only reads: see Lead for the rest.
+//
+// Entries up to Head have no Ops. They let the caller check that the primary made the same commits,
+// because a primary that was restored to its past uses positions again without any error.
+func (s *Source) Open(ctx context.Context, from Start) (*Stream, error) {
+	return s.open(ctx, from, nil)
+}
+
+// open starts any duties with the stream's own context.
+func (s *Source) open(ctx context.Context, from Start, duties func(context.Context, *Stream)) (*Stream, error) {
+	generation, skip, head, headMicros, cat, offer := from.Generation, from.Skip, from.Head, from.HeadMicros, from.Catalog, from.Offer
 	if !cat.OnPostgreSQL() {
 		skip = 0
 	}
@@ -155,80 +164,12 @@ func (s *Source) StreamAfter(ctx context.Context, generation uint64, skip, head 
 	})
 	st.running.Go(func() { stop(st.report(connected)) })
 	st.running.Go(func() { stop(st.watch(ctx)) })
-	if !s.config.Private {
-		st.running.Go(func() { st.watchLink(ctx) })
-	}
 	st.repeat(ctx, "drop the slots of other generations", sweepEvery, s.dropStrays)
+	if duties != nil {
+		duties(ctx, st)
+	}
 	context.AfterFunc(ctx, func() { st.running.Wait(); unpin() })
 	return st, nil
-}
-
-// startReplication reads the slot's state after it has taken the slot, when nobody else can move it.
-func (s *Source) startReplication(ctx context.Context, generation uint64, skip, head lsn.Position, cat *catalog.Catalog, pin func(*pgconn.PgConn) error) (_ *pgconn.HijackedConn, slot Slot, err error) {
-	if err := s.widen(ctx); err != nil {
-		return nil, slot, err
-	}
-	conn := s.swapSlotHolder(nil)
-	if conn == nil {
-		if conn, err = s.conns.Replicate(ctx); err != nil {
-			return nil, slot, err
-		}
-	}
-	defer conn.Close(ctx)
-	if cat.OnPostgreSQL() == setup.IsStandIn(conn) {
-		return nil, slot, fmt.Errorf("%w: the copy here is from another kind of database, or from before an upgrade", ErrHistory)
-	}
-	if err := pin(conn); err != nil {
-		return nil, slot, err
-	}
-	options, err := s.streamOptions(ctx, conn, cat)
-	if err != nil {
-		return nil, slot, err
-	}
-	startErr := whenReleased(ctx, func() error {
-		if err := s.markForFailover(ctx, conn, s.slotName(generation)); err != nil {
-			return err
-		}
-		return requestLog(ctx, conn, s.slotName(generation), skip, options)
-	})
-	slot, err = s.Slot(ctx, generation)
-	if err == nil {
-		err = slot.continues(head)
-	}
-	if err != nil {
-		return nil, slot, err
-	}
-	if startErr != nil {
-		return nil, slot, startErr
-	}
-	hijacked, err := connect.Hijack(conn)
-	return hijacked, slot, err
-}
-
-// requestLog asks for the commits after a position, or after the confirmed one if that is later. After a
-// refusal it leaves the connection ready for another command, which pglogrepl's StartReplication does not.
-func requestLog(ctx context.Context, conn *pgconn.PgConn, slot string, after lsn.Position, options string) error {
-	conn.Frontend().SendQuery(&pgproto3.Query{
-		String: "START_REPLICATION SLOT " + slot + " LOGICAL " + after.String() + " (" + options + ")",
-	})
-	if err := conn.Frontend().Flush(); err != nil {
-		return err
-	}
-	refusal := errors.New("the database sent no log")
-	for {
-		message, err := conn.ReceiveMessage(ctx)
-		if err != nil {
-			return err
-		}
-		switch message := message.(type) {
-		case *pgproto3.CopyBothResponse:
-			return nil
-		case *pgproto3.ErrorResponse:
-			refusal = pgconn.ErrorResponseToPgError(message)
-		case *pgproto3.ReadyForQuery:
-			return refusal
-		}
-	}
 }
 
 // Start is the slot's confirmed position, which the first entry follows unless some were skipped.

@@ -218,7 +218,7 @@ func TestSkippedCommitsAreNotSent(t *testing.T) {
 	m.stream.Close()
 	m.exec("DELETE FROM notes WHERE id = 1")
 	skip, head := held[1].Position, held[2].Position
-	stream := must(m.source.StreamAfter(t.Context(), m.generation, skip, head, 0, m.catalog(), nil))(t)
+	stream := must(m.source.Lead(t.Context(), Start{Generation: m.generation, Skip: skip, Head: head, Catalog: m.catalog()}))(t)
 	defer stream.Close()
 	var got []*entry.Entry
 	for countOps(got, entry.Delete) == 0 {

@@ -92,7 +92,7 @@ func (f *follower) run(ctx context.Context) {
 }
 
 func (f *follower) read(ctx context.Context) error {
-	stream, err := f.source.Stream(ctx, 0, f.head, f.catalog, nil)
+	stream, err := f.source.Open(ctx, source.Start{Head: f.head, Catalog: f.catalog})
 	if err != nil {
 		return err
 	}

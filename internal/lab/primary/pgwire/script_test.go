@@ -174,7 +174,7 @@ func follow(t *testing.T, server *primarytest.Server, offer func(*entry.Part)) f
 	}
 	pin := tables.PinHead()
 	defer pin.Release()
-	stream, err := src.Stream(t.Context(), 1, tables.Head(), pin.Snapshot().Catalog(), offer)
+	stream, err := src.Open(t.Context(), source.Start{Generation: 1, Head: tables.Head(), Catalog: pin.Snapshot().Catalog(), Offer: offer})
 	if err != nil {
 		t.Fatal(err)
 	}
