@@ -19,7 +19,7 @@ import (
 //
 // Five things make a node ask PostgreSQL for whole commits instead, until the transactions that were
 // open then have ended. Its sender can fail on one that has rolled back DDL, and would do so each
-// time. It can send rows that were rolled back, as decode.Decoder.Vet explains, or rows in an old form,
+// time. It can send what was rolled back, as decode.Omissions explains, or rows in an old form,
 // as fence.ErrOpenDuringChange does. It can leave out an origin, as checkClock explains. And open transactions
 // may have more subtransactions than can be noted in memory here.
 const (
@@ -55,22 +55,11 @@ func (s *Source) streamOptions(ctx context.Context, conn *pgconn.PgConn, cat *ca
 }
 
 // checkEarly takes a message of PostgreSQL's before the decoder does.
-func (s *Source) checkEarly(ctx context.Context, decoder *decode.Decoder, message []byte, position lsn.Position) error {
-	if decoder.EarlyBytes() > s.maxEarlyBytes {
+func (st *Stream) checkEarly(ctx context.Context, decoder *decode.Decoder, message []byte, position lsn.Position) error {
+	if s := st.source; decoder.EarlyBytes() > s.maxEarlyBytes {
 		return s.turnLate(fmt.Errorf("open transactions take more than %d MiB", s.maxEarlyBytes>>20))
 	}
-	unsure := decoder.Vet(message, position)
-	if len(unsure) == 0 {
-		return nil
-	}
-	// The IDs get their upper bits from a recent one. A commit is in the log before its status says so.
-	const sql = `SELECT bool_and(coalesce(pg_xact_status(xid8in(int8out(recent + (id - recent)::bit(32)::int))) <> 'aborted', false))
-		FROM unnest($1::bigint[]) id, int8in(xid8out(pg_snapshot_xmax(pg_current_snapshot()))) recent`
-	var kept bool
-	if err := s.pool.QueryRow(ctx, sql, unsure).Scan(&kept); err != nil || kept {
-		return err
-	}
-	return s.turnLate(errors.New("the database has sent changes that were rolled back"))
+	return st.checkOmissions(ctx, decoder.Vet(message, position))
 }
 
 // checkArriving gives up on a transaction that the fence would refuse at its commit. PostgreSQL would

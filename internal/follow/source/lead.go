@@ -26,6 +26,7 @@ func (s *Source) lead(ctx context.Context, st *Stream) {
 	st.running.Go(func() { st.explainWaits(ctx) })
 	st.repeat(ctx, "move the slot's restart point", markEvery, s.markRestartPoint)
 	st.repeat(ctx, "read the slot's cap", sweepEvery, s.checkCap)
+	st.repeat(ctx, "count the slot's spills", sweepEvery, st.countSpills)
 	st.repeat(ctx, "look at the URL's other servers", hosts.CheckEvery, st.tendOtherServers)
 	st.repeat(ctx, "look at a former primary", hosts.CheckEvery, st.tendFormerPrimaries)
 	st.running.Go(func() { st.watchOtherServers(ctx) })

@@ -3,6 +3,9 @@ package source
 import (
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/format/receipt"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
@@ -31,6 +34,53 @@ func TestRowsThatWereRolledBackNeverArrive(t *testing.T) {
 			m.catchUp()
 			exec("ROLLBACK TO s; INSERT INTO notes VALUES (3, 'kept'); COMMIT")
 			m.verify()
+		})
+	}
+}
+
+// Nothing that the subtransaction changes is published, so no message has its ID.
+func TestAReceiptThatWasRolledBackNeverArrives(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	const huge = "INSERT INTO unread SELECT string_agg(md5(i::text), '') FROM generate_series(1, 300000) i;"
+	for name, c := range map[string]struct {
+		write, ending string
+		// takeOver has a new reader start inside the savepoint, and failure has another transaction roll back meanwhile.
+		takeOver, failure bool
+		arrives           bool
+		streams           int
+	}{
+		"rolled back, with a new reader": {write: "INSERT INTO unread SELECT '' FROM generate_series(1, 10000);", ending: "ROLLBACK TO s", takeOver: true, streams: 3},
+		"kept, with a spill":             {write: huge, ending: "RELEASE s", arrives: true, streams: 1},
+		"kept, beside a rollback":        {write: fill("notes", 100, 5000), ending: "RELEASE s", failure: true, arrives: true, streams: 1},
+		"rolled back, with a spill":      {write: huge, ending: "ROLLBACK TO s", streams: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := prepare(t, server.NewDatabase(t), notes)
+			must(setup.Install(t.Context(), m.ownerURL, setup.Options{KeepPassword: true, LeaveOut: []string{"public.unread"}}))(t)
+			m.exec("CREATE TABLE unread (body text)")
+			m.copy()
+			check(t, m.connect())
+			var arrived bool
+			m.observe = func(e *entry.Entry) { arrived = arrived || len(e.Receipts) > 0 }
+			check(t, m.stream.countSpills(t.Context(), m.stream.generation))
+			writer := pgtest.Connect(t, m.ownerURL)
+			exec := func(sql string) { must(writer.Exec(t.Context(), sql))(t) }
+			exec("BEGIN; INSERT INTO notes VALUES (2, 'kept'); SAVEPOINT s;" + receipt.SQL + ";" + c.write)
+			if c.failure {
+				m.exec("BEGIN; INSERT INTO notes VALUES (3, 'gone'); ROLLBACK")
+			}
+			m.catchUp()
+			if c.takeOver {
+				m.confirm()
+				m.takeOver()
+				exec("INSERT INTO unread VALUES ('')")
+				m.catchUp()
+			}
+			exec(c.ending + "; COMMIT")
+			m.verify()
+			wantEqual(t, "the receipt's arrival", arrived, c.arrives)
+			wantEqual(t, "streams", m.streams, c.streams)
 		})
 	}
 }

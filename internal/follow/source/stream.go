@@ -56,6 +56,8 @@ type Stream struct {
 	fence    *fence.Fence
 	recopier *recopier
 	guard    *confirmGuard
+	// spills is nil until the slot's count has been read.
+	spills atomic.Pointer[spills]
 
 	// committedAt is the time of the last commit that was made on the primary itself. Only receive sets it.
 	committedAt atomic.Int64
@@ -214,7 +216,7 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder, reached 
 			err = st.checkFailure(err, reached)
 		default:
 			if err = st.checkArriving(decoder); err == nil {
-				err = st.source.checkEarly(ctx, decoder, data, position)
+				err = st.checkEarly(ctx, decoder, data, position)
 			}
 		}
 		if err != nil {

@@ -36,6 +36,9 @@ type earlyTransaction struct {
 	lastID uint32
 	// receiptsAt has the number of changes before each receipt. PostgreSQL does not say which subtransaction's one is.
 	receiptsAt []int
+	// receiptsFrom becomes Omissions.ReceiptsFrom.
+	receiptsFrom lsn.Position
+	blockStart   blockStart
 }
 
 type extent struct{ bytes, changes int }
@@ -100,7 +103,7 @@ func (d *Decoder) feedStream(message []byte) (*Commit, error) {
 	case tx == nil, message[0] == messageStreamAbort && len(rest) < 4:
 		return nil, errMalformed
 	case message[0] == messageStreamStart:
-		d.block = tx
+		d.block, tx.blockStart = tx, blockStart{d.sentFrom, len(tx.receiptsAt)}
 		if d.earlyBytes > crowdShare*tx.maxHeldBytes {
 			tx.startShelf()
 		}
@@ -132,6 +135,7 @@ func (d *Decoder) feedBlock(message []byte) error {
 	switch {
 	case message[0] == messageStreamStop:
 		d.block = nil
+		tx.noteBlock(d.sentFrom)
 		tx.endRun(d.catalog.Load())
 		d.countEarlyBytes()
 		return nil

@@ -1,28 +1,56 @@
 package decode
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 )
 
-// Vet takes a message of PostgreSQL's before Feed does, with the position that it came with.
+// wideBlockBytes is less log than 4,096 changes take.
+const wideBlockBytes = 16 << 10
+
+// Omissions is what a commit may hold although it was rolled back.
 //
-// PostgreSQL 15 to 18 omit the rollback of a subtransaction whose changes they have sent early from their
-// disk. So for a commit, Vet gives the subtransactions that it holds messages of, and the caller must ask
-// how they ended.
-func (d *Decoder) Vet(message []byte, position lsn.Position) (unsure []uint32) {
+// PostgreSQL 15 to 18 omit the rollback of a subtransaction if they have sent over 4,096 of its changes early
+// from their disk. Those may all be of tables that are not published.
+type Omissions struct {
+	Transaction uint32
+	// Subtransactions are those with messages. The caller must ask how they ended.
+	Subtransactions []uint32
+	// ReceiptsFrom, unless zero, is the start of the first block that has a receipt and room for so many changes.
+	// A receipt does not name its subtransaction.
+	ReceiptsFrom lsn.Position
+}
+
+// Vet takes a message of PostgreSQL's before Feed does, with the position that it came with. The result is empty
+// unless that is the commit of a transaction which was sent early.
+func (d *Decoder) Vet(message []byte, position lsn.Position) (o Omissions) {
 	d.sentFrom = position
 	if len(message) < xidHeader || message[0] != messageStreamCommit {
-		return nil
+		return o
 	}
-	id := binary.BigEndian.Uint32(message[1:])
-	if tx := d.early[id]; tx != nil {
-		for other := range tx.starts {
-			if other != id {
-				unsure = append(unsure, other)
+	o.Transaction = binary.BigEndian.Uint32(message[1:])
+	if tx := d.early[o.Transaction]; tx != nil {
+		o.ReceiptsFrom = tx.receiptsFrom
+		for id := range tx.starts {
+			if id != o.Transaction {
+				o.Subtransactions = append(o.Subtransactions, id)
 			}
 		}
 	}
-	return unsure
+	return o
+}
+
+// blockStart is the state of a transaction before its newest block.
+type blockStart struct {
+	position lsn.Position
+	receipts int
+}
+
+// noteBlock takes the position of a block's last change.
+func (t *earlyTransaction) noteBlock(end lsn.Position) {
+	if start := max(t.blockStart.position, t.sentFrom()); len(t.receiptsAt) > t.blockStart.receipts && end >= start+wideBlockBytes {
+		t.receiptsFrom = cmp.Or(t.receiptsFrom, start)
+	}
 }
