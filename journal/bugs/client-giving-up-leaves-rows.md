@@ -8,4 +8,4 @@
 
 **Cost.** One query's error costs the user's other tenants their saved rows.
 
-**Test.** "giving up erases what the user saved…" in `clients/js/test/offline.test.ts`.
+**Test.** "giving up erases what the user saved…" in `clients/js/test/offline-owners.test.ts`.

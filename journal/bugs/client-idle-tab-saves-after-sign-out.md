@@ -8,4 +8,4 @@
 
 **Cost.** Making a client touches the store. One that outlives a sign-out never saves.
 
-**Test.** "a tab that had no query…" in `clients/js/test/offline.test.ts`.
+**Test.** "a tab that had no query…" in `clients/js/test/offline-owners.test.ts`.

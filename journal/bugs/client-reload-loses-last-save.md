@@ -10,4 +10,4 @@
 
 **Wrong turns.** Committing every transaction at once cut large reads short in Chromium. The browser test with 4,400 rows caught it.
 
-**Test.** "the last save waits for no read…" in `clients/js/test/offline.test.ts`.
+**Test.** "the last save waits for no read…" in `clients/js/test/offline-store.test.ts`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** "a closed query that a migration holds up delays no write" in `clients/js/test/offline.test.ts`.
+**Test.** "a closed query that a migration holds up delays no write" in `clients/js/test/offline-kept.test.ts`.

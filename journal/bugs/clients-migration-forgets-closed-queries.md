@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** "a closed query that a migration held up…" in `clients/js/test/offline.test.ts`.
+**Test.** "a closed query that a migration held up…" in `clients/js/test/offline-kept.test.ts`.

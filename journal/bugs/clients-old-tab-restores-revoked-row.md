@@ -12,4 +12,4 @@
 
 **What is left.** A page that is being left cannot wait for a read. If it has heard a node since its last save, it writes at once.
 
-**Test.** "a tab that has heard no node lately…" in `clients/js/test/offline.test.ts`.
+**Test.** "a tab that has heard no node lately…" in `clients/js/test/offline-store.test.ts`.

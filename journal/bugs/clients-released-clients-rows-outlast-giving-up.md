@@ -10,4 +10,4 @@
 
 **Cost.** Other users' entries from that client go too.
 
-**Test.** "a client that gives up erases rows whose user…" in `clients/js/test/offline.test.ts`.
+**Test.** "a client that gives up erases rows whose user…" in `clients/js/test/offline-owners.test.ts`.

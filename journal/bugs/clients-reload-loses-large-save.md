@@ -14,4 +14,4 @@
 
 A tester of the fixes saw two faults in the first version. A store that throws at once left a rejection unhandled, and rows that had not changed were outdated by a later position. An earlier client that gives up, in a tab beside a new one, erases only the first part.
 
-**Test.** "rows are not shown once a later save has begun…" in `clients/js/test/offline.test.ts`. `TestAnAppOpensOfflineAndCatchesUpPastTheHistory` reads parts in a browser. The race itself was tried only by the tester's script. Two runs had no old row in eight reloads. A third timed out, as it would if a save were cut short and nothing opened.
+**Test.** "rows are not shown once a later save has begun…" in `clients/js/test/offline-store.test.ts`. `TestAnAppOpensOfflineAndCatchesUpPastTheHistory` reads parts in a browser. The race itself was tried only by the tester's script. Two runs had no old row in eight reloads. A third timed out, as it would if a save were cut short and nothing opened.

@@ -10,4 +10,4 @@
 
 **Cost.** A change of claims loads up to `keep` more queries.
 
-**Test.** "a tenant's closed queries outlast a visit to another" in `clients/js/test/offline.test.ts`.
+**Test.** "a tenant's closed queries outlast a visit to another" in `clients/js/test/offline-kept.test.ts`.

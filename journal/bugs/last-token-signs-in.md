@@ -18,4 +18,4 @@ With an expired one, the function was called twice at once, which a provider tha
 
 **Cost.** Results stay stale while the token server is away, though the last token is good. A function that wants otherwise can give that token itself.
 
-**Test.** "the last token signs nobody in" in `clients/js/test/offline.test.ts`.
+**Test.** "the last token signs nobody in" in `clients/js/test/offline-owners.test.ts`.

@@ -8,4 +8,4 @@
 
 **Cost.** Rows that were saved with no era are erased once. After any wipe, only a new client saves.
 
-**Test.** "a wiped store does not undo…" in `clients/js/test/offline.test.ts`.
+**Test.** "a wiped store does not undo…" in `clients/js/test/offline-owners.test.ts`.

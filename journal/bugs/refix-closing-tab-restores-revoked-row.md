@@ -10,4 +10,4 @@
 
 **Limit.** Within that second the older rows can still win, since a page that is being left cannot wait for a read.
 
-**Test.** "a tab that has heard no node lately…" in `clients/js/test/offline.test.ts`.
+**Test.** "a tab that has heard no node lately…" in `clients/js/test/offline-store.test.ts`.

@@ -6,4 +6,4 @@
 
 **Fix.** Every write is made in an async function.
 
-**Test.** "a store that throws at once…" in `clients/js/test/offline.test.ts`.
+**Test.** "a store that throws at once…" in `clients/js/test/offline-store.test.ts`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** "a query that is too large by itself…" in `clients/js/test/offline.test.ts`.
+**Test.** "a query that is too large by itself…" in `clients/js/test/offline-kept.test.ts`.

@@ -12,4 +12,4 @@
 
 **What is left.** Once a node has served a client, its position may not go back, so another token's saved rows need a new client. The manual says so.
 
-**Test.** "a client that starts offline shows each token's saved rows…" in `clients/js/test/offline.test.ts`, which failed without the fix.
+**Test.** "a client that starts offline shows each token's saved rows…" in `clients/js/test/offline-owners.test.ts`, which failed without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** That read, and two idle tabs replace each other's snapshot.
 
-**Test.** "a tab whose rows have not changed…" in `clients/js/test/offline.test.ts`.
+**Test.** "a tab whose rows have not changed…" in `clients/js/test/offline-store.test.ts`.

@@ -10,4 +10,4 @@
 
 **Wrong turns.** At first a result that was too large by itself cost all of them, as a reviewer (a model) saw. Only its message tells that limit from a user's.
 
-**Test.** "closed queries give way…" in `clients/js/test/offline.test.ts`.
+**Test.** "closed queries give way…" in `clients/js/test/offline-kept.test.ts`.

@@ -10,4 +10,4 @@
 
 **What is left.** If the history changed together with the URLs, the old rows stay until a sign-out, or until four later sets push them out. Nothing tells them from another cluster's.
 
-**Test.** "rows saved under other URLs go with a save from the same cluster only" in `clients/js/test/offline.test.ts`.
+**Test.** "rows saved under other URLs go with a save from the same cluster only" in `clients/js/test/offline-owners.test.ts`.

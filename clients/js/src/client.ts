@@ -1,13 +1,14 @@
 import { Connection, type ConnectionOptions } from "./connection.js";
 import { badToken, closedError, type FanlightError } from "./errors.js";
 import type { ClientEvent } from "./events.js";
-import type { OfflineStorage } from "./keeper.js";
 import { Listeners } from "./listeners.js";
+import { LiveQuery } from "./livequery.js";
 import { type Mutation, Overlay, type Patch, unsettled } from "./optimistic.js";
 import { formatPosition, type Position, parsePosition, type Receipt } from "./position.js";
 import { type Compiled, compile, type Query, type RowOf, type RowOptions } from "./query.js";
 import { Results } from "./results.js";
-import { LiveQuery, type Subscription } from "./subscription.js";
+import type { OfflineStorage } from "./storage.js";
+import type { Subscription } from "./subscription.js";
 import { type HeldUp, Waits } from "./waits.js";
 
 export interface ClientOptions extends ConnectionOptions, RowOptions {

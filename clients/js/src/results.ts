@@ -3,6 +3,7 @@ import { FanlightError, Violation } from "./errors.js";
 import type { ClientEvent } from "./events.js";
 import { Freshness } from "./freshness.js";
 import type { Keeper } from "./keeper.js";
+import type { LiveQuery, Registry } from "./livequery.js";
 import type { Patch } from "./optimistic.js";
 import { mayShow, type Origin } from "./origin.js";
 import { Pacer } from "./pacer.js";
@@ -10,7 +11,7 @@ import { formatPosition } from "./position.js";
 import type { RowOptions } from "./query.js";
 import { type Item, nowhere, type Place, type Progress, type Step } from "./records.js";
 import * as requests from "./requests.js";
-import { type Change, type LiveQuery, loading, type Registry, type Result } from "./subscription.js";
+import { type Change, loading, type Result } from "./subscription.js";
 import { type Moment, now } from "./time.js";
 
 /** How long attempts may fail before loading results say why. A failover takes less, and should not show. */

@@ -1,4 +1,4 @@
-import type { OfflineStorage } from "../keeper.js";
+import type { OfflineStorage } from "../storage.js";
 import { indexedDBStore } from "./indexeddb.js";
 import { ResultKeeper } from "./keep.js";
 import { Shelf, type Store } from "./shelf.js";

@@ -1,6 +1,6 @@
+import type { LiveQuery } from "../livequery.js";
 import { nowhere, type Place } from "../records.js";
 import type { Results } from "../results.js";
-import type { LiveQuery } from "../subscription.js";
 import { clearTimer, setTimer, type Timer } from "../time.js";
 import type { SavedResult, Shelf } from "./shelf.js";
 

@@ -1,10 +1,11 @@
 import type { Client } from "../client.js";
 import { closedError, type FanlightError } from "../errors.js";
+import { LiveQuery } from "../livequery.js";
 import { formatPosition, type Position } from "../position.js";
 import type { Compiled } from "../query.js";
 import type { Item, Place } from "../records.js";
 import { HeldRows } from "../rows.js";
-import { type Change, LiveQuery } from "../subscription.js";
+import type { Change } from "../subscription.js";
 import { parseCursor, printCursor } from "./cursor.js";
 import { type ChangedRow, keyPlaces, pairRows } from "./pair.js";
 

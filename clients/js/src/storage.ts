@@ -1,0 +1,12 @@
+import type { Connection } from "./connection.js";
+import type { ClientEvent } from "./events.js";
+import type { Keeper } from "./keeper.js";
+import type { Results } from "./results.js";
+
+/** Where a client keeps its results between runs. `offlineStorage` of `@fanlight/client/offline` makes one. */
+export interface OfflineStorage {
+  /** Erases the saved rows of every user. Clients that were started before, in any tab, save no more. */
+  clear(): Promise<void>;
+  /** @internal */
+  attach(results: Results, connection: Connection, emit: (event: ClientEvent) => void): Keeper;
+}
