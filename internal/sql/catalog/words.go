@@ -12,7 +12,7 @@ const maxNameBytes = 63
 // Words gives all that may be a name in the function's body, also within its strings, and with repeats.
 //
 // PostgreSQL resolves those names at each call, so they may stand for nothing. The reader of the log can only search for an
-// object that came and went under a name that it knows of. It takes these, and planning relies on the absence of no other.
+// object that came and went under a name that it knows of. It takes these, and planning notes the absence of any other.
 func (f *Function) Words() iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for word := range strings.FieldsFuncSeq(f.Body, endsIdentifier) {
@@ -33,6 +33,25 @@ func (f *Function) Words() iter.Seq[string] {
 		}
 	}
 }
+
+// AnyBuiltName stands, in a doubt, for all names that a function's body may use and that are not among its Words.
+const AnyBuiltName = "any built name"
+
+// BuildsNames reports whether a query may call the function, and that may use a name which is not among its Words.
+func (f *Function) BuildsNames() bool {
+	if f.Unsupported != "" {
+		return false
+	}
+	for word := range f.Words() {
+		if word == "execute" {
+			return true
+		}
+	}
+	return strings.Contains(f.Body, `&"`) || strings.Contains(f.Body, `""`)
+}
+
+// NoteBuiltName records that nothing has a name which a body uses, and which is not among its Words.
+func (c *Catalog) NoteBuiltName() { c.consult(AnyBuiltName) }
 
 func endsIdentifier(r rune) bool {
 	letter := lowerASCII(r)

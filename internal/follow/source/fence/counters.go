@@ -32,6 +32,7 @@ var (
 	wordListsSQL, sampledSQL     = statement("wordlists"), statement("sampled")
 	namedSQL, rewrittenSQL       = statement("named"), statement("rewritten")
 	unrenamedSQL, deadNamesSQL   = statement("unrenamed"), statement("deadnames")
+	deadObjectsSQL               = statement("deadobjects")
 	versioned                    = regexp.MustCompile(`VERSIONED\{(\w+)\}`)
 	edited                       = regexp.MustCompile(`EDITED\{(\w+)\}`)
 	unnamed                      = regexp.MustCompile(`UNNAMED\{(\w+)\}`)
@@ -63,6 +64,8 @@ const byIndex = `SET enable_seqscan = off; SET enable_bitmapscan = off; SET enab
 //
 // SOUGHT{index: catalog.column: query} is sql/sought.sql for the names that the query gives.
 //
+// UNTEMPORARY is sql/untemporary.sql.
+//
 // EACH{part} is what eachCatalog gives.
 //
 // VERSIONED{column} is sql/versioned.sql, with that system column as each row's version.
@@ -76,7 +79,7 @@ func expandAll(text string) string {
 		parts := sought.FindStringSubmatch(use)
 		return strings.NewReplacer("INDEX", parts[1], "CATALOG", parts[2], "COLUMN", parts[3], "NAMES", parts[4]).Replace(readFile("sought"))
 	})
-	constants := strings.NewReplacer("ORDERING", "403, 405", "ANY_ORDER", catalog.AnyOrder)
+	constants := strings.NewReplacer("ORDERING", "403, 405", "ANY_ORDER", catalog.AnyOrder, "UNTEMPORARY", readFile("untemporary"))
 	return counted.ReplaceAllStringFunc(constants.Replace(text), func(use string) string {
 		parts := counted.FindStringSubmatch(use)
 		counter, work := "tuples_returned", "("+parts[3]+")"

@@ -30,7 +30,7 @@ type numbered struct {
 // statement fills in a statement about any numbered catalog.
 func (c *systemCatalog) statement(sql string) string {
 	n := c.numbered
-	return strings.NewReplacer("CATALOG", c.name, "OBJECTS", cmp.Or(n.objects, c.name), "IDENTITY", cmp.Or(n.identity, "oid"), "INDEX", cmp.Or(n.index, c.name+"_oid_index")).Replace(sql)
+	return strings.NewReplacer("CATALOG", cmp.Or(c.from, c.name), "OBJECTS", cmp.Or(n.objects, c.from, c.name), "IDENTITY", cmp.Or(n.identity, "oid"), "INDEX", cmp.Or(n.index, c.name+"_oid_index")).Replace(sql)
 }
 
 // askKnown gives the next stamp's Known and Dropped, which the batch fills. It is sent in the transaction that read the versions.

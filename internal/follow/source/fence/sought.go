@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"context"
 	"maps"
 	"slices"
 
@@ -15,6 +16,8 @@ import (
 type bodyWords struct {
 	of    *catalog.Catalog
 	words []string
+	// buildsNames is set if one of them may use a name that is not among those.
+	buildsNames bool
 }
 
 // words gives those of the latest catalog, in order. A function that has changed since is in doubt by itself.
@@ -22,6 +25,7 @@ func (f *Fence) words() []string {
 	b, cat := &f.bodyWords, f.account.catalog
 	if b.of != cat {
 		words := map[string]bool{}
+		b.buildsNames = slices.ContainsFunc(cat.Functions, (*catalog.Function).BuildsNames)
 		for _, function := range cat.Functions {
 			for word := range function.Words() {
 				words[word] = true
@@ -30,6 +34,30 @@ func (f *Fence) words() []string {
 		b.of, b.words = cat, slices.Sorted(maps.Keys(words))
 	}
 	return b.words
+}
+
+// doubtBuiltNames follows a round's look, if it made one. No search can find what came and went under a name that a body builds.
+// So the few plans that miss such a name are doubted if anything at all may have.
+func (f *Fence) doubtBuiltNames(ctx context.Context, t *tick, looked bool) error {
+	if f.words(); !f.bodyWords.buildsNames || t.loneAt != nil {
+		return nil
+	}
+	if !looked { // The probes miss it only while old dead rows are being cleared.
+		ids, listed := f.interval.unexcused(t.Snapshot.Activity(0))
+		if listed && len(ids) <= 1 || !slices.ContainsFunc(f.watch.read, func(c readCatalog) bool { return c.release != nil }) {
+			return nil
+		}
+	}
+	var dead bool
+	if err := f.watch.conn.QueryRow(ctx, deadObjectsSQL).Scan(&dead); err != nil || !dead {
+		return err
+	}
+	until, err := insertPosition(ctx, f.watch.conn)
+	if err == nil {
+		f.account.prolong(missingDoubt([]string{catalog.AnyBuiltName}), until)
+		f.nudger.wantEntry()
+	}
+	return err
 }
 
 // missingDoubt is for names that something other than a relation may have had. It spares those who only read a relation of that name.

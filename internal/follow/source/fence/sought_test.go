@@ -1,12 +1,11 @@
 package fence
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/planner"
 )
 
@@ -66,9 +65,39 @@ func TestTheSearchForMissingNamesDoubtsNoOtherQuery(t *testing.T) {
 
 func TestARoleThatCameAndWentIsDoubted(t *testing.T) {
 	r := parallelRig(t)
-	var wrong error
-	if r.exec("CREATE ROLE ghost", "DROP ROLE ghost"); r.doubted("SELECT pg_has_role(code::name, 'member') FROM teams") == nil {
-		wrong = errors.New("a query that asks about any role is trusted")
+	asking := []string{
+		"SELECT pg_has_role(code::name, 'member') FROM teams", "SELECT CASE WHEN id = 1 THEN pg_has_role('ghost', 'member') END FROM teams",
 	}
-	testkit.KnownBug(t, "catalog-handler-misses-passing-table", wrong)
+	queries := append([]string{"SELECT pg_has_role('staff', 'member')", "SELECT id FROM notes"}, asking...)
+	for _, steps := range [][]string{{"CREATE ROLE ghost", "DROP ROLE ghost"}, {"ALTER ROLE barred RENAME TO ghost", "ALTER ROLE ghost RENAME TO barred"}} {
+		if r.exec(steps...); !slices.Equal(r.doubted(queries...), asking) {
+			t.Errorf("after %q, other queries are in doubt than those that ask which roles exist", steps)
+		}
+		r.settle()
+	}
+	r.wantDoubted(false, asking[0], "CREATE ROLE ghost; DROP ROLE ghost")
+}
+
+func TestWhatCameAndWentUnderABuiltNameIsDoubted(t *testing.T) {
+	r := parallelRig(t)
+	r.exec(`CREATE FUNCTION counts(before text, after text) RETURNS int LANGUAGE plpgsql STABLE AS $$
+		DECLARE n int; BEGIN EXECUTE before || 'gh' || 'ost' || after INTO n; RETURN n; END $$`)
+	const guarded, sound = "SELECT CASE WHEN id = 1 THEN counts('SELECT %s', '%s') END FROM teams", "SELECT counts('SELECT 1 AS ', '')"
+	for _, c := range [][4]string{
+		{"1 FROM ", "", "TABLE ghost ()", "TABLE ghost"},
+		{"", "()", "FUNCTION ghost() RETURNS int RETURN 1", "FUNCTION ghost"},
+		{"1::", "", "DOMAIN ghost int", "DOMAIN ghost"},
+		{"length(NULL::text COLLATE ", ")", "COLLATION ghost (locale = 'C')", "COLLATION ghost"},
+		{"", ".f()", "SCHEMA ghost", "SCHEMA ghost"},
+	} {
+		r.letGo()
+		r.exec("VACUUM (INDEX_CLEANUP on) pg_class, pg_type, pg_proc, pg_collation, pg_namespace")
+		r.settle()
+		query := fmt.Sprintf(guarded, c[0], c[1])
+		r.wantServed(true, query)
+		r.wantDoubted(false, query, "CREATE TEMP TABLE ghost ()", "DROP TABLE ghost")
+		if r.exec("CREATE "+c[2], "DROP "+c[3]); !slices.Equal(r.doubted(query, sound), []string{query}) {
+			t.Errorf("after a %s, other queries are in doubt than the one that misses it", c[3])
+		}
+	}
 }

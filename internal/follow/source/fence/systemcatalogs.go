@@ -214,8 +214,10 @@ var bearingCatalogs = []*systemCatalog{
 		version: "CASE 'xmin' WHEN 'xmax' THEN '0' ELSE coalesce(v.version, '0') END",
 		claims:  []claim{{"", kindRole, "rolname"}},
 		also:    []string{`SELECT 'rolename', rolname, 0, oid::int8, '0' FROM pg_roles`},
-		probe:   probe{digest: "(SELECT concat(count(*), ' ', bit_xor(hashtextextended(rolname, oid::int8))) FROM pg_roles)"},
-		lasting: onlyByOID,
+		probe: probe{
+			counted: []reading{{"oid > 0", "bit_xor(hashtextextended(rolname, oid::int8))"}}, index: "pg_authid_oid_index",
+		},
+		numbered: &numbered{}, locked: true,
 	},
 	{
 		name: "pg_auth_members", shared: true, key: "(roleid::int8 << 32) + grantor::int8", joins: []string{"pg_roles r ON r.oid = member"},

@@ -25,8 +25,14 @@ func (s *scope) searched(name string) bool {
 
 // missing comes before the error for an object that was not found, whose schema may be empty.
 func (s *scope) missing(schema, name string) {
-	if s.settings.catching && (!s.searched(name) || schema != "" && !isSystem(schema) && !s.searched(schema)) {
+	if s.searched(name) && (schema == "" || isSystem(schema) || s.searched(schema)) {
+		return
+	}
+	if s.settings.catching {
 		refuse("catching the absence of %s, which the function's body does not spell out,", dotted(schema, name))
+	}
+	if s.routine != nil { // Only some rows may lead to the error.
+		s.catalog.NoteBuiltName()
 	}
 }
 

@@ -75,11 +75,11 @@ func (s *scope) hasRole(args []operand) operand {
 	}
 	for _, name := range []value.Value{user, role} {
 		if !name.IsNull() && s.catalog.Role(name.Str()) == nil {
+			s.catalog.AllRoles() // The log's reader cannot tell the name of one that came and went.
 			invalid = errNoSuchRole
 			break
 		}
 	}
-	// A role that comes and goes between two looks of the log's reader is not noticed.
 	refuseIf(s.settings.catching && s.catalog.OnPostgreSQL() && (userErr != nil || roleErr != nil || errors.Is(invalid, errNoSuchRole)),
 		"pg_has_role beside a handler, unless both roles are constants that exist,")
 	switch {

@@ -13,12 +13,8 @@ WITH lasting AS MATERIALIZED (
     ELSE int8multirange(int8range(1, 1::int8 << 32)) - coalesce(temporary, '{}') END AS ids
   FROM (SELECT range_agg(id) FILTER (WHERE NOT starts_with(nspname, 'pg_temp')) AS present, range_agg(id) FILTER (WHERE starts_with(nspname, 'pg_temp')) AS temporary
     FROM pg_namespace, int8range(oid::int8, oid::int8 + 1) id WHERE oid > 0) schemas
--- Most looks are for temporary tables and ANALYZE. If no dead row lies in these ranges of schemas, no missing name need be tried.
-), untemporary (low, high) AS MATERIALIZED (
-  SELECT lower(ids)::oid, (upper(ids) - 1)::oid FROM unnest(int8multirange(int8range(1, 1::int8 << 32)) - (
-    SELECT coalesce(range_agg(int8range(oid::int8, oid::int8 + 1)), '{}') FROM pg_namespace
-    WHERE oid > 0 AND (starts_with(nspname, 'pg_temp') OR starts_with(nspname, 'pg_toast')))) ids
-), dropped (schema, relname) AS MATERIALIZED (
+-- Most looks are for temporary tables and ANALYZE. If no dead row lies in other schemas, no missing name need be tried.
+), UNTEMPORARY, dropped (schema, relname) AS MATERIALIZED (
   SELECT int8in(textout(id)), substr(place, length(concat('relation ', id, ' ')) + 1)::name
   FROM unnest($3::text[]) place, split_part(place, ' ', 2) id WHERE starts_with(place, 'relation ')
 ), words AS (SELECT unnest($4::text[])::name)
