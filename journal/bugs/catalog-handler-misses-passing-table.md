@@ -33,7 +33,7 @@ PostgreSQL binds views and policies when they are made, and a query that names n
 types, functions of one argument, and columns. The reader tries those, 32 sorted names at a time. Planning refuses what the list does not cover, so a fault in finding the words cannot leak.
 That is a caught error for a name that is not spelled out (`U&"\0061"`), one for the name of an index or a sequence in another schema, and `f(row)` for a field of a subquery.
 
-Roles are not searched for, so `pg_has_role` beside a handler is refused unless both roles are constants that exist. No release served that function.
+Roles are not searched for by name, so `pg_has_role` beside a handler is refused unless both roles are constants that exist. No release served that function.
 
 A find is doubted by its name, in a form that 0.3.0's nodes follow. Schemas had no probe for one that came and went, and now their dead rows are counted.
 
@@ -57,11 +57,22 @@ For as long as the slot keeps a dead row of a migration, that first cost is paid
 **Tests.** `TestAnObjectThatCameAndWentIsFoundThoughNothingOfItsKindHasItsName` runs 20 forms, of which 17 fail without the fix. The generated test draws them too, and both its seeds fail without it.
 `TestTheSearchForMissingNamesDoubtsNoOtherQuery` and `TestNoPlanRestsOnAnAbsenceThatIsNotSearchedFor` have the bystanders and the refusals.
 
-## Open
+## Names that cannot be searched for
 
-Without a handler, a subscription can end with a needless error in two cases. A row and a role come and go within one look, and the query gives that row's value to `pg_has_role`.
-Or a row reaches an `EXECUTE` whose text is built to name an object that came and went with it. The second is known only by reading. Neither shows a row.
-`TestARoleThatCameAndWentIsDoubted` is expected to fail for the first.
+Without a handler, a subscription could still end with a needless `42704` or `42P01`. A row gave `pg_has_role` the name of a role, or reached an `EXECUTE` whose text is built, and the row and that object came and went within one look.
 
-**Tried and taken back:** counting the dead rows of `pg_authid` through `pg_roles`, and doubting every plan that asks about a missing or a computed role. That passed two new forms of the generated test.
-But an uncommitted `CREATE ROLE` looks the same, so two tests of open migrations found a doubt where they want none. It must first tell those rows apart.
+Such plans now record that they miss a role, or a built name. The reader doubts just those when it cannot rule out that anything came and went:
+
+| for | when | what it costs others |
+|---|---|---|
+| roles | `pg_authid` has a dead row with an OID that no stamp knows. Ticks count its dead rows through `pg_roles`. | Nothing that we measured. |
+| built names | Some function has `EXECUTE` or an escaped name, a look is not lone, and a catalog of names has a dead row outside the temporary schemas. | Two statements and two logged catalogs, for each such look while the slot keeps the row. |
+
+An uncommitted `CREATE ROLE` looks like a role that came and went, which had made us take back a first try. Those plans would be reset at its commit in any case, so the doubt is now accepted.
+
+| other option, by reasoning | why not |
+|---|---|
+| Refuse in place of the error | The subscription still ends, and a table that is really missing gets another code than PostgreSQL's. |
+| Start such a subscription again at the error | The node cannot tell when the span is over. |
+
+**Tests.** `TestARoleThatCameAndWentIsDoubted` and `TestWhatCameAndWentUnderABuiltNameIsDoubted`.

@@ -33,9 +33,15 @@ func floorAt(earlier uint32, running []uint32) uint32 {
 const slotsSQL = `SELECT int8in(xid8out(pg_snapshot_xmax(pg_current_snapshot()))), ARRAY(SELECT catalog_xmin FROM pg_replication_slots
 	WHERE slot_type = 'logical' AND catalog_xmin IS NOT NULL AND wal_status IS DISTINCT FROM 'lost')`
 
-// kept gives the dead rows that are surely still there, together with new ones that were made from floor on.
-func (b buried) kept(ctx context.Context, conn *pgx.Conn, floor uint32, places ...string) (buried, error) {
-	if len(b)+len(places) == 0 {
+// burial is a new dead row. floor is not after the transaction that deleted it, or is zero if none such is known.
+type burial struct {
+	place string
+	floor uint32
+}
+
+// kept gives the dead rows that are surely still there, among them some new ones.
+func (b buried) kept(ctx context.Context, conn *pgx.Conn, added ...burial) (buried, error) {
+	if len(b)+len(added) == 0 {
 		return nil, nil
 	}
 	var next int64
@@ -55,8 +61,10 @@ func (b buried) kept(ctx context.Context, conn *pgx.Conn, floor uint32, places .
 			keep(place, floor)
 		}
 	}
-	for _, place := range places {
-		keep(place, withEpoch(floor))
+	for _, row := range added {
+		if row.floor != 0 {
+			keep(row.place, withEpoch(row.floor))
+		}
 	}
 	return kept, nil
 }
@@ -71,20 +79,19 @@ func (b buried) places() (places []string) {
 
 // bury gives the next stamp's dead rows.
 func (w *watch) bury(ctx context.Context, found *finding) (buried, error) {
-	floor := found.floor
-	var places []string
+	var added []burial
 	for _, row := range found.changes[kindRow] {
-		if _, stays := found.versions[kindRow+" "+row]; !stays && floor != 0 {
+		if _, stays := found.versions[kindRow+" "+row]; !stays {
 			place, _, _ := strings.Cut(row, "/")
-			places = append(places, place)
+			added = append(added, burial{place, found.floor})
 		}
 	}
-	if found.earlier != nil && floor != 0 {
+	if found.earlier != nil {
 		for id, r := range found.earlier.Relations {
 			if own := (share{kindRelation, id}); found.earlier.Shares[own] != 0 && found.shares[own] == 0 {
-				places = append(places, fmt.Sprint("relation ", r.SchemaID, " ", r.Name))
+				added = append(added, burial{fmt.Sprint("relation ", r.SchemaID, " ", r.Name), found.floor})
 			}
 		}
 	}
-	return buried(found.before.Stamp.Buried).kept(ctx, w.conn, floor, places...)
+	return buried(found.before.Stamp.Buried).kept(ctx, w.conn, added...)
 }

@@ -87,7 +87,7 @@ func droppedNames(old, now []columnRow) map[int]string {
 
 // readLastNames comes after the dead rows have been counted, so that those which are kept now were among them.
 func (f *finding) readLastNames(ctx context.Context, conn *pgx.Conn) error {
-	kept, err := f.earlier.Replaced.kept(ctx, conn, 0)
+	kept, err := f.earlier.Replaced.kept(ctx, conn)
 	byPlace := map[string]string{}
 	for place := range kept {
 		if words := strings.SplitAfterN(place, " ", 3); len(words) == 3 {

@@ -46,6 +46,8 @@ type relation struct {
 	RowVersion
 	Columns, Checks                 int
 	HasTriggers, HasHeirs, HasToast bool
+	// Xmin is the transaction that replaced the version before. Only the look that has read it uses it.
+	Xmin uint32
 }
 
 // columnRow is a row of pg_attribute.

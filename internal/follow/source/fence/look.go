@@ -153,7 +153,7 @@ func (w *watch) deadRows(ctx context.Context, stamp *catalog.Stamp, changed chan
 		if byCatalog, err = w.scanDeadRows(ctx, tables, stirred, counted, words); err != nil {
 			return nil, err
 		}
-		if known, err = known.kept(ctx, w.conn, 0); err != nil {
+		if known, err = known.kept(ctx, w.conn); err != nil {
 			return nil, err
 		}
 		settled = len(known.places()) == len(counted)

@@ -35,7 +35,7 @@ func (f *finding) countAcrossRewrite(ctx context.Context, conn *pgx.Conn) error 
 	if err := conn.QueryRow(ctx, "SELECT ARRAY(SELECT currtid2('pg_class', at) = at FROM unnest($1::tid[]) at)", places).Scan(&latest); err != nil {
 		return err
 	}
-	older, err := f.earlier.Replaced.kept(ctx, conn, 0)
+	older, err := f.earlier.Replaced.kept(ctx, conn)
 	for i, h := range moved {
 		if latest[i] {
 			h.row.updates = versions[i] - 1 - len(older[replacedPlace(h.now.ID)])
@@ -49,18 +49,15 @@ func (f *finding) noteReplaced(ctx context.Context, conn *pgx.Conn) (err error) 
 	if f.earlier == nil {
 		return nil
 	}
-	var places []string
+	var added []burial
 	for id, now := range f.inventory.Relations {
 		if old, found := f.earlier.Relations[id]; found && old.Version != now.Version {
-			places = append(places, replacedPlace(id))
+			added = append(added, burial{replacedPlace(id), now.Xmin}) // A slot may come to rest between that and the floor.
 		}
 		for i, name := range droppedNames(f.earlier.Columns[id], f.inventory.Columns[id]) {
-			places = append(places, droppedPlace(id, i)+name)
+			added = append(added, burial{droppedPlace(id, i) + name, f.floor})
 		}
 	}
-	if f.floor == 0 {
-		places = nil
-	}
-	f.inventory.Replaced, err = f.earlier.Replaced.kept(ctx, conn, f.floor, places...)
+	f.inventory.Replaced, err = f.earlier.Replaced.kept(ctx, conn, added...)
 	return err
 }

@@ -121,3 +121,14 @@ func TestUpdatesAreCountedAcrossARewriteOfTheCatalogs(t *testing.T) {
 	r.wantDoubted(false, query, "VACUUM FULL pg_namespace")
 	r.wantDoubted(false, query, "GRANT USAGE ON SCHEMA public TO barred")
 }
+
+// The slot lets go of what transactions deleted since the last round, but not of the table's replaced row.
+func TestARowThatTheSlotOnlyJustKeepsIsCountedAcrossARewrite(t *testing.T) {
+	r := parallelRig(t)
+	const query = "SELECT id FROM teams"
+	r.settle()
+	r.letGo()
+	r.wantDoubted(false, query, "VACUUM FULL teams")
+	r.wantDoubted(false, query, "VACUUM FULL teams, pg_class")
+	r.wantDoubted(true, query, "REVOKE SELECT ON teams FROM authenticated", "GRANT SELECT ON teams TO authenticated", "VACUUM FULL pg_class")
+}
