@@ -66,7 +66,8 @@ func openProgram(t *testing.T, sh *doctest.Shell, cluster *local.Cluster, code s
 			"strict": true, "noEmit": true, "skipLibCheck": true, "module": "preserve", "target": "es2022", "jsx": "react-jsx",
 			"paths": {"@fanlight/client": ["%[1]s/index"], "@fanlight/client/react": ["%[1]s/react"], "react-native": ["./native.ts"],
 				"@fanlight/client/server": ["%[1]s/server"], "@fanlight/client/preloaded": ["%[1]s/preloaded"], "@fanlight/client/worker": ["%[1]s/worker/index"],
-				"@fanlight/client/offline": ["%[1]s/offline/index"], "@react-native-async-storage/async-storage": ["./native.ts"]}}}`,
+				"@fanlight/client/offline": ["%[1]s/offline/index"], "@fanlight/client/outbox": ["%[1]s/outbox/index"],
+				"@react-native-async-storage/async-storage": ["./native.ts"]}}}`,
 			filepath.Join(js, "dist", "src")),
 	})
 	sh.Run(fmt.Sprintf("(cd %q; node_modules/.bin/tsc; node_modules/.bin/esbuild main.tsx --bundle --format=esm --outfile=main.js)", dir))
@@ -74,13 +75,15 @@ func openProgram(t *testing.T, sh *doctest.Shell, cluster *local.Cluster, code s
 	token, backend := dispatcherToken(t, cluster), http.NewServeMux()
 	backend.Handle("/", http.FileServer(http.Dir(dir)))
 	backend.HandleFunc("/api/token", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, token) })
-	backend.HandleFunc("POST /api/jobs", func(w http.ResponseWriter, r *http.Request) {
-		var receipt string
-		err := pgtest.Connect(t, cluster.DB).QueryRow(r.Context(), client.ReceiptSQL).Scan(&receipt)
-		if fmt.Fprint(w, receipt); err != nil {
-			t.Error(err)
-		}
-	})
+	for path, format := range map[string]string{"/api/jobs": "%s", "/api/finish": `{"receipt": %q}`} {
+		backend.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
+			var receipt string
+			err := pgtest.Connect(t, cluster.DB).QueryRow(r.Context(), client.ReceiptSQL).Scan(&receipt)
+			if fmt.Fprintf(w, format, receipt); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 	server := httptest.NewServer(backend)
 	t.Cleanup(server.Close)
 	return browsertest.Open(t, server.URL)
@@ -96,7 +99,7 @@ func TestTypeScriptReference(t *testing.T) {
 		import { StrictMode } from "react";
 		const second = createRoot(document.body.appendChild(document.createElement("aside")));
 		second.render(<StrictMode><SignedIn user="10"><Board skill="heating" /></SignedIn></StrictMode>);`)
-	for _, line := range []string{"10 live jobs", "Technician 1", "Customer 7", "now includes the write", "10 jobs for the road", "0/"} {
+	for _, line := range []string{"10 live jobs", "Technician 1", "Customer 7", "now includes the write", "10 jobs for the road", "1 in the outbox", "The outbox is empty", "0/"} {
 		page.WaitText("pre", line)
 	}
 	pgtest.Exec(t, cluster.DB, "UPDATE jobs SET title = 'Boiler', price = 99.90 WHERE region_id = 1 AND skill = 'heating'")

@@ -3,7 +3,7 @@ import { badToken, closedError, type FanlightError } from "./errors.js";
 import type { ClientEvent } from "./events.js";
 import { Listeners } from "./listeners.js";
 import { LiveQuery } from "./livequery.js";
-import { type Mutation, Overlay, type Patch, unsettled } from "./optimistic.js";
+import { type Mutation, Overlay, patchesOf } from "./optimistic.js";
 import { formatPosition, type Position, parsePosition, type Receipt } from "./position.js";
 import { type Compiled, compile, type Query, type RowOf, type RowOptions } from "./query.js";
 import { Results } from "./results.js";
@@ -41,12 +41,14 @@ export class Client {
   /** @internal */
   readonly connection: Connection;
   private readonly storage: OfflineStorage | undefined;
-  private readonly listeners = new Listeners<ClientEvent>();
+  /** @internal */
+  readonly listeners = new Listeners<ClientEvent>();
   private readonly waits: Waits;
   private used = false;
-  private offline = false;
-  /** Why the client has ended. */
-  private error: FanlightError | undefined;
+  /** @internal */
+  offline = false;
+  /** @internal Why the client has ended. */
+  error: FanlightError | undefined;
 
   /** Throws a TypeError if the options are not valid. */
   constructor(options: ClientOptions) {
@@ -128,7 +130,8 @@ export class Client {
     return this.wait(write, signal);
   }
 
-  private wait(write: Receipt | Position, signal?: AbortSignal, heldUp?: HeldUp): Promise<void> {
+  /** @internal */
+  wait(write: Receipt | Position, signal?: AbortSignal, heldUp?: HeldUp): Promise<void> {
     return new Promise((resolve, reject) => {
       parsePosition(write); // A bad one opens no connection.
       if (this.error) throw this.error;
@@ -145,33 +148,13 @@ export class Client {
     const { results } = this;
     // While a node has yet to answer a refresh, the guess is made from rows of the claims before.
     const { origin } = results;
-    const write: Patch["write"] = { origin: this.url ? origin : { ...origin, claims: results.claims } };
-    const patches: Patch[] = [];
-    const add = (exact: boolean) => (query: Query, change: unknown) => {
-      const { sql, params, shape } = compile(query, results.options);
-      patches.push({
-        sql,
-        shape,
-        params: exact ? JSON.stringify(params) : undefined,
-        change: change as Patch["change"],
-        met: new Map(),
-        write: { ...write },
-      });
-    };
-    optimistic?.({ patch: add(true), patchAll: add(false) });
+    const patches = patchesOf(optimistic, results.options, this.url ? origin : { ...origin, claims: results.claims });
     results.setPatches([...results.patches, ...patches]);
-    const finish = (outcome: "arrived" | "failed", except: string[] = []) => {
-      const due = patches.filter(({ sql, write }) => !write.outcome && !except.includes(sql));
-      if (due.length === 0) return;
-      if (outcome === "failed") results.onOutdated?.();
-      for (const { write } of due) write.outcome = outcome;
-      results.setPatches(unsettled(results.patches));
-    };
     try {
-      await this.wait(await run(), undefined, (heldUp) => finish("arrived", heldUp));
-      finish("arrived");
+      await this.wait(await run(), undefined, (heldUp) => results.finishPatches(patches, "arrived", heldUp));
+      results.finishPatches(patches, "arrived");
     } finally {
-      finish("failed");
+      results.finishPatches(patches, "failed");
     }
   }
 
@@ -217,7 +200,8 @@ export class Client {
     this.connection.wake();
   };
 
-  private use(): void {
+  /** @internal */
+  use(): void {
     if (this.error) return;
     this.used = true;
     if (this.offline) return;

@@ -5,7 +5,7 @@ import { alike } from "./differs.js";
 import { asError } from "./errors.js";
 import { madeFrom, mayShow, type Origin, origins } from "./origin.js";
 import type { Position, Receipt } from "./position.js";
-import type { Compiled, Query, RowOf } from "./query.js";
+import { type Compiled, compile, type Query, type RowOf, type RowOptions } from "./query.js";
 import { loading, type Result } from "./subscription.js";
 
 /**
@@ -38,6 +38,24 @@ export interface Patch {
   /** The rows that it first met, by the key of their query, for a hook or subscription that comes later. */
   readonly met: Map<string, Rows>;
   readonly write: { origin: Origin; outcome?: "arrived" | "failed" };
+}
+
+/** @internal Gives the patches that a write names. */
+export function patchesOf(optimistic: Mutation["optimistic"], options: RowOptions, origin: Origin): Patch[] {
+  const patches: Patch[] = [];
+  const add = (exact: boolean) => (query: Query, change: unknown) => {
+    const { sql, params, shape } = compile(query, options);
+    patches.push({
+      sql,
+      shape,
+      params: exact ? JSON.stringify(params) : undefined,
+      change: change as Patch["change"],
+      met: new Map(),
+      write: { origin },
+    });
+  };
+  optimistic?.({ patch: add(true), patchAll: add(false) });
+  return patches;
 }
 
 /** @internal The patches that still show. One outlasts the earlier ones of its text, which would otherwise hide its write. */

@@ -6,7 +6,7 @@ import { sha256 } from "./sha256.js";
 /** Those that say nothing of a token's bearer. `ref` names a project of Supabase. */
 const commonClaims = ["'role", "'iss", "'aud", "'ref"];
 
-function parse(claims: Claims): Record<string, unknown> | undefined {
+export function parseClaims(claims: Claims): Record<string, unknown> | undefined {
   try {
     return JSON.parse(claims);
   } catch {
@@ -14,21 +14,21 @@ function parse(claims: Claims): Record<string, unknown> | undefined {
   }
 }
 
-const digest = (text: string) =>
+export const digest = (text: string) =>
   Array.from(sha256(new TextEncoder().encode(text)), (byte) => byte.toString(16).padStart(2, "0")).join("");
 
 /** Names a security context, within a cluster if one is given. What is not a JWT has the empty name, which matches nothing. */
-export const ownerOf = (claims: Claims, cluster = ""): string => (parse(claims) ? digest(cluster + claims) : "");
+export const ownerOf = (claims: Claims, cluster = ""): string => (parseClaims(claims) ? digest(cluster + claims) : "");
 
 /** Names all contexts of one user. */
 export function userOf(claims: Claims, cluster = ""): string {
-  const all = parse(claims);
+  const all = parseClaims(claims);
   return digest(cluster + (all?.["'sub"] ? JSON.stringify([all["'iss"], all["'sub"]]) : claims));
 }
 
 /** Whether any visitor may bear these claims. */
 export function arePublic(claims: Claims): boolean {
-  const all = parse(claims);
+  const all = parseClaims(claims);
   return (
     !!all && (all["'role"] ?? "'anon") === "'anon" && Object.keys(all).every((name) => commonClaims.includes(name))
   );

@@ -4,7 +4,7 @@ import type { ClientEvent } from "./events.js";
 import { Freshness } from "./freshness.js";
 import type { Keeper } from "./keeper.js";
 import type { LiveQuery, Registry } from "./livequery.js";
-import type { Patch } from "./optimistic.js";
+import { type Patch, unsettled } from "./optimistic.js";
 import { mayShow, type Origin } from "./origin.js";
 import { Pacer } from "./pacer.js";
 import { formatPosition } from "./position.js";
@@ -129,6 +129,15 @@ export class Results implements Registry {
     for (const subscription of this.all) void subscription.result;
     this.notifyAll();
     this.onPatched?.();
+  }
+
+  /** @internal Ends a write's patches, but for those of some texts. */
+  finishPatches(patches: readonly Patch[], outcome: "arrived" | "failed", except: string[] = []): void {
+    const due = patches.filter(({ sql, write }) => !write.outcome && !except.includes(sql));
+    if (due.length === 0) return;
+    if (outcome === "failed") this.onOutdated?.();
+    for (const { write } of due) write.outcome = outcome;
+    this.setPatches(unsettled(this.patches));
   }
 
   /** Hears why a connection or an attempt ended. A wrong URL would otherwise look like a slow query for ever. */

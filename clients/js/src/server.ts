@@ -1,4 +1,4 @@
-// For an application's server: queries that are answered once, over HTTP, and receipts for its writes.
+// For an application's server: queries that are answered once, over HTTP, and its writes.
 
 import type { Cell } from "./bytes.js";
 import { claimsOf } from "./claims.js";
@@ -9,12 +9,8 @@ import { compile, type Query, type RowOf, type RowOptions } from "./query.js";
 import type { Column } from "./records.js";
 import type { Statement } from "./requests.js";
 
-/**
- * Gives a receipt for the transaction that it runs in, as one row with the text `receipt`. Run it just before the commit,
- * and hand that text to the client after the commit, for `mutate` or `waitFor`.
- */
-export const receiptSql =
-  "SELECT concat_ws('.', pg_logical_emit_message(true, 'fanlight receipt', id), floor(extract(epoch FROM clock_timestamp()) * 1000), id) AS receipt FROM (SELECT CAST(gen_random_uuid() AS text) AS id) drawn";
+export { appliedWritesSql, applyOnce, type PoolConnection, RefusedWrite, type WriteRequest } from "./once.js";
+export { receiptSql } from "./receipt.js";
 
 export interface RequestOptions extends RowOptions {
   /** A node or several, as for `createClient` or with `http`. They are tried in order. */

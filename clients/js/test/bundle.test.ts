@@ -35,6 +35,14 @@ test("only a program that imports offline storage has its code, which is under 5
   assert.deepEqual([plain.includes("getAllKeys"), offline.includes("getAllKeys")], [false, true]);
 });
 
+test("the outbox adds under 6 kB compressed", (t) => {
+  const offline = 'export * from "@fanlight/client"; export * from "@fanlight/client/offline";';
+  const outbox = `${offline} export { createClient as withOutbox } from "@fanlight/client/outbox"`;
+  const added = gzipSync(bundle(outbox), { level: 9 }).length - gzipSync(bundle(offline), { level: 9 }).length;
+  t.diagnostic(`${added} bytes more with gzip`);
+  assert.ok(added < 6000);
+});
+
 test("it needs no global that React Native lacks", async (t) => {
   const world = fakeWorld(t);
   const globals = { WebSocket: world.WebSocket, TextEncoder, performance, setTimeout, clearTimeout };

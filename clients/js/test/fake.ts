@@ -94,6 +94,8 @@ export class FakeSocket {
   standing = 1;
   /** The one that it begins with. */
   history = 7n;
+  /** The hello's. */
+  greetedIn = 0n;
   private hasHistory = false;
   private restored = 0n;
 
@@ -126,7 +128,8 @@ export class FakeSocket {
     if (name === "hello" && input.uint()) {
       this.token = input.string();
       input.byte();
-      this.hasHistory = input.fixed64() !== 0n;
+      this.greetedIn = input.fixed64();
+      this.hasHistory = this.greetedIn !== 0n;
     }
   }
 

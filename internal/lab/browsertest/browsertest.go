@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -25,10 +26,12 @@ import (
 // patience is far more than any step needs on a busy machine.
 const patience = 90 * time.Second
 
-// Page is the one tab of a browser of its own. Its methods end the test if they fail.
+// Page is a tab of a browser that the test has started. Its methods end the test if they fail.
 type Page struct {
-	t   testing.TB
-	ctx context.Context
+	t      testing.TB
+	ctx    context.Context
+	stop   func()
+	killed sync.Once
 
 	mu       sync.Mutex
 	problems []string
@@ -39,18 +42,52 @@ type Page struct {
 // test is skipped, except in CI.
 func Open(t testing.TB, url string) *Page {
 	t.Helper()
+	return start(t, url)
+}
+
+// OpenProfile is Open for a browser that keeps its data in a directory, and that can be killed.
+func OpenProfile(t testing.TB, dir, url string) *Page {
+	t.Helper()
+	p := start(t, url, chromedp.UserDataDir(dir), chromedp.ModifyCmdFunc(func(cmd *exec.Cmd) {
+		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	}))
+	t.Cleanup(p.Kill)
+	return p
+}
+
+// Kill ends all processes of a browser from OpenProfile at once, as an empty battery would.
+func (p *Page) Kill() {
+	p.killed.Do(func() {
+		group := -chromedp.FromContext(p.ctx).Browser.Process().Pid
+		testkit.Check(p.t, syscall.Kill(group, syscall.SIGKILL))
+		p.stop()
+	})
+}
+
+// NewTab loads a page in another tab of the same browser.
+func (p *Page) NewTab(url string) *Page {
+	p.t.Helper()
+	return newTab(p.ctx, p.t, url, func() {})
+}
+
+func start(t testing.TB, url string, more ...chromedp.ExecAllocatorOption) *Page {
+	t.Helper()
 	options := append(slices.Clone(chromedp.DefaultExecAllocatorOptions[:]),
 		chromedp.ExecPath(find(t)), chromedp.WindowSize(1280, 900), chromedp.WSURLReadTimeout(patience),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.Flag("hide-scrollbars", true),
 		// Tests serve on loopback, and the browser has no business with any other host.
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost"),
 	)
-	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
-	ctx, closeTab := chromedp.NewContext(ctx, chromedp.WithErrorf(func(string, ...any) {}))
-	p := &Page{t: t, ctx: ctx}
+	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
+	return newTab(ctx, t, url, stopBrowser, chromedp.WithErrorf(func(string, ...any) {}))
+}
+
+func newTab(ctx context.Context, t testing.TB, url string, stopBrowser func(), options ...chromedp.ContextOption) *Page {
+	t.Helper()
+	ctx, closeTab := chromedp.NewContext(ctx, options...)
+	p := &Page{t: t, ctx: ctx, stop: sync.OnceFunc(func() { closeTab(); stopBrowser() })}
 	t.Cleanup(func() {
-		closeTab()
-		stopBrowser()
+		p.stop()
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		for _, problem := range p.problems {

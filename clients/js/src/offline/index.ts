@@ -23,11 +23,14 @@ const storeMethods = ["getItem", "setItem", "removeItem", "getAllKeys"] as const
  * const client = createClient({ url, token, storage: offlineStorage() });
  * ```
  */
-export function offlineStorage({ store = indexedDBStore, name, keep = 16 }: OfflineOptions = {}): OfflineStorage {
+export function offlineStorage(options: OfflineOptions = {}): OfflineStorage {
+  const { store = indexedDBStore, name, keep = 16 } = options;
   const missing = storeMethods.find((method) => typeof store?.[method] !== "function");
   if (missing) throw new TypeError(`the store has no method ${missing}`);
   if (!Number.isInteger(keep) || keep < 0) throw new TypeError(`keep is ${keep}: want a whole number from 0`);
   return {
+    store: options.store,
+    name,
     clear: () => new Shelf(store, name ?? "").clear(),
     attach(results, connection, emit) {
       // A proxy may choose the cluster by any part of a URL.

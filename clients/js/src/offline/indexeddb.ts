@@ -14,7 +14,11 @@ const open = (): Promise<IDBDatabase> =>
 let opened: Promise<IDBDatabase> | undefined;
 
 /** Resolves once the transaction has committed. After any failure the next call opens the database again. */
-async function transact<T>(mode: IDBTransactionMode, act: (table: IDBObjectStore) => IDBRequest): Promise<T> {
+async function transact<T>(
+  mode: IDBTransactionMode,
+  act: (table: IDBObjectStore) => IDBRequest,
+  options?: IDBTransactionOptions,
+): Promise<T> {
   opened ??= open();
   let database: IDBDatabase | undefined;
   const forget = () => {
@@ -24,7 +28,7 @@ async function transact<T>(mode: IDBTransactionMode, act: (table: IDBObjectStore
   try {
     database = await opened;
     database.onversionchange = database.onclose = forget;
-    const transaction = database.transaction(name, mode);
+    const transaction = database.transaction(name, mode, options);
     const request = act(transaction.objectStore(name));
     // A page that is being left would not get to the commit by itself. In Chromium, it would cut a large read short.
     if (mode === "readwrite" && !request.onsuccess) transaction.commit?.();
@@ -85,4 +89,12 @@ export const indexedDBStore: Store = {
   removeItem: (key) => transact("readwrite", (table) => table.delete(partsOf(key))),
   getAllKeys: async () =>
     (await transact<string[]>("readonly", (table) => table.getAllKeys())).map((key) => key.split(" ")[0]!),
+};
+
+/** Its changes have reached the disk when they resolve, so they outlast an empty battery. */
+export const durableStore: Store = {
+  getItem: (key) => indexedDBStore.getItem(key),
+  setItem: (key, value) => transact("readwrite", (table) => putParts(table, key, value), { durability: "strict" }),
+  removeItem: (key) => transact("readwrite", (table) => table.delete(partsOf(key)), { durability: "strict" }),
+  getAllKeys: () => indexedDBStore.getAllKeys(),
 };

@@ -1,0 +1,187 @@
+import { claimsOf } from "../claims.js";
+import type { Client } from "../client.js";
+import { asError } from "../errors.js";
+import type { Store } from "../offline/shelf.js";
+import { isReceipt, type Receipt } from "../position.js";
+import { clearTimer, jitter, setTimer, type Timer } from "../time.js";
+import type { Refusal } from "../writekey.js";
+import { parseArgs } from "./args.js";
+import type { Entries, Entry } from "./entries.js";
+import { inTurn } from "./tabs.js";
+import type { Writes } from "./write.js";
+import type { Writer } from "./writer.js";
+
+const minRestMs = 200;
+const maxRestMs = 15_000;
+/** Each `run` that takes too long doubles the time of the next, up to so often, so that a large write passes a slow link. */
+const maxDoublings = 4;
+/** A receipt that takes longer is near the end of the nodes' history. The next attempt brings a new one. */
+const receiptLimitMs = 30_000;
+
+/** What a sender works with. */
+export interface SenderOwner {
+  readonly client: Client;
+  readonly store: Store;
+  readonly writes: Writes;
+  readonly timeoutMs: number;
+  /** The client's rows have the write of this key. */
+  arrived(key: string): void;
+  /** The sender has a new `failure`. */
+  failed(): void;
+}
+
+/** A proxy's page and a bare position are no answer, since neither tells what became of the write. */
+function readAnswer(answer: unknown): { receipt: Receipt | undefined; refusal: Refusal | undefined } {
+  const given = (typeof answer === "string" ? { receipt: answer } : (answer ?? {})) as Record<string, unknown>;
+  const { message, code } = (given.refusal ?? {}) as Partial<Refusal>;
+  const refusal = typeof message === "string" ? { message, code } : undefined;
+  const receipt = typeof given.receipt === "string" && isReceipt(given.receipt) ? given.receipt : undefined;
+  if (!refusal && (!receipt || given.refusal)) throw new Error("the answer has neither a receipt nor a refusal");
+  return { receipt, refusal };
+}
+
+/**
+ * Sends one writer's writes. The next goes only once a node has seen the last one's receipt. Sent sooner, it could
+ * commit on a new primary that has lost the one before. Only the first ever goes, so two senders keep the order too.
+ */
+export class Sender {
+  /** The last attempt's, unless one has succeeded since. */
+  failure: { readonly key: string; readonly error: Error } | undefined;
+  #attempt: { readonly ending: AbortController; key?: string } | undefined;
+  #rest: Timer | undefined;
+  #failures = 0;
+  #timeouts = 0;
+  #ended = false;
+
+  constructor(
+    private readonly owner: SenderOwner,
+    private readonly writer: Writer,
+    private readonly entries: Entries,
+  ) {}
+
+  get #first(): Entry | undefined {
+    return this.entries.of(this.writer).find(({ refusal }) => !refusal);
+  }
+
+  /** Starts or ends an attempt, as the outbox and the client now stand. */
+  look(): void {
+    const { client } = this.owner;
+    const first = this.#ended || client.offline || client.error ? undefined : this.#first;
+    if (!first || (this.#attempt?.key ?? first.key) !== first.key) this.#attempt?.ending.abort();
+    if (!first || (this.failure && first.key !== this.failure.key)) this.#forgetFailures();
+    if (first && !this.#attempt && !this.#rest) void this.#try(first);
+  }
+
+  /** The network may be another one now. */
+  wake(): void {
+    this.#forgetFailures();
+    this.look();
+  }
+
+  end(): void {
+    this.#ended = true;
+    this.look();
+  }
+
+  #forgetFailures(): void {
+    clearTimer(this.#rest);
+    this.#rest = undefined;
+    this.#failures = 0;
+  }
+
+  async #try(expected: Entry): Promise<void> {
+    const ending = new AbortController();
+    const { signal } = ending;
+    this.#attempt = { ending };
+    try {
+      await inTurn(this.owner.store, `fanlight-sender/${this.writer.owner}`, () => this.#send(signal), signal);
+      this.#failures = 0;
+      this.failure = undefined;
+    } catch (error) {
+      if (!signal.aborted) {
+        this.failure = { key: this.#attempt.key ?? this.#first?.key ?? expected.key, error: asError(error) };
+        this.#rest = setTimer(this.#rested, jitter(Math.min(minRestMs * 2 ** this.#failures++, maxRestMs)));
+      }
+    }
+    const failed = !!this.#rest;
+    ending.abort();
+    this.#attempt = undefined;
+    if (failed) this.owner.failed();
+    this.look();
+  }
+
+  readonly #rested = (): void => {
+    this.#rest = undefined;
+    this.look();
+  };
+
+  async #send(signal: AbortSignal): Promise<void> {
+    const { entries, owner } = this;
+    const { client } = owner;
+    if (signal.aborted) return;
+    client.use();
+    const prepared = client.connection.tokens.ensure().then(() => client.results.keeper?.restored);
+    await within(prepared, signal, receiptLimitMs, () => "no token came in time");
+    const entry = await entries.edit(() => this.#takeFirst());
+    if (!entry || signal.aborted) return;
+    this.#attempt!.key = entry.key;
+
+    const limitMs = owner.timeoutMs * 2 ** Math.min(this.#timeouts, maxDoublings);
+    const { receipt, refusal } = readAnswer(
+      await within(this.#run(entry, signal), signal, limitMs, () => {
+        this.#timeouts++;
+        return `the write had no answer within ${limitMs} ms`;
+      }),
+    );
+    this.#timeouts = 0;
+    if (receipt) {
+      // A migration that holds up some results does not hold up the next write.
+      const seen = new Promise<boolean>((resolve, reject) => {
+        client.wait(receipt, signal, () => resolve(false)).then(() => resolve(true), reject);
+      });
+      const shows = await within(seen, signal, receiptLimitMs, () => "no node has confirmed the write in time");
+      if (shows && !refusal) owner.arrived(entry.key);
+    }
+    await entries.edit(async () => {
+      const saved = await entries.get(entry.id);
+      if (saved?.key !== entry.key) return;
+      await (refusal ? entries.put({ ...saved, refusal }) : entries.remove(entry.id, "confirmed"));
+    });
+  }
+
+  async #takeFirst(): Promise<Entry | undefined> {
+    const { entries } = this;
+    for (let first = this.#first; first; first = this.#first) {
+      await entries.get(first.id);
+      const entry = this.#first;
+      if (entry?.id !== first.id) continue;
+      const { history, position } = this.owner.client.results.place;
+      // Only sending makes room in a full store.
+      if (!entry.sent) await entries.put({ ...entry, sent: [`${history}`, `${position}`] }).catch(() => {});
+      return entry;
+    }
+    return undefined;
+  }
+
+  /** Nothing waits between the look at the token and the call. */
+  async #run({ name, args, key }: Entry, signal: AbortSignal): Promise<unknown> {
+    const { client, writes } = this.owner;
+    const { token } = client.connection.tokens;
+    if (!this.writer.bears(claimsOf(token))) throw new Error("the client has no token of the write's user");
+    // A tab of another release may know it.
+    if (!Object.keys(writes).includes(name)) throw new Error(`the client has no write named ${name}`);
+    return writes[name]!.run(parseArgs(args), { key, token, signal });
+  }
+}
+
+/** The application's functions may ignore the signal. */
+function within<T>(work: Promise<T>, signal: AbortSignal, limitMs: number, late: () => string): Promise<T> {
+  let timer: Timer | undefined;
+  return new Promise<T>((resolve, reject) => {
+    const abort = () => reject(new Error("aborted"));
+    timer = setTimer(() => reject(new Error(late())), limitMs);
+    if (signal.aborted) abort();
+    signal.addEventListener("abort", abort);
+    work.then(resolve, reject);
+  }).finally(() => clearTimer(timer));
+}

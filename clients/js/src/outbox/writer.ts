@@ -1,0 +1,65 @@
+import type { Claims } from "../claims.js";
+import { mayShow } from "../origin.js";
+import { digest, parseClaims, userOf } from "../owner.js";
+import { keyPrefix } from "../writekey.js";
+
+/** Claims that tell of one sign-in, in the tokens of common providers. A write must outlast those. */
+const sessionClaims =
+  "aal acr aio amr at_hash auth_time c_hash event_id fva nonce origin_jti rh session_id session_state sid uti".split(
+    " ",
+  );
+
+/** React Native has no `crypto`. A key need not be secret, since it counts only for its own user. */
+export function randomID(): string {
+  const weak = () => Math.floor(Math.random() * 2 ** 32);
+  const words = globalThis.crypto?.getRandomValues(new Uint32Array(4)) ?? [Date.now() >>> 0, weak(), weak(), weak()];
+  return Array.from(words, (word) => word.toString(16).padStart(8, "0")).join("");
+}
+
+/** Claims keep a token's bytes, one to a character. */
+function decodeUTF8(text: string): string {
+  try {
+    return decodeURIComponent(escape(text));
+  } catch {
+    return text; // It was written with escapes.
+  }
+}
+
+/** As whom writes are made. */
+export class Writer {
+  /** Names the person, whose writes all lie together. It is empty for a token with no `sub`, which cannot write. */
+  readonly user: string;
+  /** Names the person, the cluster and the claims that count. Only under the same is a write shown or sent. */
+  readonly owner: string;
+  readonly #sub: string;
+  #asked = { claims: "", owner: "" };
+
+  /** `counted` names the claims that count beside `iss` and `sub`. By default all do, but those of a sign-in. */
+  constructor(
+    readonly claims: Claims,
+    private readonly cluster: string,
+    private readonly counted: readonly string[] | undefined,
+  ) {
+    const all = parseClaims(claims) ?? {};
+    const sub = all["'sub"];
+    const counts = (name: string) => counted?.includes(name) ?? !sessionClaims.includes(name);
+    const kept = Object.entries(all).filter(([name]) => counts(decodeUTF8(name.slice(1))));
+    this.#sub = typeof sub === "string" ? decodeUTF8(sub.slice(1)) : "";
+    this.user = this.#sub && userOf(claims);
+    this.owner = this.#sub && digest(JSON.stringify([cluster, this.user, kept]));
+  }
+
+  owns(owner: string): boolean {
+    return mayShow({ claims: owner, history: 0n, position: 0n }, this.owner);
+  }
+
+  /** Whether some claims are of this writer too. */
+  bears(claims: Claims): boolean {
+    if (claims !== this.#asked.claims) this.#asked = new Writer(claims, this.cluster, this.counted);
+    return this.owns(this.#asked.owner);
+  }
+
+  newKey(): string {
+    return keyPrefix(this.#sub) + randomID();
+  }
+}

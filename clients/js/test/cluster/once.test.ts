@@ -1,0 +1,53 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { drizzle } from "drizzle-orm/node-postgres";
+import { randomID } from "../../src/outbox/writer.js";
+import { appliedWritesSql, applyOnce, RefusedWrite } from "../../src/server.js";
+import { keyPrefix } from "../../src/writekey.js";
+import { client, pool, write } from "./cluster.js";
+
+const newWrite = () => ({ key: keyPrefix("ann") + randomID(), user: "ann" });
+const insert = (id: number) => `INSERT INTO arrivals VALUES (${id})`;
+const arrivals = async (id: number) => (await pool.query("SELECT id FROM arrivals WHERE id = $1", [id])).rows.length;
+
+await write(`${appliedWritesSql}; CREATE TABLE arrivals (id int CHECK (id > 0))`);
+
+test("copies of a request that arrive together apply once, and each gets a receipt", async () => {
+  const request = newWrite();
+  const answers = await Promise.all([1, 2, 3, 4].map(() => applyOnce(pool, request, (db) => db.query(insert(1)))));
+  await Promise.all(answers.map(({ receipt }) => client.waitFor(receipt)));
+  assert.deepEqual([await arrivals(1), answers.filter(({ refusal }) => refusal)], [1, []]);
+});
+
+test("a refusal undoes the write, and holds for a later copy that would pass", async () => {
+  const request = newWrite();
+  const first = await applyOnce(pool, request, async (db) => {
+    await db.query(insert(2));
+    throw new RefusedWrite("the job is closed", "closed");
+  });
+  const late = await applyOnce(pool, request, (db) => db.query(insert(2)));
+  const refusal = { message: "the job is closed", code: "closed" };
+  assert.deepEqual([first.refusal, late.refusal, await arrivals(2)], [refusal, refusal, 0]);
+});
+
+test("the database's final errors refuse, also through a query builder, and others leave the key open", async () => {
+  const broken = await applyOnce(pool, newWrite(), (db) => drizzle(db).execute(insert(-1)));
+  assert.equal(broken.refusal?.code, "23514");
+  const request = newWrite();
+  await assert.rejects(
+    applyOnce(pool, request, (db) => db.query(`${insert(3)}; TABLE missing`)),
+    { code: "42P01" },
+  );
+  await assert.rejects(
+    applyOnce(pool, request, (db) => db.query("TABLE missing").catch(() => {})),
+    { code: "25P02" },
+  );
+  await applyOnce(pool, request, (db) => db.query(insert(3)));
+  assert.equal(await arrivals(3), 1);
+});
+
+test("another user's key, or none, applies nothing", async () => {
+  const apply = () => assert.fail("applied");
+  await assert.rejects(applyOnce(pool, { ...newWrite(), user: "bob" }, apply), { code: "28000" });
+  await assert.rejects(applyOnce(pool, { key: undefined, user: "ann" }, apply), { code: "22023" });
+});
