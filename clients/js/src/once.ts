@@ -68,6 +68,23 @@ export async function applyOnce<Db extends PoolConnection>(
   if (!key.startsWith(keyPrefix(`${user}`))) {
     throw new FanlightError("28000", "the write is another user's: want the sub of the token that it was made under");
   }
+  try {
+    return await decide(pool, key, apply);
+  } catch (error) {
+    const refusal = refusalOf(error);
+    if (!refusal) throw error;
+    // If a copy has been applied in between, that is the answer.
+    return decide(pool, key, () => {}, refusal);
+  }
+}
+
+/** Records an outcome in one transaction, unless the key has one. Gives the outcome that holds. */
+async function decide<Db extends PoolConnection>(
+  pool: Pool<Db>,
+  key: string,
+  apply: (db: Db) => unknown,
+  refusal?: Refusal,
+) {
   const db = await pool.connect();
   // A lost connection fails its query too. With no listener, it would end the process.
   const ignore = () => {};
@@ -75,38 +92,21 @@ export async function applyOnce<Db extends PoolConnection>(
   let clean = false;
   try {
     await db.query("BEGIN");
-    const refusal = await decide(db, key, apply);
+    // This waits for a copy of the request that is still under way.
+    const added = await db.query(
+      "INSERT INTO applied_writes (key, refusal) VALUES ($1, $2) ON CONFLICT DO NOTHING RETURNING refusal",
+      [key, refusal ? JSON.stringify(refusal) : null],
+    );
+    if (added.rows[0]) await apply(db);
+    const outcome =
+      added.rows[0] ?? (await db.query("SELECT refusal FROM applied_writes WHERE key = $1", [key])).rows[0]!;
     const receipt = (await db.query(receiptSql)).rows[0]!.receipt as Receipt;
     await db.query("COMMIT");
     clean = true;
-    return refusal ? { receipt, refusal } : { receipt };
+    return outcome.refusal ? { receipt, refusal: JSON.parse(outcome.refusal as string) as Refusal } : { receipt };
   } finally {
     if (!clean) clean = await db.query("ROLLBACK").then(Boolean, () => false);
     if (clean) db.off?.("error", ignore);
     db.release(!clean);
-  }
-}
-
-async function decide<Db extends PoolConnection>(db: Db, key: string, apply: (db: Db) => unknown) {
-  // This waits for a copy of the request that is still under way.
-  const added = await db.query("INSERT INTO applied_writes (key) VALUES ($1) ON CONFLICT DO NOTHING RETURNING key", [
-    key,
-  ]);
-  if (added.rows.length === 0) {
-    const { refusal } = (await db.query("SELECT refusal FROM applied_writes WHERE key = $1", [key])).rows[0]!;
-    return refusal ? (JSON.parse(refusal as string) as Refusal) : undefined;
-  }
-  await db.query("SAVEPOINT applying");
-  try {
-    await apply(db);
-    // A deferred constraint would fail the commit, and the key's row with it.
-    await db.query("SET CONSTRAINTS ALL IMMEDIATE; RELEASE SAVEPOINT applying");
-    return undefined;
-  } catch (error) {
-    const refusal = refusalOf(error);
-    if (!refusal) throw error;
-    await db.query("ROLLBACK TO SAVEPOINT applying; RELEASE SAVEPOINT applying");
-    await db.query("UPDATE applied_writes SET refusal = $2 WHERE key = $1", [key, JSON.stringify(refusal)]);
-    return refusal;
   }
 }
