@@ -25,7 +25,7 @@ The reader draws the secret with a history's first catalog, and the stand-in wit
 | The view shows the key | The key itself, if every scan of that table in the enclosure shows all of it. A column that a condition fixes counts as shown. | Always to hash shuffles most views, and costs an index for each. To decide for each scan has two readers of a `WITH` query disagree. |
 | A column grant leaves out the key | The granted columns go first, with no hash. Rows that agree in those cannot be told apart. | A hash moves a row when its key changes, which this case need not tell. |
 | A join | A hash for each table. A hidden table that later ones determine adds none. | One hash across the join lost rows under streamed limits. With the parent's hash first, an author's anonymous reviews stood beside the signed ones. |
-| A list in stored text that a hidden column is looked up in | Its numbers are hashed. | Left as they are, `generate_series(1, 99) JOIN staff ON salary = …` ranks salaries. The generated test then found the same in the order that a set function's rows inherit. |
+| A list in stored text that a hidden column is looked up in | Its numbers are hashed: see [places](#places). | Left as they are, `generate_series(1, 99) JOIN staff ON salary = …` ranks salaries. The generated test then found the same in the order that a set function's rows inherit. |
 | Partitions and heirs | The branch's number goes last. | First, it ranks the partition key. |
 | A policy | The plain key. | A hash would pick another row than PostgreSQL mostly does, and so show other rows. |
 | A scalar definer's function that the user may call | It is an enclosure wherever it is called. Without arguments, it keeps the plain key if a policy of the statement calls it too. | With the outermost salt, `WHERE team = my_team()` found nothing under a policy that says the same. |
@@ -51,3 +51,23 @@ As on PostgreSQL, a row can move when its hidden key changes, and what a lateral
 
 **Tests.** `TestNoOrderFollowsWhatIsHidden` stacks generated layers on hidden rows and shows them in eleven ways, under ten secrets. It wants the orders to differ, and not to correlate with the hidden one.
 `TestAllReadersOfHiddenRowsMeetThemInOneOrder` wants lists and pages of the same rows to pair. Both take `-order-seed`. Six planted bugs each failed a test: no secret, no salt, and no hash for groups, recursions, a function's arguments or heirs.
+
+## Places
+
+Besides keys and `ORDER BY`, only two things order rows: their place in a list or a recursion, and the keys of a window. To hash all of those would shuffle a calendar and a leaderboard.
+Whether a view shows the places is known only once it is bound, and its aggregates have their orders by then. So each gets a veil at once, as keys do, which is lifted at the end unless all of this holds (`bind/places.go`):
+
+- A condition compares a hidden value with one that comes from the list, also through subqueries and other lists (`bind/flow.go`). For a window, its key is not shown, nor its rank.
+- The query that has the list gives something of hidden rows other than counts, sums and averages. A sparkline's order is its meaning, and it names no row.
+- What the view shows of the list does not tell its rows apart.
+
+| how to know the last | why not, or why |
+|---|---|
+| The list's column is shown as it is. | It shuffles `d::date` and `to_char(d, 'Mon')`. |
+| Any function of it is shown. | `n / 10` would rank the salaries inside each band. |
+| A list of harmless functions | `to_char(d, 'Mon')` is harmless for 12 months, and not for 365 days. |
+| Order by the first place that shows the same, in a window over the list | It is exact, but orders that are already bound would need a new column. Not built. |
+| **Compute the list and its labels while planning** | Up to 4,096 rows, as of one fixed moment. A calendar with stored ends counts as a year. A list that cannot be computed is hashed. |
+
+Lists of one function in one enclosure are hashed together, or the labels and the values of a chart would not pair. A stored array keeps its order, which is data, and so does the caller's list.
+The generated test found two faults of the first version: a list that was compared with a hidden column only through another list, and a recursion whose looked-up name was taken for a shown counter.

@@ -5,9 +5,7 @@
 **Cause.** [A list's numbers are hashed](../hidden-orders.md) if a hidden column is looked up in it. But only a plain `n = column` counted as a lookup, and only a bare `VALUES` or function as a list.
 So a range or `n + 1` escaped, and so did `JSON_TABLE`, `jsonb_to_recordset`, a materialized `WITH` query and a `UNION ALL` of constants.
 
-**Fix.** Any condition that reads the list links it, and a list is any relation that is made of such parts alone (`Select.TiesOf`).
-
-**Still open.** These forms in a view or a definer's function give their rows in the order of the hidden `salary`. PostgreSQL's usual plans do the same.
+**A first fix** let any condition of the same join link the list. Four forms stayed open, as they are in PostgreSQL's usual plans.
 
 | form | in 0.3.0 |
 |---|---|
@@ -16,8 +14,6 @@ So a range or `n + 1` escaped, and so did `JSON_TABLE`, `jsonb_to_recordset`, a 
 | a recursion that counts, joined to `salary` | ranked |
 | a column such as `count(*) OVER (ORDER BY salary) > 0`, even if nothing reads it | ranked |
 
-To hash the first three would also shuffle a calendar that is left-joined to its events, which applications expect in order. The list would have to be hashed only where the view hides its numbers.
-That is known once the view is bound, and the orders of its aggregates are fixed before.
+**Fix.** [Places are settled once the view is bound](../hidden-orders.md#places), from the flow of its values, and no longer join by join.
 
-**Test.** `TestNoOrderFollowsWhatIsHidden` has three more kinds of hidden rows.
-`TestNoListThatIsLeftJoinedRanksAHiddenColumn` is expected to fail.
+**Tests.** `TestNoOrderFollowsWhatIsHidden` has these forms as kinds of rows and as layers. `TestAListKeepsItsOrderWhereThatRanksNothing` has what must not be shuffled.

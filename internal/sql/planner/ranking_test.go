@@ -19,7 +19,10 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-var orderSeed = flag.Uint64("order-seed", 1, "seeds the generated queries over hidden rows")
+var (
+	orderSeed  = flag.Uint64("order-seed", 1, "seeds the generated queries over hidden rows")
+	orderDraws = flag.Int("order-draws", 5, "the generated queries for each kind of hidden rows")
+)
 
 // ranked has the names in the order of all that is hidden: keys, salaries and partitions.
 const ranked = "CFAHLDBJGEIK"
@@ -35,6 +38,8 @@ const staffSchema = `
 	INSERT INTO family SELECT salary, name FROM staff WHERE id <= 6; INSERT INTO heir SELECT salary, name FROM staff WHERE id > 6;
 	CREATE TABLE bands (id int PRIMARY KEY); INSERT INTO bands SELECT generate_series(1, 30);
 	CREATE VIEW payroll AS SELECT id, salary AS pay, name FROM staff;
+	CREATE TABLE payslip (pay int, name text);
+	CREATE FUNCTION gather_step(list text[], item text) RETURNS text[] IMMUTABLE LANGUAGE sql AS 'SELECT list || item';
 	GRANT SELECT ON guarded, bands TO authenticated;
 	CREATE FUNCTION twice(n int) RETURNS SETOF int STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN NEXT n; RETURN NEXT n; END $$`
 
@@ -53,6 +58,26 @@ var hiddenRows = []string{
 	"SELECT name, pay FROM generate_series(1, 99) pay JOIN staff ON salary >= pay AND salary < pay + 1",
 	"WITH list AS MATERIALIZED (SELECT n FROM generate_series(1, 99) n) SELECT name, n AS pay FROM list JOIN staff ON salary = n + 1",
 	"SELECT name, pay FROM JSON_TABLE('[1,2,3,4,5,6,7,8,9,10,11,12]', '$[*]' COLUMNS (pay int PATH '$')) j JOIN staff ON id = pay",
+	"SELECT name, pay FROM generate_series(1, 99) pay LEFT JOIN staff ON salary = pay",
+	"SELECT name, pay FROM staff RIGHT JOIN (SELECT generate_series(1, 99) pay) l ON salary = pay",
+	"SELECT (SELECT name FROM staff WHERE salary = pay) AS name, pay FROM generate_series(1, 99) pay",
+	"SELECT (SELECT max(name) FILTER (WHERE salary = pay) FROM staff) AS name, pay FROM unnest('{11,12,13,14,15,16,17,18,19,20,21,22}'::int[]) pay",
+	"SELECT name, pay FROM generate_series(1, 99) pay, LATERAL (SELECT name FROM staff WHERE salary = pay ORDER BY id LIMIT 2) l",
+	"SELECT name, pay FROM generate_series(1, 99) pay FULL JOIN staff ON salary = pay",
+	"SELECT CASE salary WHEN pay THEN name END AS name, pay FROM generate_series(11, 22) pay LEFT JOIN staff ON true",
+	"SELECT name, pay FROM (VALUES (1), (2), (3), (4), (5), (6), (7), (8), (9), (10), (11), (12)) v (pay) LEFT JOIN staff ON id = pay",
+	"SELECT name, pay FROM (SELECT generate_series(1, 6) UNION ALL SELECT 7 UNION ALL VALUES (8), (9), (10), (11), (12)) v (pay) LEFT JOIN staff ON id = pay",
+	"SELECT name, pay FROM bands b, generate_series(b.id, 99) pay LEFT JOIN staff ON salary = pay WHERE b.id = 1",
+	"SELECT name, pay FROM generate_series(1, (SELECT max(salary) FROM staff)) pay LEFT JOIN staff ON salary = pay",
+	"SELECT name, pay FROM generate_series(1, 99) pay LEFT JOIN (SELECT name, count(*) n FROM staff, generate_series(1, salary) GROUP BY name) c ON n = pay",
+	"SELECT left(name || to_char(d, 'YYYY'), length(name)) AS name, extract(day FROM d)::int AS pay FROM generate_series('2020-01-01'::timestamp, '2020-01-30', '1 day') d LEFT JOIN staff ON salary = extract(day FROM d)",
+	"WITH RECURSIVE list (pay) AS (SELECT 1 UNION ALL SELECT pay + 1 FROM list WHERE pay < 30) SELECT name, pay FROM list JOIN staff ON salary = pay",
+	"WITH RECURSIVE list (name, pay) AS (SELECT '', 1 UNION ALL SELECT (SELECT name FROM staff WHERE salary = pay), pay + 1 FROM list WHERE pay < 30) TABLE list",
+	"SELECT name, count(*) OVER (ORDER BY salary) AS pay FROM staff",
+	"SELECT name, pay FROM (SELECT name, salary AS pay, rank() OVER (ORDER BY name = '', -salary DESC) FROM staff) w",
+	"SELECT (p).name, (p).pay FROM (SELECT ROW(salary, name)::payslip p FROM staff) s",
+	"SELECT name, pay FROM unnest((SELECT array_agg(ROW(salary, name)::payslip) FROM staff))",
+	"SELECT split_part(item, ' ', 2) AS name, split_part(item, ' ', 1)::int AS pay FROM unnest((SELECT array_agg(ALL salary || ' ' || name) FROM staff)) item",
 	"SELECT name, pay FROM bands b (pay) JOIN staff ON salary = pay",
 	"SELECT (SELECT name FROM staff WHERE salary = b.id) AS name, id AS pay FROM bands b WHERE id BETWEEN 11 AND 22",
 	"SELECT name, count(*) AS pay FROM staff, generate_series(1, salary) GROUP BY id",
@@ -78,6 +103,9 @@ var layers = []string{
 	"SELECT name, pay FROM (ROWS) r LIMIT (SELECT 3 * count(*) FROM bands)",
 	"SELECT j.name, j.pay FROM (ROWS) o, JSON_TABLE(to_jsonb(o), '$' COLUMNS (name text, pay int)) j",
 	"SELECT name, pay FROM JSON_TABLE((SELECT jsonb_agg(o) FROM (ROWS) o), '$[*]' COLUMNS (name text, pay int)) j",
+	"SELECT name, pay FROM generate_series(1, 30) n LEFT JOIN (ROWS) r ON pay = n",
+	"SELECT name, pay FROM (SELECT name, pay, count(*) OVER (ORDER BY pay) > 0 FROM (ROWS) r) w",
+	"SELECT name, pay FROM unnest(ARRAY(SELECT ROW(pay, name)::payslip FROM (ROWS) r))",
 	"WITH w AS (ROWS) SELECT a.name, b.pay FROM w a JOIN w b USING (name)",
 }
 
@@ -97,12 +125,14 @@ var showings = [][2]string{
 		FOR r IN SELECT pay, name ROWS LOOP total := total + r.pay; EXIT WHEN total < 0; RETURN NEXT r.name; END LOOP; END $$`},
 	{"SELECT NAME()", "CREATE FUNCTION NAME() RETURNS SETOF text" + definer + `plpgsql AS $$ DECLARE r record; BEGIN
 		FOR r IN SELECT pay, name ROWS LOOP RETURN NEXT r.name; RETURN NEXT '-'; END LOOP; END $$`},
+	{"TABLE NAME", "CREATE VIEW NAME AS SELECT name, pay / 100 AS band ROWS"},
+	{"SELECT NAME()", "CREATE FUNCTION NAME() RETURNS text" + definer + "sql AS $$ SELECT array_agg(ALL name)::text ROWS $$"},
 	{"SELECT NAME()", "CREATE FUNCTION NAME() RETURNS SETOF text" + definer + "plpgsql AS $$ BEGIN RETURN QUERY EXECUTE $q$ SELECT name ROWS $q$; END $$"},
 }
 
 func generatedRows(random *rand.Rand, i int) string {
 	rows := hiddenRows[i%len(hiddenRows)]
-	for range random.IntN(3) {
+	for range min(i/len(hiddenRows), random.IntN(3)) {
 		rows = strings.Replace(layers[random.IntN(len(layers))], "ROWS", rows, 1)
 	}
 	return "FROM (" + rows + ") x WHERE pay > 0 AND name <> ''"
@@ -111,7 +141,7 @@ func generatedRows(random *rand.Rand, i int) string {
 // namesUnder gives the names in a query's first column under some secret, each at its first place.
 func namesUnder(t *testing.T, db *sqltest.DB, secret, sql string, compact bool) (names []rune) {
 	t.Helper()
-	cat := new(*db.Catalog())
+	cat := withOwnAggregates(db.Catalog())
 	cat.OrderSecret, cat.Tables = secret, slices.Clone(cat.Tables)
 	family := slices.Index(cat.Tables, cat.TableNamed("public", "family"))
 	cat.Tables[family] = new(*cat.Tables[family]) // The stand-in has no inheritance.
@@ -152,9 +182,9 @@ func TestNoOrderFollowsWhatIsHidden(t *testing.T) {
 	t.Parallel()
 	const secrets = 10
 	db, random := sqltest.Open(t, staffSchema), rand.New(rand.NewPCG(*orderSeed, 1))
-	for i := range len(hiddenRows) * len(showings) {
+	for i := range len(hiddenRows) * *orderDraws {
 		fill := strings.NewReplacer("NAME", fmt.Sprint("r", i), "ROWS", generatedRows(random, i)).Replace
-		showing := showings[i%len(showings)]
+		showing := showings[random.IntN(len(showings))]
 		sql, definition := fill(showing[0]), fill(showing[1])
 		db.Exec(definition)
 		if strings.Contains(definition, "VIEW") {
@@ -179,7 +209,7 @@ func TestNoOrderFollowsWhatIsHidden(t *testing.T) {
 func TestAllReadersOfHiddenRowsMeetThemInOneOrder(t *testing.T) {
 	t.Parallel()
 	db, random := sqltest.Open(t, staffSchema), rand.New(rand.NewPCG(*orderSeed, 2))
-	for i := range len(hiddenRows) * 5 {
+	for i := range len(hiddenRows) * *orderDraws / 2 {
 		rows := generatedRows(random, i)
 		db.Exec(fmt.Sprintf(`CREATE VIEW v%[1]d AS SELECT name, lower(name) AS small, pay %[2]s; GRANT SELECT ON v%[1]d TO authenticated;
 			CREATE FUNCTION f%[1]d() RETURNS bool %[3]s sql AS $$ SELECT (SELECT lower(string_agg(name, '')) %[2]s) = (SELECT string_agg(left(lower(name) || pay, 1), '') %[2]s) $$`,
@@ -249,13 +279,40 @@ func TestAnUnorderedPageOfHiddenRowsStopsEarly(t *testing.T) {
 	}
 }
 
-func TestNoListThatIsLeftJoinedRanksAHiddenColumn(t *testing.T) {
+func TestAListKeepsItsOrderWhereThatRanksNothing(t *testing.T) {
 	t.Parallel()
-	db := sqltest.Open(t, staffSchema, `CREATE VIEW listed AS SELECT coalesce(name, '') FROM generate_series(1, 99) n LEFT JOIN staff ON salary = n;
-		GRANT SELECT ON listed TO authenticated`)
-	var wrong error
-	if names := string(namesUnder(t, db, "1", "TABLE listed", false)); names == ranked {
-		wrong = fmt.Errorf("the names come by salary: %s", names)
+	db := sqltest.Open(t, `CREATE TABLE events (id int PRIMARY KEY, day date, title text, next int, refs int[]);
+		INSERT INTO events SELECT n * 7 % 13, '2020-01-05'::date + n, chr(96 + n), (n + 1) * 7 % 13, '{7,1,8,2,9,3,10}' FROM generate_series(1, 7) n`)
+	const days, titled = " generate_series('2020-01-06'::timestamp, '2020-01-12', '1 day') d ", " LEFT JOIN events ON day = d"
+	const counted = "(SELECT sum(ascii(title)) FROM events WHERE day = d)"
+	for i, body := range []string{
+		"SELECT title, d FROM" + days + titled,
+		"SELECT title, d::date FROM" + days + titled,
+		"SELECT title, to_char(d, 'Dy') FROM" + days + "JOIN events ON day = d",
+		"SELECT (SELECT title FROM events WHERE day = d), extract(day FROM d) FROM" + days,
+		"SELECT title, d::date FROM generate_series((SELECT min(day) FROM events), '2020-01-12'::timestamp, '1 day') d" + titled,
+		"SELECT title, '2020-01-05'::date + n FROM generate_series(1, 7) n LEFT JOIN events ON day = '2020-01-05'::date + n",
+		"SELECT title, label FROM (VALUES ('z', 7), ('y', 1), ('x', 8), ('w', 2), ('v', 9), ('u', 3), ('t', 10)) v (label, n) JOIN events ON id = n",
+		"SELECT chr(" + counted + "::int), 0 FROM" + days,
+		"SELECT chr(total::int), 0 FROM" + days + "LEFT JOIN (SELECT day, sum(ascii(title)) total FROM events GROUP BY day) t ON day = d",
+		"SELECT json_agg(json_build_object('x', d::date, 'y', title))::text, 0 FROM" + days + titled,
+		"SELECT e.title, 0 FROM events list, unnest(list.refs) n JOIN events e ON e.id = n WHERE list.id = 1",
+		"SELECT chr(96 + n) || upper(title), 0 FROM events, generate_series(1, cardinality(refs)) n WHERE id = 1 AND n <> refs[1] + 1",
+		"WITH RECURSIVE r AS (SELECT title, next, 1 n FROM events WHERE id = 7 UNION ALL SELECT e.title, e.next, n + 1 FROM r JOIN events e ON id = r.next WHERE n < 9) SELECT title, 0 FROM r",
+		"WITH RECURSIVE r (d) AS (SELECT '2020-01-06'::date UNION ALL SELECT d + 1 FROM r WHERE d < '2020-01-12') SELECT title, d FROM r" + titled,
+		"SELECT title, rank() OVER (ORDER BY day) FROM events",
+		"SELECT title, json_build_array(day, sum(id) OVER (ORDER BY day, id)) FROM events",
+	} {
+		db.Exec(fmt.Sprintf("CREATE VIEW v%[1]d (a, b) AS %s; GRANT SELECT ON v%[1]d TO authenticated", i, body))
+		wantRows(t, db, map[string]string{
+			fmt.Sprintf(`SELECT regexp_replace(string_agg(a, ''), '[^a-g]', '', 'g') FROM v%d`, i): "('abcdefg')",
+		})
 	}
-	testkit.KnownBug(t, "tester-list-ranks-hidden-column", wrong)
+}
+
+func TestAChartsListsPairWhenOneOfThemIsHashed(t *testing.T) {
+	t.Parallel()
+	db := sqltest.Open(t, staffSchema, `CREATE VIEW chart AS WITH list AS (SELECT n FROM generate_series(1, 12) n)
+		SELECT ARRAY(SELECT substr('`+ranked+`', n, 1) FROM list) a, ARRAY(SELECT name FROM list LEFT JOIN staff ON id = n) b; GRANT SELECT ON chart TO authenticated`)
+	wantRows(t, db, map[string]string{"SELECT a = b FROM chart": "(true)"})
 }

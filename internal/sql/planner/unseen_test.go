@@ -119,7 +119,8 @@ func TestUnseenRowsLeaveNoTrace(t *testing.T) {
 // observe gives what each live plan makes of a query, and how often a single run calls md5.
 func observe(t *testing.T, db *sqltest.DB, sql string) (seen string) {
 	user := sqlgen.User{Role: "authenticated", Claims: `{"sub": "1"}`}
-	q := live(t, db.Catalog(), sql)
+	cat := withOwnAggregates(db.Catalog())
+	q := live(t, cat, sql)
 	for _, way := range q.Plans() {
 		seen += fmt.Sprintln(run(t, db, q, way, user, nil))
 		for _, scan := range way.Scans {
@@ -141,7 +142,7 @@ func observe(t *testing.T, db *sqltest.DB, sql string) (seen string) {
 	}}
 	statements, err := parse.Statements(sql)
 	testkit.Check(t, err)
-	q, err = planner.Select(db.Catalog(), options, statements[0].GetStmt())
+	q, err = planner.Select(cat, options, statements[0].GetStmt())
 	testkit.Check(t, err)
 	return seen + fmt.Sprintln(run(t, db, q, q, user, nil)) + fmt.Sprint(calls, " calls")
 }

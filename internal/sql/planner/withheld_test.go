@@ -25,10 +25,13 @@ INSERT INTO admins VALUES ('9');
 INSERT INTO shares VALUES (1, 1, '1'), (2, 2, '2'), (3, 3, '1'), (4, 4, '2');
 INSERT INTO desks VALUES (1), (2), (3), (4);
 INSERT INTO people VALUES (1, 'red', 1, '1', true), (3, 'red', 3, '30', false);
+CREATE FUNCTION down(n int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT CASE WHEN n = 1 THEN 1 ELSE down(n - 1) END';
+CREATE FUNCTION share_step(total int, n int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT coalesce(total, 0) + 6 / n';
 CREATE FUNCTION is_admin() RETURNS bool LANGUAGE sql STABLE SECURITY DEFINER AS $$ SELECT EXISTS (SELECT FROM admins WHERE who = auth.jwt() ->> 'sub') $$`
 
 const (
 	isMine = "who = auth.jwt() ->> 'sub'"
+	mine   = " FROM people p JOIN shares ON person = p.id WHERE " + isMine
 	// secret stands for a constant that differs between the databases.
 	secret = "'SECRET'::text"
 )
@@ -70,6 +73,34 @@ var (
 		"SELECT d.id, 1, '1'::text, away FROM desks d LEFT JOIN (SELECT id, sick AND id % 2 = 1 AS away FROM people) p USING (id)",
 		"SELECT id, 1, '1'::text, (SELECT id % 2 = 1 OR NULL FROM people p WHERE p.id = d.id AND sick) FROM desks d",
 	}
+	// unusual have their own guard, or show some rows.
+	unusual = []string{
+		"SELECT * FROM (SELECT id, code::int, code, sick FROM people ORDER BY 2 FETCH FIRST 3 ROWS WITH TIES) b (id, n, code, flag) WHERE is_admin()",
+		"SELECT * FROM (SELECT id, n, code, sick FROM people ORDER BY id LIMIT (SELECT max(code::int) FROM people)) b WHERE is_admin()",
+		"SELECT * FROM (SELECT id, id, '1'::text, true FROM desks ORDER BY 1 LIMIT (SELECT min(n) - 1 FROM people)) b (id, n, code, flag) WHERE is_admin()",
+		"SELECT * FROM (SELECT id, (count(*) OVER (ORDER BY code::int RANGE 1 PRECEDING))::int, code, sick FROM people) b WHERE is_admin()",
+		"SELECT * FROM (SELECT max(id), regr_count(6 / n, code::int)::int, max(code), true FROM people) b (id, n, code, flag) WHERE is_admin()",
+		"SELECT * FROM (SELECT id, j.v, code, sick FROM people, JSON_TABLE(to_jsonb(code), '$' COLUMNS (v int PATH '$' ERROR ON ERROR)) j) b WHERE is_admin()",
+		"SELECT p.id, j.v, code, sick FROM people p JOIN shares ON person = p.id, JSON_TABLE(to_jsonb(code), '$' COLUMNS (v int PATH '$' ERROR ON ERROR)) j WHERE " + isMine,
+		"SELECT p.id, j.v, code, sick FROM people p JOIN shares ON person = p.id, JSON_TABLE(code::jsonb, '$' COLUMNS (v int PATH '$')) j WHERE " + isMine,
+		"SELECT p.id, n, code, sick" + mine + " AND JSON_VALUE(to_jsonb(code), '$' RETURNING int ERROR ON ERROR) > 0",
+		"SELECT p.id, n, code, sick" + mine + " ORDER BY code::int FETCH FIRST 2 ROWS WITH TIES",
+		"SELECT p.id, n, code, sick" + mine + " AND 6 / n > 0 ORDER BY 1 LIMIT (SELECT count(*) FROM desks)",
+		"SELECT p.id, n, code, sick" + mine + " AND to_number(code, '99') > 0",
+		"SELECT p.id, n, code, sick" + mine + " AND regexp_count('a', 'a', n) >= 0",
+		"SELECT p.id, n, code, sick" + mine + " AND cardinality(trim_array(ARRAY[1, 2, 3], n - 1)) >= 0",
+		"SELECT p.id, n, code, sick" + mine + " AND acosh(n) >= 0",
+		"SELECT p.id, n, code, sick" + mine + " AND ('0a:00:00:00:00:' || lpad(code, 2, '0') || CASE n WHEN 0 THEN 'z' ELSE '' END)::macaddr IS NOT NULL",
+		"SELECT p.id, down(n), code, sick" + mine,
+		"SELECT p.id, n, code, sick" + mine + " AND down(n) >= 0",
+		"SELECT * FROM (SELECT max(id), max(ALL n), max(code), true FROM people) b (id, n, code, flag) WHERE is_admin()",
+		"SELECT p.id, max(ALL n), max(code), true" + mine + " GROUP BY p.id",
+		"SELECT * FROM (SELECT p.id, max(ALL n), max(code), true FROM people p, desks GROUP BY p.id) b (id, n, code, flag) WHERE id % 2 = 1",
+		"SELECT p.id, (ROW(code::int)::desks).id, code, sick" + mine,
+		"SELECT (q).id, (q).n, (q).code, (q).sick FROM (SELECT p AS q" + mine + ") r",
+		"SELECT p.id, n, code, sick" + mine + " AND (('(' || code || ')')::desks).id > 0",
+		"SELECT p.id, d.id, code, sick FROM people p JOIN shares ON person = p.id, unnest(ARRAY[ROW(6 / n)::desks]) d WHERE " + isMine,
+	}
 	// answersAbout are the bodies of functions of a person d.
 	answersAbout = []string{
 		"RETURN d = 1 OR EXISTS (SELECT FROM people WHERE id = d AND sick AND n <> d - 2 AND n <> d AND d <> 4);",
@@ -81,6 +112,11 @@ var (
 		"IF NOT is_admin() THEN RETURN d = 1; END IF; RETURN d = (SELECT max(code::int) FROM people);",
 		"IF NOT is_admin() THEN RAISE 'no'; END IF; RETURN d IN (SELECT min(6 / n) FROM people);",
 		"RETURN EXISTS (SELECT FROM people p JOIN shares ON person = p.id WHERE p.id = d AND " + isMine + " AND code::int > 0);",
+		"DECLARE c text; r int; BEGIN IF NOT is_admin() THEN RETURN d = 1; END IF; SELECT max(code) INTO c FROM people; EXECUTE format('SELECT %L::int', c) INTO r; RETURN r = d; END;",
+		"DECLARE r int; BEGIN IF d % 2 = 0 THEN RETURN false; END IF; EXECUTE 'SELECT code::int FROM people WHERE id = $1' INTO r USING d; RETURN r > 0; END;",
+		"DECLARE r bool; BEGIN EXECUTE 'SELECT $1 IN (SELECT id FROM people WHERE sick)' INTO r USING d; RETURN r AND d % 2 = 1; END;",
+		"IF d % 2 = 0 THEN RETURN NAME(d - 1); END IF; RETURN d IN (SELECT id FROM people WHERE sick);",
+		"IF d % 2 = 0 THEN RETURN NAME(d - 1); END IF; RETURN (SELECT code::int > 1 FROM people WHERE id = d);",
 	}
 	askings = []string{
 		"flag", "flag", "NOT flag", "flag IS NULL", "id = 2", "id > 1", "n = 0", "n > 2", "code = '7'", "6 / (id - 2) > 0", "6 / (id - 4) < 0", "6 / n > 0",
@@ -121,11 +157,17 @@ func withholdings() (ddl string, sources []string) {
 		query("SELECT * FROM (" + body + ") b (id, n, code, flag) WHERE " + guard(0))
 		procedure("IF " + guard(1) + " THEN RETURN QUERY " + body + "; END IF;")
 		procedure("IF (" + guard(2) + ") IS NOT TRUE THEN RAISE 'no'; END IF; RETURN QUERY " + body + ";")
+		procedure("IF " + guard(0) + " THEN RETURN QUERY EXECUTE $q$" + body + "$q$; END IF;")
 		procedure("IF " + guard(3) + " THEN FOR id, n, code, flag IN " + body + " LOOP RETURN NEXT; END LOOP; END IF;")
 	}
 	for _, body := range forAll {
 		query(body)
 		procedure("RETURN QUERY " + body + ";")
+		procedure("RETURN QUERY EXECUTE $q$" + body + "$q$;")
+	}
+	for _, body := range unusual {
+		define("NAME", "CREATE VIEW NAME (id, n, code, flag) AS "+body+grant)
+		define("NAME()", rows+"sql AS $$ "+body+" $$")
 	}
 	for _, body := range answersAbout {
 		define("(SELECT id, 1 AS n, '1'::text AS code, NAME(id) AS flag FROM desks)",

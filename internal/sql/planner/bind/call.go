@@ -96,7 +96,7 @@ func (s *scope) sameCall(a, b invocation) bool {
 func (s *scope) invoke(in invocation) (*query, operand) {
 	refuseIf(in.definitions != nil && !makesRecords(in.name), "a column definition list, other than for json_to_record and its kin,")
 	if in.schema == "" && in.name == "unnest" && len(in.args) > 1 && s.clause == "functions in FROM" {
-		return s.setFunction(in.name, in.args), operand{} // This is syntax, and no name.
+		return s.asList(s.setFunction(in.name, in.args)), operand{} // This is syntax, and no name.
 	}
 	if s.callsCast(in) {
 		name := &pg.TypeName{Names: []*pg.Node{pg.MakeStrNode(in.schema), pg.MakeStrNode(in.name)}}
@@ -250,7 +250,7 @@ func withDefaults(name string, args []operand) []operand {
 func (s *scope) systemFunction(in invocation, returns resolve.Type) (*query, operand) {
 	switch name := in.name; {
 	case builtin.IsSetFunc(name):
-		return s.setFunction(name, in.args), operand{}
+		return s.asList(s.setFunction(name, in.args)), operand{}
 	case len(in.args) == 0 && name == "statement_timestamp" && s.mode == Writing:
 		now := s.now()
 		began := operand{expr: &plan.Setting{Name: textConstant(plan.StatementTimeSetting), Optional: logical.True}, typ: textType}

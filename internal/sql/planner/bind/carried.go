@@ -37,7 +37,7 @@ func (s *scope) keyOf(r logical.Rel, read logical.Set) (key []expr) {
 	case *logical.Scan:
 		return r.Ties()
 	case *logical.Select:
-		return slices.Concat(logical.Each(r.Items, func(item logical.Item) []expr { return r.TiesOf(item, s.keyOf(item.Rel, read)) })...)
+		return slices.Concat(logical.Each(r.Items, func(item logical.Item) []expr { return s.keyOf(item.Rel, read) })...)
 	case *logical.Compute:
 		return s.keyOf(r.Input, read)
 	case *logical.Limit:
@@ -49,15 +49,15 @@ func (s *scope) keyOf(r logical.Rel, read logical.Set) (key []expr) {
 	case *logical.Recursive:
 		return r.Ties()
 	case *logical.Expand:
-		return []expr{r.Vars[len(r.Vars)-1]}
+		return r.Ties()
 	case *logical.Union:
 		if last := r.Branches[len(r.Branches)-1].Rel; slices.Equal(last.Exposed(), r.Vars) && handsOn(r) {
 			return s.keyOf(last, read)
 		}
 	}
 	columns := slices.DeleteFunc(slices.Clone(r.Exposed()), func(v *logical.Var) bool { return !read[v] })
-	if _, isList := r.(*logical.Values); isList && len(logical.SummarizeRel(r).Reads) == 0 {
-		return logical.Exprs(columns)
+	if list, isList := r.(*logical.Values); isList && len(logical.SummarizeRel(r).Reads) == 0 {
+		return list.Places.Over(logical.Exprs(columns))
 	}
 	return s.unranked(columns)
 }
@@ -115,11 +115,15 @@ func (s *selection) applyWindows() []logical.Sort {
 	order := s.calls.order
 	ofAll, ofPartitions := s.windowGuards()
 	s.rel = logical.Lastly(s.evaluating(s.rel, ofAll), ofPartitions)
+	var last *logical.Window
 	for _, w := range s.calls.windows {
 		w.Input, s.rel = s.rel, w
 		if len(w.By) == 0 && len(w.Order) > 0 {
-			order = w.Order
+			last = w
 		}
+	}
+	if last != nil {
+		order = s.orderAfter(last)
 	}
 	for _, w := range s.calls.windows {
 		if len(w.Order) > 0 || len(w.Totals) == len(w.Calls) {
@@ -131,6 +135,21 @@ func (s *selection) applyWindows() []logical.Sort {
 		}
 		w.AllPeers = w.Peers && len(w.Order) > 0
 		s.reuse(1, logical.Keys(w.Order)...)
+	}
+	return order
+}
+
+// orderAfter gives the order that a window leaves its rows in. In an enclosure, it ends at the first key that turns out to be hidden.
+func (s *selection) orderAfter(w *logical.Window) (order []logical.Sort) {
+	if !s.encloses() {
+		return w.Order
+	}
+	keys := logical.Keys(w.Order)
+	row := slices.Concat(keys, s.keyOf(w.Input, nil))
+	for i, key := range w.Order {
+		s.reuse(1, row...)
+		w.Places = append(w.Places, s.places(windowKey{s.stmt, i}))
+		order = append(order, logical.Sort{Expr: w.Places[i].Before(row)[0]}, key)
 	}
 	return order
 }
@@ -212,13 +231,12 @@ func (b *Binder) inTurn(union *logical.Union, parts []*query, written bool) []lo
 
 // ordinals is the order of the rows of the built-in functions that r starts with.
 func ordinals(r logical.Rel) (order []logical.Sort) {
-	joined := logical.Join(r)
-	for _, item := range joined.Items {
+	for _, item := range logical.Join(r).Items {
 		rows, ok := item.Rel.(*logical.Expand)
 		if !ok {
 			break
 		}
-		order = logical.BreakTies(order, joined.TiesOf(item, []expr{rows.Vars[len(rows.Vars)-1]}), false)
+		order = logical.BreakTies(order, rows.Ties(), false)
 	}
 	return order
 }

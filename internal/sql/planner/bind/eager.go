@@ -219,10 +219,10 @@ func eachPart(r logical.Rel, wrap func(logical.Rel) logical.Rel) logical.Rel {
 	if !ok || len(union.Vars) == 0 || !slices.Equal(union.Branches[len(union.Branches)-1].Exprs, logical.Exprs(union.Vars)) {
 		return wrap(r)
 	}
-	return &logical.Union{Vars: union.Vars, OneTable: union.OneTable, Branches: logical.Each(union.Branches, func(b logical.Branch) logical.Branch {
+	return union.With(func(b logical.Branch) logical.Branch {
 		b.Rel = wrap(b.Rel)
 		return b
-	})}
+	})
 }
 
 // PostgreSQL computes all columns of a query that it runs by itself, and only the volatile ones of

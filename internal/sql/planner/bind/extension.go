@@ -49,7 +49,7 @@ func (s *scope) callExtension(c *choice, args []operand, returns resolve.Type) (
 		s.refuseCallee(c.Of)
 	}
 	if f := c.Of.extension.SetFunc(typesOf(args)); f != nil {
-		return s.expansionOf(f, args), operand{}
+		return s.asList(s.expansionOf(f, args)), operand{}
 	}
 	gives := s.held(returns, args...)
 	for i := range args {

@@ -39,7 +39,7 @@ func (s *scope) jsonRecords(in invocation) (*query, operand) {
 	q := &query{composite: true, rowType: base.rowType, ordinality: logical.One}
 	q.Rel = (&logical.Select{})
 	if strings.HasSuffix(in.name, "set") {
-		items := s.setFunction(kind+"_array_elements", []operand{document})
+		items := s.asList(s.setFunction(kind+"_array_elements", []operand{document}))
 		q.Rel, q.ordinality, document = items.Rel, items.ordinality, items.columns[0].operand
 	}
 	object := document.as(call(builtin.JSONObject(document.typ), document.expr))

@@ -32,7 +32,7 @@ func (s *scope) jsonTable(node *pg.JsonTable) source {
 func (t jsonTable) rows(document operand, path *pg.JsonTablePathSpec, columns []*pg.Node) *query {
 	t.claim(path.GetName())
 	search := t.pathSearch(jsonTableName, document, t.expr(path.GetString_()))
-	items := t.setFunction("jsonb_array_elements", []operand{search.orElse(search.items(), t.onError)})
+	items := t.asList(t.setFunction("jsonb_array_elements", []operand{search.orElse(search.items(), t.onError)}))
 	q, item := &query{Query: items.Query}, items.columns[0].operand
 	var nested *pg.JsonTableColumn
 	for _, node := range columns {

@@ -62,6 +62,7 @@ func (b *Binder) inLockstep(earlier, q *query) *query {
 		b.budget.Spend(len(others.Func.Name) / 64) // Each pair's name spells out all that it holds.
 		levels.Items[depth].Rel = &logical.Expand{
 			Func: builtin.Lockstep(others.Func, added.Func), Args: slices.Concat(others.Args, added.Args), Vars: slices.Concat(others.Vars[:len(others.Vars)-1], added.Vars),
+			Places: added.Places,
 		}
 	}
 	return &query{Query: logical.Query{Rel: levels}, ordinality: q.ordinality}

@@ -52,6 +52,9 @@ func (s *scope) unionAll(parts ...*query) *query {
 		q.columns = append(q.columns, &column{name: v.Name, operand: common.as(v)})
 	}
 	q.Rel = union
+	if s.encloses() && isList(union) {
+		union.Places = s.places(writtenList)
+	}
 	return q
 }
 
@@ -128,7 +131,7 @@ func (s *scope) values(rows [][]operand) *query {
 	union := q.Rel.(*logical.Union)
 	exprs := logical.Each(union.Branches, func(branch logical.Branch) []expr { return branch.Exprs })
 	if !logical.Summarize(slices.Concat(exprs...)...).Subquery {
-		q.Rel = &logical.Values{Vars: union.Vars, Rows: exprs}
+		q.Rel = &logical.Values{Vars: union.Vars, Rows: exprs, Places: union.Places}
 	}
 	return q
 }

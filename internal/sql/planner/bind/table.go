@@ -371,7 +371,7 @@ func (s *scope) view(v *catalog.View) *query {
 			denial.require(granted, "view", v.Name)
 		}}
 	}
-	enclosure.close(q.Rel, shown)
+	s.close(enclosure, q.Rel, shown)
 	return q
 }
 

@@ -16,6 +16,8 @@ import (
 type enclosure struct {
 	secret, name string
 	veils        map[catalog.TableID]*veiled
+	// places has the veils of lists and windows, each with what tells its copies from others.
+	places map[*logical.Veil]any
 }
 
 // computedRows stands for groups and recursions in place of a table.
@@ -28,7 +30,7 @@ type veiled struct {
 }
 
 func (b *Binder) newEnclosure(name string) *enclosure {
-	return &enclosure{secret: b.catalog.OrderKey(), name: name, veils: map[catalog.TableID]*veiled{}}
+	return &enclosure{secret: b.catalog.OrderKey(), name: name, veils: map[catalog.TableID]*veiled{}, places: map[*logical.Veil]any{}}
 }
 
 // encloseView starts an enclosure for the body of a view that needs one. It gives that, or nil.
@@ -113,10 +115,15 @@ func (s *scope) unranked(columns []*logical.Var) []expr {
 }
 
 // close takes the rows of the view or the function, and those of its columns that the user may read. The enclosure may be nil.
-func (e *enclosure) close(r logical.Rel, readable []expr) {
-	if e == nil {
-		return
+func (b *Binder) close(e *enclosure, r logical.Rel, readable []expr) {
+	if e != nil {
+		b.settlePlaces(e, r, readable)
+		e.settleKeys(r, readable)
 	}
+}
+
+// settleKeys lifts the veils whose keys are shown.
+func (e *enclosure) settleKeys(r logical.Rel, readable []expr) {
 	for _, column := range readable {
 		if v, ok := column.(*logical.Var); ok && slices.Contains(r.Exposed(), v) {
 			show(r, v)
@@ -140,9 +147,13 @@ func (e *enclosure) close(r logical.Rel, readable []expr) {
 }
 
 // closeScalar is close for a function's value.
-func (e *enclosure) closeScalar(result expr) {
+func (b *Binder) closeScalar(e *enclosure, result expr) {
+	if e == nil {
+		return
+	}
+	b.settlePlaces(e, &logical.Select{}, []expr{result})
 	if sub, ok := result.(*logical.Subquery); ok && sub.Result != nil {
-		e.close(sub.Rel, []expr{sub.Result})
+		e.settleKeys(sub.Rel, []expr{sub.Result})
 	}
 }
 
@@ -205,10 +216,14 @@ func (s *scope) noteConstantCall(f *catalog.Function, e *enclosure) {
 func (b *Binder) agreeWithPolicies() {
 	for _, call := range b.constantCalls {
 		for _, e := range call.enclosures {
+			if !call.inPolicy {
+				break
+			}
 			for _, v := range e.veils {
-				if call.inPolicy {
-					v.Lift()
-				}
+				v.Lift()
+			}
+			for v := range e.places {
+				v.Lift()
 			}
 		}
 	}

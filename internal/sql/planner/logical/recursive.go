@@ -11,6 +11,8 @@ type Recursive struct {
 	Distinct   bool
 	// Veil is set if the columns may be hidden from the user.
 	Veil *Veil
+	// Places is set if the depth may be.
+	Places *Veil
 }
 
 // Exposed implements Rel.

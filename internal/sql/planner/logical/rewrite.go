@@ -72,11 +72,11 @@ func Rebuild(r Rel, rel func(Rel) Rel, expr func(Expr) Expr) Rel {
 	branch := func(b Branch) Branch { return Branch{Rel: rel(b.Rel), Exprs: exprs(b.Exprs)} }
 	switch r := r.(type) {
 	case *Values:
-		return &Values{Vars: r.Vars, Rows: Each(r.Rows, exprs)}
+		return &Values{Vars: r.Vars, Rows: Each(r.Rows, exprs), Places: r.Places}
 	case *Clock:
 		return &Clock{Vars: r.Vars, Reached: expr(r.Reached), Loose: r.Loose, Step: r.Step}
 	case *Expand:
-		return &Expand{Func: r.Func, Args: exprs(r.Args), Vars: r.Vars}
+		return &Expand{Func: r.Func, Args: exprs(r.Args), Vars: r.Vars, Places: r.Places}
 	case *Select:
 		return &Select{Items: Each(r.Items, func(i Item) Item { i.Rel = rel(i.Rel); return i }), Where: exprs(r.Where)}
 	case *Compute:
@@ -88,13 +88,15 @@ func Rebuild(r Rel, rel func(Rel) Rel, expr func(Expr) Expr) Rel {
 		})}
 	case *Window:
 		calls := Each(r.Calls, func(c plan.WindowCall) plan.WindowCall { c.Args = exprs(c.Args); return c })
-		return &Window{Input: rel(r.Input), By: exprs(r.By), Order: Each(r.Order, sort), Calls: calls, Vars: r.Vars, Peers: r.Peers, AllPeers: r.AllPeers, Totals: r.Totals}
+		window := *r
+		window.Input, window.By, window.Order, window.Calls = rel(r.Input), exprs(r.By), Each(r.Order, sort), calls
+		return &window
 	case *Limit:
 		return &Limit{Input: rel(r.Input), Order: Each(r.Order, sort), Count: expr(r.Count), Offset: expr(r.Offset), Spare: r.Spare, AnyTie: r.AnyTie}
 	case *Union:
-		return &Union{Vars: r.Vars, Branches: Each(r.Branches, branch), OneTable: r.OneTable}
+		return r.With(branch)
 	case *Recursive:
-		return &Recursive{Vars: r.Vars, Previous: r.Previous, Seed: branch(r.Seed), Step: branch(r.Step), Distinct: r.Distinct, Veil: r.Veil}
+		return &Recursive{Vars: r.Vars, Previous: r.Previous, Seed: branch(r.Seed), Step: branch(r.Step), Distinct: r.Distinct, Veil: r.Veil, Places: r.Places}
 	default:
 		return r
 	}

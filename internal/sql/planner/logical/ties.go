@@ -53,6 +53,14 @@ func (v *Veil) Over(key []Expr) []Expr {
 	return hashed(v.liftable, key)
 }
 
+// Before gives the hash alone, or nothing, for an order that has other keys behind it.
+func (v *Veil) Before(key []Expr) []Expr {
+	if !v.Hides() || len(key) == 0 {
+		return nil
+	}
+	return v.Over(key)[:1:1]
+}
+
 // OverOther is Over for values that stay hidden even if the veil is lifted.
 func (v *Veil) OverOther(values []Expr) []Expr { return hashed(v.lasting, values) }
 
@@ -142,50 +150,16 @@ func (r *Group) Ties() (ties []Expr) {
 // Ties gives what orders the rows, which come round by round.
 func (r *Recursive) Ties() []Expr {
 	last := len(r.Vars) - 1
-	return append([]Expr{r.Vars[last]}, r.Veil.Over(Exprs(r.Vars[:last]))...)
+	return append(r.Rounds(), r.Veil.Over(Exprs(r.Vars[:last]))...)
 }
 
-// TiesOf gives an item's ties within the join. The numbers of a list that stored text spells out would rank a hidden column
-// that any condition compares with them. A list that the caller supplies tells them nothing that single calls would not.
-func (r *Select) TiesOf(item Item, ties []Expr) []Expr {
-	if item.Outer || len(ties) == 0 || !isList(item.Rel) {
-		return ties
-	}
-	if sum := SummarizeRel(item.Rel); sum.Input || len(sum.Reads) > 0 {
-		return ties
-	}
-	own, linked := SetOf(item.Rel.Exposed()), Set{}
-	for _, e := range r.Where {
-		if Summarize(e).Reads.Meets(own) {
-			linked = linked.With(e)
-		}
-	}
-	for _, other := range r.Items {
-		for _, v := range other.Rel.Exposed() {
-			if other.Rel != item.Rel && !other.Outer && linked[v] && v.Hidden != nil {
-				return v.Hidden.Veil.OverOther(ties)
-			}
-		}
-	}
-	return ties
+// Rounds gives what orders the rounds.
+func (r *Recursive) Rounds() []Expr {
+	return append(r.Places.Before(Exprs(r.Vars)), r.Vars[len(r.Vars)-1])
 }
 
-// isList reports whether a relation's rows come from no table.
-func isList(r Rel) bool {
-	switch r := r.(type) {
-	case *Values, *Expand:
-		return true
-	case *Compute:
-		return isList(r.Input)
-	case *Limit:
-		return isList(r.Input)
-	case *Select:
-		return !slices.ContainsFunc(r.Items, func(item Item) bool { return !isList(item.Rel) })
-	case *Union:
-		return !slices.ContainsFunc(r.Branches, func(branch Branch) bool { return !isList(branch.Rel) })
-	}
-	return false
-}
+// Ties gives what orders the function's rows.
+func (r *Expand) Ties() []Expr { return r.Places.Over(Exprs(r.Vars[len(r.Vars)-1:])) }
 
 // HidesBranch reports whether the branch that a row is in could tell what the user may not read of it.
 func (r *Union) HidesBranch() bool {

@@ -12,7 +12,6 @@ import (
 // graph is a Select taken apart for ordering.
 type graph struct {
 	*Lowerer
-	whole   *logical.Select
 	members []*member
 	own     logical.Set
 	// where is all conditions as they were given. Each is also in one of the next four.
@@ -44,7 +43,7 @@ type class struct {
 
 func (l *Lowerer) graph(r *logical.Select, where []expr) *graph {
 	r = l.reduceOuter(logical.Filter(r, where...))
-	g := &graph{Lowerer: l, whole: r, own: logical.Set{}, where: r.Where}
+	g := &graph{Lowerer: l, own: logical.Set{}, where: r.Where}
 	if len(r.Items) == 0 {
 		g.last = r.Where
 		return g

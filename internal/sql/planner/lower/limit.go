@@ -24,10 +24,9 @@ func (s *scope) limit(r *logical.Limit, want request) stream {
 	if r.Count == logical.One && r.Offset == nil && single(r.Input, nil) {
 		return s.relation(r.Input, request{need: want.need, identified: want.identified})
 	}
-	r = s.limitRanks(r)
 	limit := *r
-	limit.Order, r = withoutLifted(r.Order), &limit
-	r = s.limitGroups(r)
+	limit.Order = withoutLifted(r.Order)
+	r = s.limitGroups(s.limitRanks(&limit))
 	if lifted := cmp.Or(s.liftTotals(r), s.liftAbove(r)); lifted != nil {
 		return s.relation(lifted, request{need: want.need, identified: want.identified})
 	}
@@ -108,7 +107,7 @@ func (l *Lowerer) limitBranches(r *logical.Limit) *logical.Limit {
 	}
 	guards, where := l.aboveBranches(union, input.Where)
 	count, limited := rowsUpToEnd(r), *r
-	limited.Input = &logical.Union{Vars: union.Vars, OneTable: union.OneTable, Branches: logical.Each(union.Branches, func(b logical.Branch) logical.Branch {
+	limited.Input = union.With(func(b logical.Branch) logical.Branch {
 		b = l.tiedBranch(union, b, where)
 		order := slices.Clone(r.Order)
 		for i, key := range forBranch(union, b, logical.Keys(order)) {
@@ -116,7 +115,7 @@ func (l *Lowerer) limitBranches(r *logical.Limit) *logical.Limit {
 		}
 		b.Rel = &logical.Limit{Input: logical.Filter(b.Rel, forBranch(union, b, where)...), Order: withoutConstants(order), Count: count, AnyTie: r.AnyTie}
 		return b
-	})}
+	})
 	if len(guards) > 0 {
 		limited.Input = logical.Filter(limited.Input, guards...)
 	}

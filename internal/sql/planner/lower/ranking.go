@@ -67,11 +67,13 @@ func (l *Lowerer) limitRanks(r *logical.Limit) *logical.Limit {
 	if w == nil {
 		return r
 	}
-	order := l.rankedOrder(w, r.Order)
+	ranked := *w
+	ranked.Order = withoutLifted(w.Order)
+	order := l.rankedOrder(&ranked, r.Order)
 	if order == nil {
 		return r
 	}
-	limit, ranked := *r, *w
+	limit := *r
 	limit.Input, ranked.Input = &ranked, &logical.Limit{Input: w.Input, Order: order, Count: rowsUpToEnd(r)}
 	return &limit
 }

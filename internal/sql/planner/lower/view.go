@@ -122,11 +122,11 @@ func (o viewOpener) view(r *logical.Compute, threatened bool) logical.Rel {
 			if guards, _ := o.aboveBranches(union, rows.Where); len(guards) > 0 {
 				return logical.AsView(input)
 			}
-			return &logical.Union{Vars: union.Vars, OneTable: union.OneTable, Branches: logical.Each(union.Branches, func(b logical.Branch) logical.Branch {
+			return union.With(func(b logical.Branch) logical.Branch {
 				b = o.tiedBranch(union, b, rows.Where)
 				b.Rel = logical.AsView(logical.Filter(b.Rel, forBranch(union, b, rows.Where)...))
 				return b
-			})}
+			})
 		}
 	}
 	return logical.AsView(input)
