@@ -1,9 +1,13 @@
 package docs
 
 import (
+	"encoding/json"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	"github.com/google/go-cmp/cmp"
 
 	"github.com/fanlight/fanlight/internal/lab/jstest"
 )
@@ -42,11 +46,24 @@ func TestThePackageInstallsFromAGitURLAndFromItsTarball(t *testing.T) {
 	sh.Run(`git init --quiet . && git add package.json .gitignore LICENSE clients/js
 		git -c user.name=test -c user.email=test@example.invalid -c commit.gpgsign=false commit --quiet --message client
 		cd ../app`)
-	sh.Run(fmt.Sprintf("npm pack --ignore-scripts --silent %q", js))
+	sh.Run(fmt.Sprintf("(cd ../fanlight/clients/js; ln -s %q .; npm pack --silent --pack-destination ../../../app)", filepath.Join(js, "node_modules")))
 	for _, source := range []string{"./fanlight-client-*.tgz", `"git+file://$PWD/../fanlight"`} {
 		sh.Run("npm install jest@30.5.2 react@19.3.1 " + source)
 		sh.Run("npx jest")
 		sh.Run(fmt.Sprintf("%q --noEmit --strict --skipLibCheck --module node16 required.cts imported.mts", filepath.Join(js, "node_modules/.bin/tsc")))
 		sh.Run("npm uninstall @fanlight/client")
+	}
+}
+
+func TestThePackageAtTheRootIsTheClient(t *testing.T) {
+	manifest := func(path string) (fields map[string]any) {
+		check(t, json.Unmarshal([]byte(strings.ReplaceAll(readFile(t, path), "clients/js/", "")), &fields))
+		for _, own := range []string{"description", "scripts", "devDependencies"} {
+			delete(fields, own)
+		}
+		return fields
+	}
+	if diff := cmp.Diff(manifest("clients/js/package.json"), manifest("package.json")); diff != "" {
+		t.Errorf("package.json differs from the client's:\n%s", diff)
 	}
 }
