@@ -114,6 +114,16 @@ export class Client {
     return subscription;
   }
 
+  /**
+   * Has a query's rows saved and kept current with no subscriber, also in later runs, for a day or for `forMs`. It
+   * resolves once the client has them, or rejects with the query's error. It needs a `storage`.
+   */
+  async keep(query: Query, { forMs = 86_400_000 } = {}): Promise<void> {
+    const { keeper, options } = this.results;
+    if (!keeper || !(forMs >= 0)) throw new TypeError("keep needs a storage, and a forMs from 0");
+    await keeper.pin(this.open(compile(query, options), {}), Math.min(Date.now() + forMs, Number.MAX_VALUE));
+  }
+
   /** Calls the listener for each event, in order. Returns a function that stops that. */
   onEvent(listener: (event: ClientEvent) => void): () => void {
     return this.listeners.add(listener);

@@ -2,8 +2,7 @@
 
 import type { FanlightError } from "./errors.js";
 import type { LiveQuery, QueryKeeper } from "./livequery.js";
-import type { Item, Progress, Step } from "./records.js";
-import type { HeldRows } from "./rows.js";
+import type { Progress, Step } from "./records.js";
 
 /** @internal Saves and restores one client's results. */
 export interface Keeper extends QueryKeeper {
@@ -15,10 +14,8 @@ export interface Keeper extends QueryKeeper {
   leaveClaims(): void;
   /** Looks for rows of the token's claims, unless the client has a position already. */
   restore(): void;
-  /** What a resume says of its rows, so that a reset need not send them again. */
-  summary(held: HeldRows): Uint8Array | undefined;
-  /** Fills in the rows that a reset refers to. It throws a Violation unless the whole is the node's. */
-  complete(item: Item): void;
+  /** Closes a subscription once it has rows, and keeps its query until a time. */
+  pin(subscription: LiveQuery, until: number): Promise<void>;
   advanced(record: Step | Progress): void;
   /** The client is about to drop its rows. */
   stop(error: FanlightError): void;

@@ -1,10 +1,11 @@
+import type { Cell } from "./bytes.js";
 import { asError, closedError, type FanlightError } from "./errors.js";
 import { Listeners } from "./listeners.js";
 import type { Overlay, Patch } from "./optimistic.js";
 import type { Origin } from "./origin.js";
 import { formatPosition, type Position } from "./position.js";
 import type { Compiled, RowOptions } from "./query.js";
-import type { Item, Place } from "./records.js";
+import type { Arrived, Item, Place } from "./records.js";
 import { HeldRows } from "./rows.js";
 import { type Change, loading, type Result, type Subscription } from "./subscription.js";
 import { clearTimer, setTimer, type Timer } from "./time.js";
@@ -42,6 +43,8 @@ export class LiveQuery implements Subscription<unknown> {
   /** Whether the application has it. */
   readonly watched: boolean = true;
   held: HeldRows | undefined;
+  /** Rows of resets that were cut off. They never show, but a patch may refer to them, and its digest proves the whole. */
+  begun: (Arrived & { origin: Origin }) | undefined;
   /** Set while a refusal is waited out. */
   retry: Timer | undefined;
   /** Hears of each change without a result being made, which would copy the rows. */
@@ -81,6 +84,11 @@ export class LiveQuery implements Subscription<unknown> {
       if (this.cached?.state !== state) this.cached = { state, rows: held.share(), columns: held.columns, error };
     }
     return this.cached;
+  }
+
+  /** The rows that a summary describes. */
+  get known(): Cell[][] {
+    return (this.held?.cells ?? []).concat(this.begun?.rows ?? []);
   }
 
   get position(): Position {
@@ -142,7 +150,7 @@ export class LiveQuery implements Subscription<unknown> {
         if (item.kind === "reset") {
           const { origin, options } = this.registry;
           this.held = new HeldRows(item, this.query.rowMaker(item.columns, options), this.held, origin);
-          this.frozenAt = undefined;
+          this.frozenAt = this.begun = undefined;
           // After a refusal or `disown`, the node takes it for new.
           let { reason } = item;
           if (reason === "initial" && (this.history ?? origin.history) !== origin.history) reason = "history";
@@ -166,12 +174,14 @@ export class LiveQuery implements Subscription<unknown> {
     clearTimer(this.retry);
     this.retry = this.held = this.frozenAt = this.cached = undefined;
     this.error = error;
+    if (error) this.begun = undefined;
   }
 
   /** Gives up rows that may be another token's, and asks anew. */
   disown(): void {
     if (!this.held) return;
     this.disowned = true;
+    this.begun = undefined;
     this.registry.remove(this);
     this.restart();
   }

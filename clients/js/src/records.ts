@@ -35,6 +35,12 @@ export interface Reset {
   patch?: Uint8Array | undefined;
 }
 
+/** The first rows of a reset that was to bring `count`. */
+export interface Arrived {
+  rows: Cell[][];
+  count: number;
+}
+
 export type Item = { id: number } & (
   | { kind: "update"; edits: Edit[] }
   | Reset
@@ -82,6 +88,7 @@ export const roomFlag = 2;
 export const stayFlag = 4;
 export const holdFlag = 8;
 export const receiptsFlag = 16;
+export const continuesFlag = 32;
 
 export type NodeRecord =
   | Advice
@@ -102,6 +109,8 @@ const mergedFlag = 2;
 export class Decoder {
   readonly #place: { -readonly [Key in keyof Place]: Place[Key] };
   #parts: Uint8Array[] = [];
+  /** Set once the connection has broken. */
+  #arrived: Map<number, Arrived> | undefined;
 
   /** `start` is what the hello said. */
   constructor(start: Place) {
@@ -118,6 +127,17 @@ export class Decoder {
     const input = new Reader(join(this.#parts));
     this.#parts = [];
     while (input.left > 0) yield this.#record(input);
+  }
+
+  /** Gives the rows of the resets in a batch that was cut off, by subscription. The decoder is useless after it. */
+  salvage(): Map<number, Arrived> {
+    this.#arrived = new Map();
+    try {
+      for (const input = new Reader(join(this.#parts)); input.left > 0; ) this.#record(input);
+    } catch {
+      // That is where it ends.
+    }
+    return this.#arrived;
   }
 
   #record(input: Reader): NodeRecord {
@@ -167,7 +187,7 @@ export class Decoder {
     const first = flags & mergedFlag ? position - input.bigUint() : undefined;
     this.#place.commitMicros += input.int();
     const items: Item[] = [];
-    for (let kind = input.byte(); kind; kind = input.byte()) items.push(readItem(input, kind));
+    for (let kind = input.byte(); kind; kind = input.byte()) items.push(readItem(input, kind, this.#arrived));
     return { kind: "step", ...this.#place, replayed: !!(flags & replayedFlag), first, items };
   }
 }
@@ -185,7 +205,7 @@ function join(parts: Uint8Array[]): Uint8Array {
 
 const readError = (input: Reader) => new FanlightError(input.string(), input.string(), input.uint());
 
-function readItem(input: Reader, kind: number): Item {
+function readItem(input: Reader, kind: number, arrived?: Map<number, Arrived>): Item {
   const id = input.uint();
   switch (kind) {
     case 1: {
@@ -198,7 +218,10 @@ function readItem(input: Reader, kind: number): Item {
       const reason = input.string();
       const cursor = input.opaque();
       const columns = input.list(() => ({ name: input.string(), type: input.string() }));
-      const rows = input.list(() => input.list(input.cell));
+      const rows: Cell[][] = [];
+      const count = input.uint();
+      arrived?.set(id, { rows, count });
+      while (rows.length < count) rows.push(input.list(input.cell));
       if (rows.some((row) => row.length !== columns.length)) throw new Violation("row");
       if (cursor.length === 0) throw new Violation("cursor");
       return { kind: "reset", id, reason, cursor, columns, rows, patch: kind === 5 ? input.opaque() : undefined };

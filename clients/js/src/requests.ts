@@ -29,8 +29,10 @@ export function resume(
   return (summary ? out.opaque(summary) : out).bytes;
 }
 
-export const subscribe = (id: number, { sql, params }: Statement, after: bigint): Uint8Array =>
-  request(3).uint(id).string(sql).row(params).bigUint(after).bytes;
+export function subscribe(id: number, { sql, params }: Statement, after: bigint, summary?: Uint8Array): Uint8Array {
+  const out = request(3).uint(id).string(sql).row(params).bigUint(after);
+  return (summary ? out.opaque(summary) : out).bytes;
+}
 
 export const unsubscribe = (id: number): Uint8Array => request(4).uint(id).bytes;
 

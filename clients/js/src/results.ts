@@ -9,9 +9,10 @@ import { mayShow, type Origin } from "./origin.js";
 import { Pacer } from "./pacer.js";
 import { formatPosition } from "./position.js";
 import type { RowOptions } from "./query.js";
-import { type Item, nowhere, type Place, type Progress, type Step } from "./records.js";
+import { type Arrived, type Item, nowhere, type Place, type Progress, type Step } from "./records.js";
 import * as requests from "./requests.js";
 import { type Change, loading, type Result } from "./subscription.js";
+import { applyPatch, summarize } from "./summary.js";
 import { type Moment, now } from "./time.js";
 
 /** How long attempts may fail before loading results say why. A failover takes less, and should not show. */
@@ -45,6 +46,8 @@ export class Results implements Registry {
   /** In the order of their ids, which a connection needs. */
   readonly byID = new Map<number, LiveQuery>();
   private lastID = 0;
+  /** Whether the node takes a summary with a subscribe. It is not known before a connection's first pong. */
+  private continues: boolean | undefined;
   /** @internal Set if the client has a `storage`. */
   keeper: Keeper | undefined;
   /** Hears that rows which are no longer kept current may be another user's, another history's or a failed write's. */
@@ -96,11 +99,13 @@ export class Results implements Registry {
   }
 
   request(subscription: LiveQuery): void {
+    if (!this.continues) subscription.begun = undefined;
+    const summary = subscription.begun && summarize(subscription.known);
     this.byID.delete(subscription.id);
     subscription.id = ++this.lastID;
     this.byID.set(subscription.id, subscription);
     const after = this.interrupted ? 0n : subscription.after;
-    this.pacer.open(subscription.id, requests.subscribe(subscription.id, subscription.query, after));
+    this.pacer.open(subscription.id, requests.subscribe(subscription.id, subscription.query, after, summary));
   }
 
   remove({ id }: LiveQuery): void {
@@ -161,14 +166,40 @@ export class Results implements Registry {
     const { all } = this;
     this.pacer.reset();
     this.send(requests.hello(token, merge, this.place, all.filter(({ held }) => held).length));
-    for (const { id, query, held } of all) {
+    this.continues = undefined;
+    for (const subscription of all) {
+      if (wantReset || (subscription.begun && !mayShow(subscription.begun.origin, this.claims)))
+        subscription.begun = undefined;
+      const { id, query, held, begun } = subscription;
       if (!held) continue;
-      const summary = wantReset ? undefined : this.keeper?.summary(held);
+      // A client that has only just lost its node gets a replay, and a summary would be wasted.
+      const mayReset = begun || (this.keeper && this.freshness.isStale);
+      const summary = mayReset && !wantReset ? summarize(subscription.known) : undefined;
       this.send(requests.resume(id, query, wantReset ? new Uint8Array() : held.cursor, held.hash(), summary));
     }
-    for (const subscription of all) {
-      if (!subscription.held && subscription.retry === undefined) this.request(subscription);
+    this.askFirstResults(false);
+  }
+
+  /** Hears from a pong whether the node can go on with first results that were cut off. Those have waited for that. */
+  learn(continues: boolean): void {
+    if (this.continues !== undefined) return;
+    this.continues = continues;
+    this.askFirstResults(true);
+  }
+
+  /** Keeps what arrived before a connection broke. Of a result that changes all the time, only the latest is of use. */
+  salvage(arrived: Map<number, Arrived>): void {
+    for (const [id, { rows, count }] of arrived) {
+      const subscription = this.byID.get(id);
+      if (!subscription || rows.length === 0) continue;
+      const { begun = { rows: [], count } } = subscription;
+      const most = Math.max(count, begun.count);
+      subscription.begun = { rows: [...begun.rows, ...rows].slice(-2 * most), count: most, origin: this.origin };
     }
+  }
+
+  private askFirstResults(begun: boolean): void {
+    for (const one of this.all) if (!one.held && one.retry === undefined && !!one.begun === begun) this.request(one);
   }
 
   /** Applies all of a record before the application hears of any of it. One that does not fit changes nothing. */
@@ -242,7 +273,7 @@ export class Results implements Registry {
     const named = new Map<number, Item>();
     for (const item of items) {
       const subscription = this.byID.get(item.id);
-      this.keeper?.complete(item);
+      if (item.kind === "reset" && item.patch && subscription) applyPatch(item, subscription.known);
       if (subscription && (named.has(item.id) || !subscription.fits(item, moves))) {
         throw new Violation("step");
       }

@@ -2,7 +2,15 @@ import { asError, type FanlightError } from "./errors.js";
 import { NodeClock } from "./freshness.js";
 import type { Link } from "./link.js";
 import type { Scout } from "./move.js";
-import { Decoder, type Finding, type NodeRecord, type Progress, receiptsFlag, type Step } from "./records.js";
+import {
+  continuesFlag,
+  Decoder,
+  type Finding,
+  type NodeRecord,
+  type Progress,
+  receiptsFlag,
+  type Step,
+} from "./records.js";
 import { ping } from "./requests.js";
 import type { Results } from "./results.js";
 import { clearTimer, type Moment, never, now, setTimer, since, type Timer } from "./time.js";
@@ -49,6 +57,7 @@ export class Session {
   served = false;
   /** The first pong tells, which comes before any position. */
   findsReceipts = false;
+  private continues = false;
   /** Set while the socket is open. */
   private decoder: Decoder | undefined;
   private over = false;
@@ -104,6 +113,7 @@ export class Session {
   end(ending: Ending): void {
     if (this.over) return;
     this.over = true;
+    if (this.continues && this.decoder) this.owner.results.salvage(this.decoder.salvage());
     this.decoder = undefined;
     clearTimer(this.timer);
     this.link.close();
@@ -153,6 +163,8 @@ export class Session {
       case "pong":
         this.pinging = false;
         this.findsReceipts = !!(record.standing & receiptsFlag);
+        this.continues = !!(record.standing & continuesFlag);
+        results.learn(this.continues);
         this.tripMs = Math.min(this.tripMs, patientTrips * since(this.pinged, this.heard));
         this.clock.sync(this.pinged, record.clock, this.heard);
         results.freshness.allowFor(this.clock.roundTripMs);

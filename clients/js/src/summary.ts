@@ -1,10 +1,10 @@
 // Resets that refer to the rows that a client holds, as docs/reference/protocol.md defines them.
 
-import { type Cell, Reader, Writer } from "../bytes.js";
-import { Violation } from "../errors.js";
-import { crc32, heading } from "../hash.js";
-import type { Reset } from "../records.js";
-import { sha256 } from "../sha256.js";
+import { type Cell, Reader, Writer } from "./bytes.js";
+import { Violation } from "./errors.js";
+import { crc32, heading } from "./hash.js";
+import type { Reset } from "./records.js";
+import { sha256 } from "./sha256.js";
 
 const maxPieces = 256;
 const pieceMultiplier = 0x9e3779b1;

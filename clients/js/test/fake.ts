@@ -1,7 +1,9 @@
 // A socket and a clock that a test plays by hand.
 
+import { createHash } from "node:crypto";
 import type { TestContext } from "node:test";
 import { type Cell, Reader, Writer } from "../src/bytes.js";
+import { heading } from "../src/hash.js";
 import { type ClientOptions, createClient } from "../src/index.js";
 
 const requestNames = ["", "hello", "resume", "subscribe", "unsubscribe", "refresh", "ping", "await", "receipt"];
@@ -40,6 +42,16 @@ export const patch =
     out.bytes[start] = 5;
     out.opaque(recipe);
   };
+
+/** A patch's digest of the whole, and its numbers. */
+export function recipe(whole: Cell[][], ...numbers: number[]): Uint8Array {
+  const columns = [
+    { name: "id", type: "bigint" },
+    { name: "title", type: "text" },
+  ];
+  const encoded = whole.reduce((out: Writer, row) => out.row(row), heading(columns, whole.length)).bytes;
+  return Uint8Array.from([...createHash("sha256").update(encoded).digest().subarray(0, 16), ...numbers]);
+}
 
 export const stale =
   (id: number): Item =>
@@ -116,7 +128,10 @@ export class FakeSocket {
       input.uint();
       this.summarized = input.left > 0;
     }
-    if (name === "subscribe" && input.string() && input.uint() === 0) this.after = input.uint();
+    if (name === "subscribe" && input.string() && input.uint() === 0) {
+      this.after = input.uint();
+      this.summarized = input.left > 0;
+    }
     if (name === "receipt") {
       this.inquiries.push({
         id: input.uint(),
@@ -164,6 +179,14 @@ export class FakeSocket {
       for (const item of items) item(out);
       progress(out.byte(0), this.lagMs);
     });
+  }
+
+  /** Sends a step without its last bytes, and breaks. */
+  cutOff(missing: number, item: Item): void {
+    const out = new Writer().byte(1).byte(1).byte(0).uint(1).int(0);
+    item(out);
+    this.onmessage({ data: out.bytes.slice(0, -missing).buffer });
+    this.onclose();
   }
 
   /** The next step is of another history. */

@@ -1,11 +1,12 @@
 // Queries that stay saved after they were closed.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
-import { sql } from "../src/index.js";
+import { type TestContext, test } from "node:test";
+import { type Client, sql } from "../src/index.js";
+import type { LiveQuery } from "../src/livequery.js";
 import { Views } from "../src/views.js";
 import { ann, device, jobs, notes, shown } from "./device.js";
-import { end, insert, reset, stale, tokenOf } from "./fake.js";
+import { end, type FakeSocket, insert, reset, stale, tokenOf } from "./fake.js";
 
 test("a hook gets kept rows only together with the other hooks' rows of that position", async (t) => {
   const { launch, connect, pass } = await device(t);
@@ -108,4 +109,72 @@ test("a closed query that a migration holds up delays no write", async (t) => {
   node.step(stale(node.ids[1]!));
   await pass(10);
   assert.ok(reached);
+});
+
+/** Ann keeps three queries, with room for no closed one, and closes the application. */
+async function keepThree(t: TestContext) {
+  const world = await device(t, { keep: 0 });
+  const { client } = await world.launch();
+  const node = await world.connect();
+  node.step();
+  const done = [1, 2, 3].map((n) => client.keep(numbered(n), n === 3 ? { forMs: 60_000 } : {}));
+  node.step(...node.ids.slice(-3).map((id, i) => reset(id, ["1", `kept${i + 1}`])));
+  await Promise.all(done);
+  client.close();
+  await world.pass(10);
+  /** Runs it again until restored queries have lost their grace, and gives which are still saved. */
+  const visit = async (act = (_: Client, __: FakeSocket): unknown => undefined) => {
+    const { client } = await world.launch();
+    const node = await world.connect();
+    node.step();
+    await act(client, node);
+    for (let second = 0; second < 12; second++) {
+      node.step();
+      await world.pass(1000);
+    }
+    client.close();
+    await world.pass(10);
+    return ["kept1", "kept2", "kept3"].filter(world.has);
+  };
+  return { ...world, visit };
+}
+
+const numbered = (n: number) => sql<{ title: string }>`SELECT id, title FROM jobs WHERE id = ${n}`;
+
+test("a kept query opens offline and outlasts restarts, until its time is over or it is let go", async (t) => {
+  const { visit, sleep, launch } = await keepThree(t);
+  assert.deepEqual(await visit((client) => client.subscribe(numbered(1)).close()), ["kept1", "kept2", "kept3"]);
+  const [own, other] = [await launch(), await launch(tokenOf("bob"))];
+  assert.deepEqual(
+    [own, other].map(({ client }) => shown(client.subscribe(numbered(2)))),
+    ["stale kept2", "loading"],
+  );
+  for (const { client } of [own, other]) client.close();
+  sleep(60_000);
+  assert.deepEqual(await visit((client) => client.keep(numbered(1), { forMs: 0 })), ["kept2"]);
+  sleep(86_400_000);
+  assert.deepEqual(await visit(), []);
+});
+
+test("a kept query whose screen closes amid a migration is asked for again", async (t) => {
+  const { visit } = await keepThree(t);
+  const saved = await visit((client, node) => {
+    const screen = client.subscribe(numbered(1));
+    node.step(stale((screen as LiveQuery).id));
+    screen.close();
+    node.step(reset(node.ids.at(-1)!, ["1", "kept1"]));
+  });
+  assert.deepEqual(saved, ["kept1", "kept2", "kept3"]);
+});
+
+test("keep rejects with the query's error, at a close, and with no storage", async (t) => {
+  const world = await device(t);
+  const { client } = await world.launch();
+  const node = await world.connect();
+  const [refused, unanswered] = [client.keep(numbered(1)), client.keep(numbered(2))];
+  node.step(end(node.ids.at(-2)!, "42501"));
+  await assert.rejects(refused, { code: "42501" });
+  client.close();
+  await assert.rejects(unanswered, { code: "08003" });
+  await assert.rejects(world.client().keep(jobs), /needs a storage/);
 });

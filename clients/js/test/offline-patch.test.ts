@@ -3,20 +3,9 @@
 import assert from "node:assert/strict";
 import { createHash, randomBytes } from "node:crypto";
 import { test } from "node:test";
-import type { Cell, Writer } from "../src/bytes.js";
-import { heading } from "../src/hash.js";
 import { sha256 } from "../src/sha256.js";
 import { device, shown } from "./device.js";
-import { patch, reset } from "./fake.js";
-
-function recipe(whole: Cell[][], ...numbers: number[]): Uint8Array {
-  const columns = [
-    { name: "id", type: "bigint" },
-    { name: "title", type: "text" },
-  ];
-  const encoded = whole.reduce((out: Writer, row) => out.row(row), heading(columns, whole.length)).bytes;
-  return Uint8Array.from([...createHash("sha256").update(encoded).digest().subarray(0, 16), ...numbers]);
-}
+import { patch, recipe, reset } from "./fake.js";
 
 test("a patch is applied only if its digest proves the whole, and otherwise all is asked for", async (t) => {
   const { launch, connect, pass } = await device(t);

@@ -6,7 +6,7 @@ import { parseArgs, printArgs } from "../src/outbox/args.js";
 import { createClient } from "../src/outbox/index.js";
 import { parseTimestamp } from "../src/timestamp.js";
 import { keyPrefix } from "../src/writekey.js";
-import { jwt } from "./fake.js";
+import { expiredMessage, jwt } from "./fake.js";
 import { notes, office, tokenFor, total } from "./office.js";
 
 const ann = "ann@acme";
@@ -153,17 +153,32 @@ test("only the claims that are named count", async (t) => {
 test("a write from before the first token is that token's, and the last run's token sends none", async (t) => {
   const world = office(t);
   const { client } = world.tab(ann, { token: () => new Promise(() => {}) });
-  const saved = client.write("add", "a");
+  const saved = [client.write("add", "a")];
   client.setToken(tokenFor(ann));
+  saved.push(client.write("add", "b"));
   client.setToken(tokenFor("bob@acme"));
-  await saved;
+  await Promise.all(saved);
   const last = world.tab(ann, { token: () => Promise.reject(new Error("503")), lastToken: tokenFor(ann) });
   await world.pass(1000);
-  assert.deepEqual([world.db.commits, last.waiting()], [[], ["a"]]);
+  assert.deepEqual([world.db.commits, last.waiting()], [[], ["a", "b"]]);
   last.kill();
   world.tab(ann, { token: async () => tokenFor(ann) });
   await world.pass(1000);
-  assert.deepEqual(world.db.notesOf(ann), ["a"]);
+  assert.deepEqual(world.db.notesOf(ann), ["a", "b"]);
+});
+
+test("run is not called with a token that a node has just refused", async (t) => {
+  const world = office(t);
+  const tokens = [tokenFor(ann)];
+  const { client } = world.tab(ann, { token: () => tokens.pop() });
+  world.nodesUp = false;
+  await client.write("add", "a");
+  world.beforeStore = () =>
+    client.connection.tokens.token && client.connection.tokens.refused(new Error(expiredMessage));
+  client.connection.tokens.forHello();
+  world.proxy = () => assert.fail("it ran");
+  await world.pass(50);
+  assert.match(client.outbox.writes[0]!.error!.message, /no token of the write's user/);
 });
 
 test("a sign-out erases the rows, tells of the writes, and drops them only when asked", async (t) => {

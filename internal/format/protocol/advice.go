@@ -28,6 +28,8 @@ const (
 	Hold
 	// Receipts says that the node answers RequestReceipt. One that does not would close the connection.
 	Receipts
+	// Continues says that a subscribe may have a Summary, of a first result that was cut off.
+	Continues
 )
 
 // Name stands for a node's host and port. It lets a node point to one of a client's own URLs, without

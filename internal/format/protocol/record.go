@@ -40,7 +40,7 @@ const (
 	ItemReset                      // Reason, Cursor, Columns, Rows
 	ItemEnd                        // Err
 	ItemStale                      // none
-	// ItemPatch is a reset that leaves out rows. Only a resume with a Summary gets one, and Decoder does not read it.
+	// ItemPatch is a reset that leaves out rows. Only a request with a Summary gets one, and Decoder does not read it.
 	ItemPatch
 )
 

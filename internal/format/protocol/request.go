@@ -16,7 +16,7 @@ type RequestKind byte
 const (
 	RequestHello       RequestKind = 1 + iota // Token, Merge, History, Position, CommitMicros, Resumes
 	RequestResume                             // ID, SQL, Params, Cursor, Hash, Summary
-	RequestSubscribe                          // ID, SQL, Params, Position
+	RequestSubscribe                          // ID, SQL, Params, Position, Summary
 	RequestUnsubscribe                        // ID
 	RequestRefresh                            // Token
 	RequestPing                               // Position
@@ -59,7 +59,7 @@ func (r *Request) Append(dst []byte) []byte {
 	case RequestResume:
 		return r.Summary.append(binary.AppendUvarint(AppendString(r.appendQuery(dst), r.Cursor), uint64(r.Hash)))
 	case RequestSubscribe:
-		return binary.AppendUvarint(r.appendQuery(dst), uint64(r.Position))
+		return r.Summary.append(binary.AppendUvarint(r.appendQuery(dst), uint64(r.Position)))
 	case RequestUnsubscribe:
 		return binary.AppendUvarint(dst, uint64(r.ID))
 	case RequestRefresh:
@@ -100,7 +100,7 @@ func ParseRequest(message []byte) (Request, error) {
 		r.Cursor, r.Hash, r.Summary = in.string(), in.uint32(), in.summary()
 	case RequestSubscribe:
 		r.ID, r.SQL, r.Params = in.uint32(), in.string(), in.params()
-		r.Position = lsn.Position(in.uint())
+		r.Position, r.Summary = lsn.Position(in.uint()), in.summary()
 	case RequestUnsubscribe:
 		r.ID = in.uint32()
 	case RequestRefresh:

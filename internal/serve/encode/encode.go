@@ -5,6 +5,7 @@
 package encode
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -28,6 +29,8 @@ type Encoder struct {
 	CommitMicros int64
 	// Summaries has what the client held when it resumed, by subscription. They count only until its first step or progress.
 	Summaries map[uint32]*protocol.Summary
+	// Begun has what arrived of first results before a connection broke. Each counts until its subscription's first reset.
+	Begun map[uint32]*protocol.Summary
 }
 
 // AppendStep appends a step, or nothing if the client would see no change. It counts the results
@@ -55,11 +58,13 @@ func (e *Encoder) AppendStep(dst []byte, step *delivery.Step, signer Signer) (ou
 	for i := range step.Resets {
 		reset := &step.Resets[i]
 		if cursor := signer.Cursor(reset, step); cursor != "" {
-			dst = left.appendReset(dst, reset, cursor, before.Summaries[reset.ID], end)
+			dst = left.appendReset(dst, reset, cursor, cmp.Or(before.Summaries[reset.ID], e.Begun[reset.ID]), end)
 			delivered++
 		}
+		delete(e.Begun, reset.ID)
 	}
 	for _, end := range step.Ends {
+		delete(e.Begun, end.ID)
 		dst = protocol.AppendError(appendItem(dst, protocol.ItemEnd, end.ID), protocol.NewError(end.Err.Code, end.Err.Message, end.RetryAfter))
 	}
 	for _, id := range step.Stale {

@@ -66,6 +66,18 @@ func TestASummaryCountsOnlyUntilTheClientsRowsMayHaveChanged(t *testing.T) {
 	}
 }
 
+func TestTheSummaryOfABegunResultCountsForItsFirstResetAlone(t *testing.T) {
+	result, summary := jobs(1, 2)
+	patched := encodeReset(&Encoder{History: 1, Summaries: map[uint32]*protocol.Summary{1: summary}}, result)
+	e := &Encoder{History: 1, Begun: map[uint32]*protocol.Summary{1: summary}}
+	if e.AppendProgress(nil, 1, 0, 0, 0); !bytes.Equal(encodeReset(e, result), patched) {
+		t.Error("the first reset was no patch")
+	}
+	if !bytes.Equal(encodeReset(e, result), encodeReset(&Encoder{History: 1}, result)) {
+		t.Error("the second was one too")
+	}
+}
+
 func TestOneStepPatchesOnlySoMuch(t *testing.T) {
 	_, summary := jobs(1)
 	large := delivery.Result{Columns: columns, Output: output, Rows: []value.Row{row(1, value.Text(strings.Repeat("x", maxPatchedBytes/2)), "")}}

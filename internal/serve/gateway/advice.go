@@ -106,7 +106,7 @@ func (c *connection) held() bool {
 
 func (c *connection) standing() (standing protocol.Standing) {
 	if c.takesAdvice {
-		standing = c.gateway.load.Load().Standing
+		standing = c.gateway.load.Load().Standing | protocol.Continues
 		if c.held() {
 			standing |= protocol.Hold
 		}

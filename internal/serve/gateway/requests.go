@@ -18,6 +18,7 @@ func (c *connection) handle(ctx context.Context, request *protocol.Request, read
 	case request.Kind == protocol.RequestSubscribe:
 		admitted, err := c.admit(request, readErr)
 		if admitted {
+			c.noteBegun(request)
 			c.session.Subscribe(subscriptionOf(request))
 		}
 		return err
@@ -69,6 +70,19 @@ func (c *connection) admit(request *protocol.Request, readErr error) (admitted b
 	return denied == nil, nil
 }
 
+// noteBegun has a first result leave out the rows that an earlier connection brought.
+func (c *connection) noteBegun(request *protocol.Request) {
+	if request.Summary == nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.encoder.Begun == nil {
+		c.encoder.Begun = map[uint32]*protocol.Summary{}
+	}
+	c.encoder.Begun[request.ID] = request.Summary
+}
+
 func subscriptionOf(request *protocol.Request) delivery.Subscription {
 	params := make([]*string, len(request.Params))
 	for i := range request.Params {
@@ -82,6 +96,7 @@ func subscriptionOf(request *protocol.Request) delivery.Subscription {
 func (c *connection) unsubscribe(id uint32) {
 	c.mu.Lock()
 	live := c.subscriptions.remove(id)
+	delete(c.encoder.Begun, id)
 	c.mu.Unlock()
 	if live {
 		c.session.Unsubscribe(id)

@@ -28,6 +28,9 @@ type subscriptions struct {
 	usage *usage
 }
 
+// bytesPerPiece is what a summary takes while its first result is awaited.
+const bytesPerPiece = 4
+
 type subscription struct {
 	id    uint32
 	bytes int
@@ -47,6 +50,9 @@ func (s *subscriptions) add(request *protocol.Request, permit Permit, limits *Li
 	query, bytes := queryDigest(request.SQL, request.Params)
 	if permit.Canonical != "" {
 		query, _ = queryDigest(permit.Canonical, request.Params)
+	}
+	if request.Kind == protocol.RequestSubscribe && request.Summary != nil {
+		bytes += bytesPerPiece * len(request.Summary.Pieces)
 	}
 	switch bytes += bytesPerParam * len(request.Params); {
 	case len(s.live) >= limits.Subscriptions:

@@ -7,10 +7,9 @@ import { mayShow } from "../origin.js";
 import type { Item, Progress, Step } from "../records.js";
 import type { Statement } from "../requests.js";
 import type { Results } from "../results.js";
-import type { HeldRows } from "../rows.js";
 import { clearTimer, setTimer, type Timer } from "../time.js";
-import { applyPatch, summarize } from "./patch.js";
-import { isCurrent, resultOf, Saver, statementKey } from "./saver.js";
+import { Pins } from "./pins.js";
+import { isCurrent, keyOf, resultOf, Saver, statementKey } from "./saver.js";
 import type { SavedResult, Shelf, Snapshot } from "./shelf.js";
 
 /** How long a connection waits for a store. */
@@ -28,6 +27,7 @@ class KeptQuery extends LiveQuery {
   constructor(
     private readonly results: Results,
     { sql, params }: Statement,
+    private readonly pins: Pins,
   ) {
     super(results, { sql, params, key: "", rowMaker: () => () => null }, 0n);
   }
@@ -35,7 +35,7 @@ class KeptQuery extends LiveQuery {
   /** The application hears nothing of it. */
   override apply(item: Item, before: bigint): undefined {
     super.apply(item, before);
-    if (item.kind === "end" && item.error.code === nodeFull) this.discard();
+    if (item.kind === "end" && item.error.code === nodeFull && !this.pins.has(statementKey(this))) this.discard();
   }
 
   discard(): void {
@@ -57,6 +57,9 @@ export class ResultKeeper implements Keeper {
   readonly #saver: Saver;
   /** By statement, the longest closed first. Some may have ended. */
   readonly #kept = new Map<string, KeptQuery>();
+  readonly #pins = new Pins();
+  /** Those that wait for a node to confirm whose the rows are. */
+  readonly #pinning: (() => void)[] = [];
   /** The highest id at the time when closed queries last had to go. */
   #roomMadeAt = 0;
   #started = false;
@@ -73,7 +76,7 @@ export class ResultKeeper implements Keeper {
     private readonly maxKept: number,
   ) {
     const current = () => [...this.#kept.values(), ...results.all.filter((one) => one.watched)];
-    this.#saver = new Saver(results, shelf, current, this.#report);
+    this.#saver = new Saver(results, shelf, current, this.#pins, this.#report);
     shelf.open();
   }
 
@@ -107,17 +110,37 @@ export class ResultKeeper implements Keeper {
   }
 
   keep(subscription: LiveQuery): void {
-    if (!this.#settled || !isCurrent(subscription)) return;
+    if (!this.#settled) return;
     const key = statementKey(subscription);
-    const kept = new KeptQuery(this.results, subscription.query);
+    if (!isCurrent(subscription)) {
+      // A screen has taken a pinned query over, and its rows are held up.
+      const isOpen = this.results.byID.has(subscription.id);
+      if (isOpen && this.#pins.has(key) && !this.#kept.has(key)) this.#ask(subscription.query);
+      return;
+    }
+    const kept = new KeptQuery(this.results, subscription.query, this.#pins);
     this.#discard(key);
     this.#kept.set(key, kept);
     this.#handOver(subscription, kept);
     this.#trim();
   }
 
+  async pin(subscription: LiveQuery, until: number): Promise<void> {
+    try {
+      await subscription.ready();
+      while (!this.#settled || !isCurrent(subscription)) {
+        await new Promise<void>((resolve) => this.#pinning.push(resolve));
+        await subscription.ready();
+      }
+      this.#pins.set(statementKey(subscription), until);
+    } finally {
+      subscription.close();
+    }
+  }
+
   leaveClaims(): void {
     this.#saver.flush();
+    this.#pins.clear();
     for (const key of this.#kept.keys()) this.#discard(key);
   }
 
@@ -126,21 +149,14 @@ export class ResultKeeper implements Keeper {
     if (!subscription.watched || !crowded) return false;
     // One that was asked before the last ones went has yet to try the room that they left.
     if (!subscription.held && subscription.id <= this.#roomMadeAt) return true;
-    const older = [...this.#kept.keys()].slice(0, Math.ceil(this.#kept.size / 2));
+    const loose = this.#unpinned();
+    const spare = loose.length > 0 ? loose : [...this.#kept.keys()];
+    const older = spare.slice(0, Math.ceil(spare.length / 2));
     if (older.length === 0) return false;
     for (const key of older) this.#discard(key);
+    if (loose.length === 0) this.#report(new Error(`${older.length} kept queries gave way: ${message}`));
     this.#roomMadeAt = Math.max(...this.results.byID.keys());
     return true;
-  }
-
-  /** A client that has only just lost its node gets a replay, and a summary would be wasted. */
-  summary(held: HeldRows): Uint8Array | undefined {
-    return this.results.freshness.isStale ? summarize(held.cells) : undefined;
-  }
-
-  complete(item: Item): void {
-    const held = this.results.byID.get(item.id)?.held;
-    if (item.kind === "reset" && item.patch && held) applyPatch(item, held.cells);
   }
 
   advanced(record: Step | Progress): void {
@@ -149,6 +165,7 @@ export class ResultKeeper implements Keeper {
     this.#servedAt = Math.min(this.#servedAt, performance.now());
     this.#trim();
     this.#saver.plan();
+    for (const resume of this.#pinning.splice(0)) resume();
   }
 
   /** It comes amid a step, so the other queries are saved without it only after that. */
@@ -165,6 +182,7 @@ export class ResultKeeper implements Keeper {
     else this.#erase(false);
     this.#saver.end();
     clearTimer(this.#timer);
+    for (const resume of this.#pinning.splice(0)) resume();
     for (const key of this.#kept.keys()) this.#discard(key);
   }
 
@@ -204,6 +222,7 @@ export class ResultKeeper implements Keeper {
     const { results } = this;
     const own = mayShow({ ...snapshot.place, claims: snapshot.claims }, results.claims);
     if (this.#stopped || !own) return;
+    for (const result of snapshot.results) this.#pins.restore(keyOf(result), result.keptUntil);
     // A position that a node has served never goes back.
     if (results.servedHistory || this.connection.session || results.all.some(({ held }) => held)) {
       this.#askAgain(snapshot);
@@ -212,12 +231,7 @@ export class ResultKeeper implements Keeper {
     const waiting = results.all;
     results.restore(snapshot.place);
     this.#restoredCount = snapshot.results.length;
-    for (const result of snapshot.results) {
-      const kept = new KeptQuery(results, result);
-      results.request(kept);
-      fill(kept, result);
-      this.#kept.set(statementKey(kept), kept);
-    }
+    for (const result of snapshot.results) fill(this.#ask(result), result);
     for (const subscription of waiting) this.adopt(subscription);
     results.freshness.judge();
     results.notifyAll();
@@ -226,13 +240,21 @@ export class ResultKeeper implements Keeper {
   /** It is too late for a snapshot's rows, but the next save must not lose its queries. */
   #askAgain(snapshot: Snapshot): void {
     const asked = new Set(this.results.all.map(statementKey));
-    const missing = snapshot.results
-      .map((saved) => new KeptQuery(this.results, saved))
-      .filter((kept) => !asked.has(statementKey(kept)));
-    for (const kept of missing.slice(Math.max(missing.length - this.maxKept, 0))) {
-      this.results.request(kept);
-      this.#kept.set(statementKey(kept), kept);
-    }
+    const missing = snapshot.results.filter((saved) => !asked.has(keyOf(saved)));
+    const loose = missing.filter((saved) => !this.#pins.has(keyOf(saved)));
+    const dropped = new Set(loose.slice(0, Math.max(loose.length - this.maxKept, 0)));
+    for (const saved of missing) if (!dropped.has(saved)) this.#ask(saved);
+  }
+
+  #ask(statement: Statement): KeptQuery {
+    const kept = new KeptQuery(this.results, statement, this.#pins);
+    this.results.request(kept);
+    this.#kept.set(statementKey(kept), kept);
+    return kept;
+  }
+
+  #unpinned(): string[] {
+    return [...this.#kept.keys()].filter((key) => !this.#pins.has(key));
   }
 
   /** Moves an id and its rows to another subscription. The node notices nothing. */
@@ -243,6 +265,7 @@ export class ResultKeeper implements Keeper {
     from.id = 0;
     byID.set(to.id, to);
     fill(to, resultOf(from));
+    to.begun = from.begun;
     if (to.held) to.held.origin = from.held!.origin;
   }
 
@@ -254,6 +277,7 @@ export class ResultKeeper implements Keeper {
   #trim(): void {
     const limit = this.maxKept + (performance.now() - this.#servedAt < claimWithinMs ? this.#restoredCount : 0);
     for (const [key, { id }] of this.#kept) if (!this.results.byID.has(id)) this.#discard(key);
-    for (const key of this.#kept.keys()) if (this.#kept.size > limit) this.#discard(key);
+    const loose = this.#unpinned();
+    for (const key of loose.slice(0, Math.max(loose.length - limit, 0))) this.#discard(key);
   }
 }

@@ -1,7 +1,9 @@
 import type { LiveQuery } from "../livequery.js";
 import { nowhere, type Place } from "../records.js";
+import type { Statement } from "../requests.js";
 import type { Results } from "../results.js";
 import { clearTimer, setTimer, type Timer } from "../time.js";
+import type { Pins } from "./pins.js";
 import type { SavedResult, Shelf } from "./shelf.js";
 
 /** The least time between two saves. */
@@ -13,7 +15,8 @@ const placeEveryMs = 5000;
 /** A browser's signs that the page may never run again. */
 const leaveEvents = ["visibilitychange", "pagehide"];
 
-export const statementKey = ({ query }: LiveQuery): string => JSON.stringify([query.sql, query.params]);
+export const keyOf = ({ sql, params }: Statement): string => JSON.stringify([sql, params]);
+export const statementKey = ({ query }: LiveQuery): string => keyOf(query);
 
 /** Whether a subscription has rows that are right at the client's position. */
 export const isCurrent = (subscription: LiveQuery): boolean => !!subscription.held && !subscription.lacks(2n ** 64n);
@@ -34,7 +37,7 @@ export class Saver {
   #writes = 0;
   /** Until a node has been heard, the shelf may have newer rows than the client, from another tab. */
   #begun = false;
-  /** What this tab last wrote: its claims, and each result's cursor and rows by identity. */
+  /** What this tab last wrote: its claims, and each result's cursor, rows and pin by identity. */
   #saved: unknown[] = [];
   #place: Place | undefined;
   /** Where it first wrote those rows. */
@@ -47,6 +50,7 @@ export class Saver {
     private readonly results: Results,
     private readonly shelf: Shelf,
     private readonly current: () => LiveQuery[],
+    private readonly pins: Pins,
     private readonly report: (error: unknown) => void,
   ) {}
 
@@ -97,7 +101,9 @@ export class Saver {
           .map((one) => [statementKey(one), one]),
       ).values(),
     ];
-    const state = [claims, place.history, ...distinct.flatMap(({ held }) => [held!.cursor, held!.share()])];
+    const results = distinct.map((one) => ({ ...resultOf(one), keptUntil: this.pins.get(statementKey(one)) }));
+    const parts = distinct.flatMap(({ held }, i) => [held!.cursor, held!.share(), results[i]!.keptUntil]);
+    const state = [claims, place.history, ...parts];
     const changed = state.length !== this.#saved.length || state.some((part, i) => part !== this.#saved[i]);
     if (!changed && (last ? place.position === this.#place?.position : started - this.#placeAt < placeEveryMs)) return;
     // Another tab may have saved later rows since this one last heard a node.
@@ -105,7 +111,7 @@ export class Saver {
     if (changed) this.#since = place;
     const written =
       changed || (last && mayReplace)
-        ? this.shelf.save({ claims, place, results: distinct.map(resultOf) }, this.#since, mayReplace || (last && due))
+        ? this.shelf.save({ claims, place, results }, this.#since, mayReplace || (last && due))
         : this.shelf.advance(claims, place).then((stands) => {
             if (stands || !mayReplace) return;
             this.forget();

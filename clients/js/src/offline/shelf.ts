@@ -26,6 +26,8 @@ export interface SavedResult extends Statement {
   cursor: Uint8Array;
   columns: readonly Column[];
   rows: Cell[][];
+  /** Set while `client.keep` holds it. */
+  keptUntil?: number | undefined;
 }
 
 /** Results that are all right at one place. */

@@ -49,11 +49,10 @@ test("through random restarts, closes and patches, all results are those of one 
       if (event.kind === "unsaved" || event.kind === "failed") faults.push(event.error);
       if (event.kind === "disconnected" && event.error.name === "Violation") faults.push(event.error);
     });
-    const keeper = client.results.keeper!;
-    const complete = keeper.complete.bind(keeper);
-    keeper.complete = (item) => {
-      if (item.kind === "reset" && item.patch) counts.patches++;
-      complete(item);
+    const advance = client.results.advance.bind(client.results);
+    client.results.advance = (record) => {
+      if (record.kind === "step") counts.patches += record.items.filter((item) => "patch" in item && item.patch).length;
+      advance(record);
     };
     client.disconnect();
     open = [];
