@@ -43,7 +43,7 @@ func Build(t testing.TB) string {
 	testkit.Check(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
 
 	remake(t, "node_modules", []string{"package-lock.json"}, "npm", "ci", "--ignore-scripts")
-	remake(t, "dist", []string{"package.json", "package-lock.json", "tsconfig.json", "tsconfig.cjs.json", "src", "test", "bench"}, "npm", "run", "build")
+	remake(t, "dist", []string{"package.json", "package-lock.json", "tsconfig.json", "src", "test", "bench", "example"}, "npm", "run", "build")
 	return dir
 }
 
