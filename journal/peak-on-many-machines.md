@@ -125,3 +125,13 @@ This is one run of 9 minutes on the same machines, of commit 884e2c55, with one 
 
 When the reader's disk was slowed, it handed over, and the worst second had a p99 of 10 s. A restarted node caught up in 15 to 24 s.
 All 250,000 users who connected at once were live in 23 s, with up to 6 attempts and with stale marks, in an unaudited run of db63b223.
+
+## Questions for a third visit
+
+These were written before any machine was started. [Where the time goes](where-the-time-goes.md) has the answers.
+
+1. What is the p99 of the whole peak since [the witness](the-witness.md), and can a run of it be valid?
+2. How do the machines' seconds divide into computing, sending, disk and waiting, and why are the last ones last?
+3. What breaks first when the rate rises?
+
+The 20 nodes are the job. The database and the driver need 8 cores each. Clients get 18 machines of 8 cores, since their timers were late on 20 of 4.

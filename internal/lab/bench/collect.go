@@ -46,6 +46,7 @@ func (r *run) collectDelays(ctx context.Context, report *Report, measured worklo
 		return err
 	}
 	report.setDelays(delays, slices.Concat(clocks.workers, clocks.later))
+	report.setMachines(r.target.URLs, delays)
 	if report.Losses, err = r.collectLosses(ctx, clocks.period(measured), clocks); err != nil {
 		return err
 	}
