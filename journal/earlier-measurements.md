@@ -43,7 +43,7 @@ The machine allows a process 20,000 open files, and so a node 19,000 connections
 
 ## Faults and storms at the peak
 
-These are on the 20 nodes of [the whole peak](../docs/performance.md#the-whole-peak), with the stand-in and `bench --at-once`. Each entry is one fault, caused by hand. Other faults had come shortly before most.
+These are on the 20 nodes of [the whole peak](#the-whole-peak-before-020), with the stand-in and `bench --at-once`. Each entry is one fault, caused by hand. Other faults had come shortly before most.
 They were measured before the latest changes to reading the log and to when clients move.
 The hosts withheld 24 to 180 CPU-seconds from a node in 28 minutes, and the workers' timers were 15 to 17 ms late at p99, so no run is `valid`.
 Nothing was reset. One run was audited, with no wrong result in a million.
@@ -299,3 +299,30 @@ The runs alternated with three of commit b3c56ee2, which lacks 0.3.0's fixes. Al
 | CPU-seconds that the host withheld | | 17 | 2 | 133 | 169, 62, 51 |
 
 Which fix costs the delay was not measured.
+
+## The whole peak before 0.2.0
+
+600,000 subscriptions and 250,000 users on 20 nodes of 4 virtual cores and 16 GiB, with the stand-in and TLS, at 20,000 transactions/s and
+760,000 deliveries/s. The clients have 20 such machines, and the primary and `bench` have 8 cores each.
+The clocks are known to within 4 ms.
+
+This is one run of 120 s, with a fresh seed. It was not audited, and it is not `valid`, because a worker's timers were 14 ms late at p99.
+
+| | target | measured |
+|---|---|---|
+| p50 | 5 ms | 16 ms |
+| **p99** | **20 ms** | **204 ms** |
+| p99.9 | 100 ms | 748 ms |
+| the 40,000-row transaction's last delivery, worst of 6 | 150 ms | 793 ms |
+| users that it does not touch, meanwhile | 100 ms | 989 ms |
+| first result, p99 | 20 ms | 73 ms |
+| resume, p99 | 100 ms | 206 ms |
+| resets and refusals | none | none |
+| stale marks | | 5,077 |
+| engine cores a node | 0.75 | 1.29 |
+| memory of the largest node | 5 GiB | 5.8 GiB |
+| bytes a delivery | 120 | 98 |
+| database connections | 8 | 6 |
+
+Runs on such machines differ widely. With the log [read in another way](sender-headroom.md#a-link-with-delay), two had a p99 of 231 ms and 1.2 s.
+The slower one was audited, and none of its 1.5 million results was wrong.

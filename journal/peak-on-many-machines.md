@@ -2,7 +2,7 @@
 
 Topic: Testing and measuring
 
-*These runs were of commit 1015f4a9, which never landed.*
+*The first two visits were of commit 1015f4a9, which never landed.*
 
 ## Questions that one machine cannot answer
 
@@ -81,7 +81,7 @@ The set is the same, for the same reasons. The partition, the power cut and the 
 
 ## Answers of the second visit
 
-Both runs were of 5be71398, and [the manual](../docs/performance.md#the-whole-peak) has their tables. They cost 97 core-hours. Seed 1259568254 ran for 5 minutes, with 2,006,539 results audited.
+Both runs were of 5be71398. They cost 97 core-hours. Seed 1259568254 ran for 5 minutes, with 2,006,539 results audited.
 Seed 2100560492 had the faults, with 3,277,715. None was wrong, nothing was reset, and PostgreSQL confirmed all 600,000 final results of each.
 
 1. **No.** The p99 and the stale marks are as before. We had expected the collector's fixes to move both. The worst delivery went from 7.1 to 3.8 s, but the median commit took twice as long to pass the fence. With one run on other hosts, neither can be put down to the code.

@@ -1,5 +1,9 @@
 // Sampler records where one Linux machine's time goes during a benchmark, as a line of JSON a second.
-// docs/internals/bench.md defines the fields.
+// Run it on every machine, and subtract two lines to get the shares of the time between them:
+//
+//	go run ./internal/lab/sampler --listen :7600 --peer db:7600 --metrics http://127.0.0.1:7401/metrics > samples.jsonl
+//
+// It tells the time to whoever asks, so keep it on a private network.
 package main
 
 import (
