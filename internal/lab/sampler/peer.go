@@ -54,7 +54,10 @@ func (p *peer) follow(ctx context.Context, address string) {
 		if err != nil {
 			continue
 		}
-		for p.ask(conn) == nil && wait.Sleep(ctx, tripPause) == nil {
+		for err == nil {
+			if err = p.ask(conn); err == nil {
+				err = wait.Sleep(ctx, tripPause)
+			}
 		}
 		_ = conn.Close()
 	}
