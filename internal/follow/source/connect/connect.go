@@ -110,7 +110,7 @@ func Open(config Config) (*Connections, error) {
 	pooled.MaxConnIdleTime, pooled.HealthCheckPeriod = maxIdle, maxIdle/4
 	pooled.BeforeConnect = func(ctx context.Context, login *pgx.ConnConfig) error { return c.Hosts.Aim(ctx, &login.Config) }
 	pooled.PrepareConn = c.vetSession
-	c.Pool, err = pgxpool.NewWithConfig(context.Background(), pooled)
+	c.Pool, err = fence.NewPool(context.Background(), pooled)
 	c.Lookout = fence.NewLookout(c.Pool)
 	if err == nil && config.Registerer != nil {
 		err = errors.Join(config.Registerer.Register(c.Lookout.Missed), config.Registerer.Register(c.Lookout.Witnessed))

@@ -62,7 +62,7 @@ func newRig(t testing.TB, server *pgtest.Server, versioned bool) *rig {
 	r.exec("SELECT fanlight.repair(true); SELECT fanlight.add_tables(ARRAY(SELECT id FROM fanlight.chores()), true)",
 		"SELECT pg_create_logical_replication_slot(current_database(), 'pgoutput')")
 	config.ConnConfig.RuntimeParams["lock_timeout"] = "100"
-	pool, err := pgxpool.NewWithConfig(t.Context(), config)
+	pool, err := NewPool(t.Context(), config)
 	check(t, err)
 	t.Cleanup(pool.Close)
 	r.Fence = &Fence{pool: pool}

@@ -145,6 +145,10 @@ func (f *Fence) awaitRelease(ctx context.Context, a *alarm, catalog string, r *r
 	}
 }
 
+// notByIndex undoes byIndex, apart from what every session sets.
+const notByIndex = `RESET enable_seqscan; RESET enable_bitmapscan; RESET enable_indexscan; RESET enable_indexonlyscan;
+	RESET plan_cache_mode; RESET max_parallel_workers_per_gather`
+
 // clearAfresh has a new session scan for dead rows. An old one does not ask again what may be cleared until
 // the oldest running transaction has ended, so others could clear them at any time.
 func (f *Fence) clearAfresh(ctx context.Context, catalogs []string) error {
@@ -156,7 +160,11 @@ func (f *Fence) clearAfresh(ctx context.Context, catalogs []string) error {
 		return err
 	}
 	defer conn.Release()
-	defer conn.Conn().Close(ctx) // Its settings are no use to others.
+	defer func() { // On a full server it may be the only one left for heartbeats.
+		if _, err := conn.Exec(ctx, notByIndex); err != nil {
+			conn.Conn().Close(ctx)
+		}
+	}()
 	if _, err = conn.Exec(ctx, byIndex); err == nil {
 		_, err = conn.Exec(ctx, probesSQL, []uint32{})
 	}

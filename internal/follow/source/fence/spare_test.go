@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,35 +15,39 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
-func TestSessionsAreRenewedOnlyIfTheServerHasRoom(t *testing.T) {
+// The server has some places left, and the application takes each that comes free.
+func TestSessionsAreGivenUpOnlyForANewOne(t *testing.T) {
 	t.Parallel()
-	// Each leaves four places. Three of the server's are for superusers.
-	for places, limit := range map[string]string{"max_connections=7": "-1", "max_connections=20": "4"} {
-		t.Run(places, func(t *testing.T) {
-			t.Parallel()
-			server := pgtest.Start(t, places, "autovacuum=off")
-			admin := pgtest.Connect(t, server.URL())
-			_, err := admin.Exec(t.Context(), "CREATE ROLE engine LOGIN PASSWORD 'engine'; ALTER DATABASE postgres CONNECTION LIMIT "+limit)
-			check(t, err)
-			config, err := pgxpool.ParseConfig(server.URL() + "?user=engine&password=engine")
-			check(t, err)
-			pool, err := pgxpool.NewWithConfig(t.Context(), config)
-			check(t, err)
-			defer pool.Close()
-			// With two places free the test's login leaves one, with one it takes the last, and with none it is refused.
-			for free := 2; free >= 0; free-- {
-				check(t, pool.Ping(t.Context()))
-				testkit.Eventually(t, "the end of closed sessions", func() bool {
-					var open int
-					check(t, admin.QueryRow(t.Context(), "SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'client backend'").Scan(&open))
-					return open == 4-free
-				})
-				if renewed := renew(t.Context(), pool); renewed != (free == 2) || renewed != (pool.Stat().TotalConns() == 0) {
-					t.Errorf("with %d places free, renewed is %t and the pool has %d sessions", free, renewed, pool.Stat().TotalConns())
-				}
-				pgtest.Connect(t, server.URL())
-			}
-		})
+	config, err := pgxpool.ParseConfig(pgtest.Start(t).URL())
+	check(t, err)
+	var places atomic.Int32
+	config.BeforeConnect = func(_ context.Context, login *pgx.ConnConfig) error {
+		if places.Add(-1) < 0 {
+			login.Database = "refused"
+		}
+		return nil
+	}
+	pool, err := NewPool(t.Context(), config)
+	check(t, err)
+	defer pool.Close()
+	session := func() (pid uint32) {
+		check(t, WithSpare(t.Context(), pool, func(conn *pgx.Conn) error { pid = conn.PgConn().PID(); return nil }))
+		return pid
+	}
+	places.Store(1)
+	for _, free := range []int32{2, 1, 0, 1} {
+		old := session()
+		busy, err := pool.Acquire(t.Context())
+		check(t, err)
+		if free == 2 {
+			busy.Release()
+		}
+		places.Store(free)
+		renewed := renew(t.Context(), pool)
+		busy.Release()
+		if renewed != (free > 0) || renewed != (session() != old) {
+			t.Errorf("with %d places free, renewed is %t, and the session %d was followed by %d", free, renewed, old, session())
+		}
 	}
 }
 
