@@ -1,6 +1,7 @@
 package source
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
@@ -21,4 +22,28 @@ func TestALostCapIsReportedUnlessTheSetupAcceptedIt(t *testing.T) {
 	m.exec("SELECT pg_create_physical_replication_slot('standby')")
 	must(setup.Install(t.Context(), m.ownerURL, setup.Options{KeepPassword: true}))(t)
 	wantEqual(t, "whether it is still reported", uncapped(), false)
+}
+
+func TestTheTransactionThatEndangersTheSlotIsNamed(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t, "max_slot_wal_keep_size=64MB", "fsync=off", "autovacuum=off")
+	elsewhere := pgtest.Connect(t, server.NewDatabase(t))
+	m := follow(t, server.URL(), notes)
+	must(elsewhere.Exec(t.Context(), "SET application_name = nightly; BEGIN; CREATE TABLE report ()"))(t)
+	m.exec("SELECT pg_logical_emit_message(false, 'filler', repeat('x', 1 << 20)) FROM generate_series(1, 36)")
+	eventually(t, "the slot to reach the transaction", func() bool {
+		m.beatAndApply()
+		m.confirm()
+		return m.ask("SELECT count(*) FROM pg_replication_slots JOIN pg_stat_activity ON backend_xid = catalog_xmin AND application_name = 'nightly'") == "1"
+	})
+	m.awaitWait("max_slot_wal_keep_size", `"nightly"`, fmt.Sprintf("pg_terminate_backend(%d)", elsewhere.PgConn().PID()))
+	if used := m.source.CapUsed(); used < 0.5 || used >= 1 {
+		t.Errorf("%v of the cap is used", used)
+	}
+	must(elsewhere.Exec(t.Context(), "COMMIT"))(t)
+	eventually(t, "the warning to end", func() bool {
+		m.beatAndApply()
+		m.confirm()
+		return len(m.source.Waits()) == 0
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"strconv"
 
 	"github.com/jackc/pgx/v5"
 
@@ -25,6 +24,11 @@ type Control struct {
 
 const controlColumns = "version, term, beat, document"
 
+var (
+	seizure = controlChange{ifVersion: "$1", ifBeat: "$2", document: "$3", term: "$4", beat: "0"}
+	beating = controlChange{ifTerm: "$1", beat: "$2"}
+)
+
 // Control reads the control row.
 func (s *Source) Control(ctx context.Context) (Control, error) {
 	return s.control(ctx, "SELECT "+controlColumns+" FROM fanlight.control WHERE id = 1")
@@ -38,8 +42,7 @@ func (s *Source) Swap(ctx context.Context, old Control, document string) (Contro
 // Seize is Swap that also starts a term, which must be below 2^63. A heartbeat since old is a
 // conflict too, so a reader that is alive keeps its lease.
 func (s *Source) Seize(ctx context.Context, old Control, term uint64, document string) (Control, error) {
-	c, err := s.update(ctx, s.keepLease, controlChange{ifVersion: "$1", ifBeat: "$2", document: "$3", term: "$4", beat: "0"},
-		old.Version, old.Beat.Number, document, term)
+	c, err := s.update(ctx, s.keepLease, seizure, old.Version, old.Beat.Number, document, term)
 	if err == nil {
 		s.conns.HoldTerm(term)
 	}
@@ -52,7 +55,7 @@ func (s *Source) Heartbeat(ctx context.Context, beat entry.Beat) (Control, error
 	if s.conns.HasLost(beat.Term) {
 		return Control{}, ErrConflict
 	}
-	c, err := s.update(ctx, s.logBeat, controlChange{ifTerm: "$1", beat: "$2"}, beat.Term, beat.Number)
+	c, err := s.update(ctx, s.logBeat, beating, beat.Term, beat.Number)
 	if errors.Is(err, ErrConflict) {
 		s.conns.LoseTerm(beat.Term)
 	}
@@ -96,10 +99,9 @@ func (s *Source) update(ctx context.Context, call logCall, change controlChange,
 	if is, err := s.conns.OnPostgreSQL(ctx); err != nil {
 		return Control{}, explain("using the control row", err)
 	} else if is {
-		sql = "SELECT c.* FROM " + change.call() + " c, " + call(func(value string) string {
-			args = append(args, value)
-			return "$" + strconv.Itoa(len(args))
-		})
+		var more []any
+		sql, more = change.onPostgreSQL(call)
+		args = append(args, more...)
 	}
 	return s.control(ctx, sql, args...)
 }

@@ -22,6 +22,16 @@ func (c controlChange) call() string {
 	return fmt.Sprintf("fanlight.write_control(%s::int8, %s::int8, %s::int8, %s::int8, %s::int8, %s::text)", values...)
 }
 
+// onPostgreSQL gives the whole statement, and the values of the parameters that follow the change's own.
+func (c controlChange) onPostgreSQL(then logCall) (sql string, more []any) {
+	own := strings.Count(c.call(), "$")
+	sql = "SELECT c.* FROM " + c.call() + " c, " + then(func(value string) string {
+		more = append(more, value)
+		return fmt.Sprintf("$%d", own+len(more))
+	})
+	return sql, more
+}
+
 // statement is for the stand-in.
 func (c controlChange) statement() string {
 	equations := func(all []string, values ...string) []string {

@@ -1,12 +1,15 @@
 package source
 
 import (
+	"bytes"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
@@ -37,4 +40,43 @@ func TestAStreamOpensInTimeForATakeoverAtADistance(t *testing.T) {
 		slow = fmt.Errorf("it took %d requests", count)
 	}
 	testkit.KnownBug(t, "core-distant-readers-pass-lease-round", slow)
+}
+
+// overheard keeps the requests that pass to the server.
+type overheard struct {
+	net.Conn
+	mu   *sync.Mutex
+	text *[]byte
+}
+
+func (o overheard) Write(p []byte) (int, error) {
+	o.mu.Lock()
+	*o.text = append(*o.text, p...)
+	o.mu.Unlock()
+	return o.Conn.Write(p)
+}
+
+func TestAStandbyTakesOverOnTheSessionThatItHasPrepared(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	m := follow(t, pgtest.Start(t).URL(), notes)
+	var mu sync.Mutex
+	var text []byte
+	link := linkThrough(t, hostOf(t, m.engineURL), func(server net.Conn) net.Conn { return overheard{server, &mu, &text} })
+	standby := open(t, Config{URL: withHosts(t, m.engineURL, link), Roles: []string{"postgres"}})
+	heard := func(part string) int {
+		mu.Lock()
+		defer mu.Unlock()
+		return bytes.Count(text, []byte(part))
+	}
+	eventually(t, "the standby to prepare", func() bool { standby.StandBy(ctx); return heard(askSlot) > 0 })
+	m.stream.Close()
+	m.source = standby
+	m.beat = must(standby.Seize(ctx, must(standby.Control(ctx))(t), m.beat.Term+1, "standby"))(t).Beat
+	m.stream = must(standby.Lead(ctx, Start{Generation: m.generation, Head: m.tables.Head(), Catalog: m.catalog()}))(t)
+	wantEqual(t, "the seats on a session that was open", heard("SET application_name = '"+connect.SeatPrefix), 1)
+	m.exec("INSERT INTO notes (id) VALUES (1000)")
+	m.verify()
+	wantEqual(t, "the times that the seizure was prepared", heard("write_control($1::int8, NULL::int8, $2::int8"), 1)
+	wantEqual(t, "the lookouts that were opened", heard("wal_block_size"), 1)
 }

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
@@ -42,16 +40,16 @@ const (
 	maxDisorder = time.Second
 )
 
-// streamOptions prepares a connection for a stream, and gives the options to start it with. A private
+// streamOptions gives the options to start a stream with, and the commands that prepare its connection. A private
 // slot may not outlive a failure, so it always gets whole commits.
-func (s *Source) streamOptions(ctx context.Context, conn *pgconn.PgConn, cat *catalog.Catalog) (string, error) {
+func (s *Source) streamOptions(cat *catalog.Catalog) (options string, commands []string) {
 	switch {
 	case !cat.OnPostgreSQL():
 		return beforeCommit + fromStandIn, nil
 	case s.late.Load() || s.config.Private:
 		return atCommit + fromPostgreSQL, nil
 	}
-	return beforeCommit + fromPostgreSQL, conn.Exec(ctx, sendBlocks).Close()
+	return beforeCommit + fromPostgreSQL, []string{sendBlocks}
 }
 
 // checkEarly takes a message of PostgreSQL's before the decoder does.

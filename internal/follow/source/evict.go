@@ -2,6 +2,8 @@ package source
 
 import (
 	"context"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -21,29 +23,38 @@ const evictWait = 500 * time.Millisecond
 // A sender whose socket is full gets stuck in saying that it ends, and keeps the slot. Another signal
 // frees it, so those that linger get more.
 func (s *Source) Evict(ctx context.Context) error {
-	sql := "SELECT pid, pg_terminate_backend(pid) FROM pg_stat_activity " +
-		"WHERE datname = $1 AND application_name LIKE '" + NodePrefix + "%' AND application_name <> $2"
-	end := func(sql string, args ...any) (pids []int32, err error) {
-		err = s.conns.AsLogin(ctx, func(conn *pgx.Conn) error {
-			if !setup.IsStandIn(conn.PgConn()) {
-				sql += " AND (usename = session_user OR current_setting('is_superuser') = 'on')"
-			}
-			rows, _ := conn.Query(ctx, sql, append([]any{s.database, s.conns.Name}, args...)...)
-			pids, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (pid int32, err error) {
-				err = row.Scan(&pid, nil)
-				return pid, err
-			})
-			return err
-		})
-		return pids, err
+	var pids []string
+	end := func(conn *pgx.Conn) (err error) {
+		pids, err = s.endOthers(ctx, conn, pids)
+		return err
 	}
-	pids, err := end(sql)
+	err := s.conns.With(ctx, end)
 	for deadline := time.Now().Add(evictWait); err == nil && len(pids) > 0 && time.Now().Before(deadline); {
 		if err = wait.Sleep(ctx, releasePoll); err == nil {
-			pids, err = end(sql+" AND pid = ANY ($3)", pids)
+			err = s.conns.With(ctx, end)
 		}
 	}
 	return explain("ending other nodes' connections", err)
+}
+
+// endOthers gives the processes that it has told to end. If among has any, it tells no others.
+func (s *Source) endOthers(ctx context.Context, conn *pgx.Conn, among []string) (pids []string, err error) {
+	sql := "SELECT pid, pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name LIKE '" + NodePrefix + "%'"
+	if len(among) > 0 {
+		sql += " AND pid IN (" + strings.Join(among, ", ") + ")"
+	}
+	if setup.IsStandIn(conn.PgConn()) {
+		var pid int
+		rows, _ := conn.Query(ctx, sql+" AND datname = $1 AND application_name <> $2", s.database, s.conns.Name)
+		_, err = pgx.ForEachRow(rows, []any{&pid, nil}, func() error { pids = append(pids, strconv.Itoa(pid)); return nil })
+		return pids, err
+	}
+	rows, err := setup.ExecAsLogin(ctx, conn.PgConn(), sql+` AND datname = current_database() AND application_name <> current_setting('application_name')
+		AND (usename = session_user OR current_setting('is_superuser') = 'on')`)
+	for _, row := range rows {
+		pids = append(pids, string(row[0]))
+	}
+	return pids, err
 }
 
 // widen gives the node as many connections as a reader needs. The caller has evicted the other nodes.

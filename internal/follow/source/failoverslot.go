@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -50,10 +51,14 @@ type awaitedStandbys map[string]awaitedStandby
 // awaitedStandby has a standby's position and the primary's, at one look.
 type awaitedStandby struct{ reached, primary lsn.Position }
 
+type rowsQuerier interface {
+	Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error)
+}
+
 // look gives those that are away: not connected, behind the nodes, or standing still behind the primary since the
 // last look. Of the others, it gives those that lack what the primary had at the last look.
-func (a *awaitedStandbys) look(ctx context.Context, s *Source, slot string) (away, lagging []string, err error) {
-	rows, _ := s.pool.Query(ctx, askAwaited, slot)
+func (a *awaitedStandbys) look(ctx context.Context, db rowsQuerier, slot string) (away, lagging []string, err error) {
+	rows, _ := db.Query(ctx, askAwaited, slot)
 	defer rows.Close()
 	seen := awaitedStandbys{}
 	for rows.Next() {
@@ -83,12 +88,12 @@ func (s *Source) mayFailOver(conn *pgconn.PgConn) bool {
 	return (!s.config.Private || s.config.KeepSlot) && setup.HasFailoverSlots(conn)
 }
 
-// markForFailover sets or clears the mark, which PostgreSQL allows only while the slot is not being read.
-func (s *Source) markForFailover(ctx context.Context, replication *pgconn.PgConn, slot string) error {
-	if !s.mayFailOver(replication) {
+// decideMark decides whether the next stream's slot is to have the mark.
+func (s *Source) decideMark(ctx context.Context, conn *pgx.Conn, slot string) error {
+	if !s.mayFailOver(conn.PgConn()) {
 		return nil
 	}
-	away, _, err := new(awaitedStandbys).look(ctx, s, slot)
+	away, _, err := new(awaitedStandbys).look(ctx, conn, slot)
 	if sqlstate.StatementFailed(err) {
 		slog.Warn("cannot see which standbys are awaited, so a failover would copy all tables", "error", err)
 	} else if err != nil {
@@ -97,18 +102,22 @@ func (s *Source) markForFailover(ctx context.Context, replication *pgconn.PgConn
 	marked := err == nil && len(away) == 0 && !s.standbyStalled.Load()
 	returning := false
 	if err == nil && len(away) > 0 && !s.standbyStalled.Load() {
-		if err := s.pool.QueryRow(ctx, askRestarted, slot, away).Scan(&returning); err != nil && !sqlstate.StatementFailed(err) {
+		if err := conn.QueryRow(ctx, askRestarted, slot, away).Scan(&returning); err != nil && !sqlstate.StatementFailed(err) {
 			return err
 		}
 	}
-	marked = marked || returning
 	s.standbyReturning.Store(returning)
-	s.markedForFailover.Store(marked)
-	err = replication.Exec(ctx, fmt.Sprintf("ALTER_REPLICATION_SLOT %s (FAILOVER %t)", slot, marked)).Close()
-	if sqlstate.StatementFailed(err) && sqlstate.Of(err) != sqlstate.InUse {
-		return nil // The stream tells a slot that is gone or lost. Any other works with the mark that it has.
+	s.markedForFailover.Store(marked || returning)
+	return nil
+}
+
+// markCommands set or clear the mark, which PostgreSQL allows only while the slot is not being read. If that fails
+// for another reason, the stream tells a slot that is gone or lost, and any other works with the mark that it has.
+func (s *Source) markCommands(replication *pgconn.PgConn, slot string) []string {
+	if !s.mayFailOver(replication) {
+		return nil
 	}
-	return err
+	return []string{fmt.Sprintf("ALTER_REPLICATION_SLOT %s (FAILOVER %t)", slot, s.markedForFailover.Load())}
 }
 
 // watchStandbys ends the stream when the slot's mark must change, and names a standby that delays results.
@@ -123,7 +132,7 @@ func (st *Stream) watchStandbys(ctx context.Context) {
 		needed = returnLooks
 	}
 	for contrary := 0; wait.Sleep(ctx, standbyLookEvery) == nil; {
-		away, lagging, err := awaited.look(ctx, s, s.slotName(st.generation))
+		away, lagging, err := awaited.look(ctx, s.pool, s.slotName(st.generation))
 		marked := s.markedForFailover.Load()
 		if marked && len(lagging) > 0 {
 			s.waits.post(topic, "Results wait for a standby that lags, on the slot "+strings.Join(lagging, " and ")+
@@ -166,7 +175,7 @@ func (s *Source) failoverNote(ctx context.Context, standby *pgconn.PgConn, host,
 	row := results[len(results)-1].Rows[0]
 	copied, ownSlot, copies := string(row[0]) == "t", string(row[1]), string(row[2]) == "t"
 	var awaited awaitedStandbys
-	_, _, err = awaited.look(ctx, s, slot)
+	_, _, err = awaited.look(ctx, s.pool, slot)
 	_, isAwaited := awaited[ownSlot]
 	switch {
 	case !copied && (!copies || ownSlot == ""):

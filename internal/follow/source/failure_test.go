@@ -73,6 +73,7 @@ func TestARefusalThatKeepsEndingStreamsIsNamed(t *testing.T) {
 	m.verify()
 	m.stream.Close()
 	m.exec("ALTER FUNCTION pg_catalog.pg_current_wal_lsn RENAME TO edited")
+	m.source.StandDown() // A statement that is prepared would go on working.
 	eventually(t, "the refusal to be named", func() bool {
 		return m.connect() != nil && strings.Contains(strings.Join(m.source.Waits(), " "), "pg_current_wal_lsn")
 	})

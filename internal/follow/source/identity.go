@@ -25,7 +25,10 @@ func (s *Source) Visit(ctx context.Context) (uint64, error) {
 			if err := identify(conn); err != nil {
 				return err
 			}
-			return setup.CheckEdition(ctx, conn)
+			if err := setup.CheckEdition(ctx, conn); err != nil {
+				return err
+			}
+			return s.distance.measureAnew(ctx, conn)
 		})
 	})
 }

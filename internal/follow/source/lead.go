@@ -9,9 +9,7 @@ import (
 // Lead is Open for the node that has the lease. It first evicts the others, and for as long as the stream lasts it also does
 // what one node does for all: it publishes tables, moves the slot's restart point, and watches the servers and its own progress.
 func (s *Source) Lead(ctx context.Context, from Start) (*Stream, error) {
-	if err := s.Evict(ctx); err != nil {
-		return nil, err
-	}
+	from.evict = true
 	return s.open(ctx, from, s.lead)
 }
 
@@ -24,6 +22,7 @@ func (s *Source) lead(ctx context.Context, st *Stream) {
 	st.running.Go(func() { (&publisher{Source: s}).run(ctx, changes) })
 	st.running.Go(func() { st.stop(st.watchProgress(ctx)) })
 	st.running.Go(func() { st.explainWaits(ctx) })
+	st.running.Go(func() { st.watchCap(ctx) })
 	st.repeat(ctx, "move the slot's restart point", markEvery, s.markRestartPoint)
 	st.repeat(ctx, "read the slot's cap", sweepEvery, s.checkCap)
 	st.repeat(ctx, "count the slot's spills", sweepEvery, st.countSpills)

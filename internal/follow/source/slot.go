@@ -53,18 +53,23 @@ func (s *Source) slotName(generation uint64) string {
 	return s.slotPrefix + strconv.FormatUint(generation, 10)
 }
 
+const (
+	askSlot = "SELECT active, confirmed_flush_lsn::text, restart_lsn::text, wal_status FROM pg_replication_slots WHERE slot_name = $1 AND database = $2"
+	askHead = "SELECT pg_current_wal_lsn()::text"
+)
+
 // Slot reads the state of a generation's slot.
 func (s *Source) Slot(ctx context.Context, generation uint64) (Slot, error) {
 	var slot Slot
 	var confirmed, restart, status, head *string
 	err := s.conns.With(ctx, func(conn *pgx.Conn) error {
-		err := conn.QueryRow(ctx, "SELECT active, confirmed_flush_lsn::text, restart_lsn::text, wal_status FROM pg_replication_slots "+
-			"WHERE slot_name = $1 AND database = $2", s.slotName(generation), s.database).Scan(&slot.Active, &confirmed, &restart, &status)
-		slot.Exists = err == nil
-		if err != nil && !errors.Is(err, pgx.ErrNoRows) {
+		var batch pgx.Batch
+		batch.Queue(askSlot, s.slotName(generation), s.database).Query(func(rows pgx.Rows) error {
+			_, err := pgx.ForEachRow(rows, []any{&slot.Active, &confirmed, &restart, &status}, func() error { slot.Exists = true; return nil })
 			return err
-		}
-		return conn.QueryRow(ctx, "SELECT pg_current_wal_lsn()::text").Scan(&head)
+		})
+		batch.Queue(askHead).QueryRow(func(row pgx.Row) error { return row.Scan(&head) })
+		return conn.SendBatch(ctx, &batch).Close()
 	})
 	slot.Lost = status != nil && *status == "lost"
 	err = errors.Join(err, parsePosition(&slot.Confirmed, confirmed), parsePosition(&slot.Restart, restart), parsePosition(&slot.Head, head))
@@ -97,19 +102,6 @@ func (slot Slot) continues(head lsn.Position) error {
 // markRestartPoint lets PostgreSQL release confirmed log sooner, which also shortens a takeover.
 func (s *Source) markRestartPoint(ctx context.Context, generation uint64) error {
 	_, err := s.pool.Exec(ctx, "SELECT fanlight.mark_restart_point($1::name)", s.slotName(generation))
-	return err
-}
-
-// Uncapped reports whether this node's last stream found no limit on the log that the slot keeps, though the
-// setup had one. An upgrade or a failover can lose the setting.
-func (s *Source) Uncapped() bool { return s.uncapped.Load() }
-
-func (s *Source) checkCap(ctx context.Context, _ uint64) error {
-	var uncapped bool
-	err := s.pool.QueryRow(ctx, "SELECT current_setting('max_slot_wal_keep_size') = '-1' AND cardinality(fanlight.option('uncapped'::text)) = 0").Scan(&uncapped)
-	if err == nil {
-		s.uncapped.Store(uncapped)
-	}
 	return err
 }
 

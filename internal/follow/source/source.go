@@ -89,12 +89,14 @@ type Source struct {
 	// readTurns is set if each read of a table needs a watchdog.
 	readTurns *semaphore.Weighted
 	clearing  rate.Sometimes
+	distance  distance
 	// window is for the next replication connection. See holdback.
 	window atomic.Int64
 	// chokedReads counts the first copy's reads whose link crawls.
 	chokedReads atomic.Int32
 	// uncapped is what checkCap last found.
-	uncapped atomic.Bool
+	uncapped       atomic.Bool
+	capUsedPercent atomic.Int64
 	// waits has what holds up results, and notes what does not yet.
 	waits, notes board
 	refusal      atomic.Pointer[refusal]

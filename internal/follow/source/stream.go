@@ -89,6 +89,8 @@ type Start struct {
 	Skip lsn.Position
 	// Unless Offer is nil, large transactions are packed as they arrive, and it is called from several goroutines with each of their parts.
 	Offer func(*entry.Part)
+
+	evict bool
 }
 
 // Open follows a generation's slot from its confirmed position, for as long as ctx lasts. It only reads: see Lead for the rest.
@@ -101,15 +103,15 @@ func (s *Source) Open(ctx context.Context, from Start) (*Stream, error) {
 
 // open starts any duties with the stream's own context.
 func (s *Source) open(ctx context.Context, from Start, duties func(context.Context, *Stream)) (*Stream, error) {
-	generation, skip, head, headMicros, cat, offer := from.Generation, from.Skip, from.Head, from.HeadMicros, from.Catalog, from.Offer
+	generation, head, headMicros, cat, offer := from.Generation, from.Head, from.HeadMicros, from.Catalog, from.Offer
 	if !cat.OnPostgreSQL() {
-		skip = 0
+		from.Skip = 0
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	unpin := func() {}
 	var server choice.Server
 	var mayFailOver bool
-	conn, slot, err := s.startReplication(ctx, generation, skip, head, cat, func(conn *pgconn.PgConn) (err error) {
+	conn, slot, err := s.startReplication(ctx, from, func(conn *pgconn.PgConn) (err error) {
 		unpin, err = s.conns.PinTo(ctx, conn, stop)
 		server, _ = s.conns.Hosts.Chosen()
 		mayFailOver = s.mayFailOver(conn)

@@ -1,29 +1,34 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
-	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 )
 
 // startReplication reads the slot's state after it has taken the slot, when nobody else can move it.
-func (s *Source) startReplication(ctx context.Context, generation uint64, skip, head lsn.Position, cat *catalog.Catalog, pin func(*pgconn.PgConn) error) (_ *pgconn.HijackedConn, slot Slot, err error) {
-	if err := s.widen(ctx); err != nil {
-		return nil, slot, err
-	}
+// Everyone waits for it in a takeover, so it waits for no answer that it can do without. See journal/takeover.md.
+func (s *Source) startReplication(ctx context.Context, from Start, pin func(*pgconn.PgConn) error) (_ *pgconn.HijackedConn, slot Slot, err error) {
+	generation, head, cat, name := from.Generation, from.Head, from.Catalog, s.slotName(from.Generation)
 	conn := s.swapSlotHolder(nil)
 	if conn == nil {
-		if conn, err = s.conns.Replicate(ctx); err != nil {
-			return nil, slot, err
-		}
+		conn, err = s.conns.ReplicateAfter(ctx, func() error { return s.makeWay(ctx, from) })
+	} else if err = s.makeWay(ctx, from); err != nil {
+		conn.Close(ctx)
+	}
+	if err != nil {
+		return nil, slot, err
 	}
 	defer conn.Close(ctx)
 	if cat.OnPostgreSQL() == setup.IsStandIn(conn) {
@@ -32,15 +37,14 @@ func (s *Source) startReplication(ctx context.Context, generation uint64, skip, 
 	if err := pin(conn); err != nil {
 		return nil, slot, err
 	}
-	options, err := s.streamOptions(ctx, conn, cat)
-	if err != nil {
-		return nil, slot, err
-	}
-	startErr := whenReleased(ctx, func() error {
-		if err := s.markForFailover(ctx, conn, s.slotName(generation)); err != nil {
-			return err
+	options, settings := s.streamOptions(cat)
+	var streams bool
+	startErr := whenReleased(ctx, func() (err error) {
+		if streams { // The slot came free just after its mark was refused, so only another connection can set that.
+			return errMarkMissed
 		}
-		return requestLog(ctx, conn, s.slotName(generation), skip, options)
+		streams, err = requestLog(ctx, conn, slices.Concat(settings, s.markCommands(conn, name)), name, from.Skip, options)
+		return err
 	})
 	slot, err = s.Slot(ctx, generation)
 	if err == nil {
@@ -56,28 +60,48 @@ func (s *Source) startReplication(ctx context.Context, generation uint64, skip, 
 	return hijacked, slot, err
 }
 
-// requestLog asks for the commits after a position, or after the confirmed one if that is later. After a
-// refusal it leaves the connection ready for another command, which pglogrepl's StartReplication does not.
-func requestLog(ctx context.Context, conn *pgconn.PgConn, slot string, after lsn.Position, options string) error {
-	conn.Frontend().SendQuery(&pgproto3.Query{
-		String: "START_REPLICATION SLOT " + slot + " LOGICAL " + after.String() + " (" + options + ")",
-	})
-	if err := conn.Frontend().Flush(); err != nil {
+var errMarkMissed = errors.New("the slot was in use")
+
+// makeWay does what comes before a stream's login.
+func (s *Source) makeWay(ctx context.Context, from Start) error {
+	if from.evict {
+		if err := s.Evict(ctx); err != nil {
+			return err
+		}
+	}
+	if err := s.widen(ctx); err != nil {
 		return err
 	}
-	refusal := errors.New("the database sent no log")
-	for {
+	return s.conns.With(ctx, func(conn *pgx.Conn) error { return s.decideMark(ctx, conn, s.slotName(from.Generation)) })
+}
+
+// requestLog asks for the commits after a position, or after the confirmed one if that is later, and reports whether they come.
+// The same round trip first runs some commands, whose failure counts only if the slot is in use.
+// After a refusal it leaves the connection ready for another command, which pglogrepl's StartReplication does not.
+func requestLog(ctx context.Context, conn *pgconn.PgConn, first []string, slot string, after lsn.Position, options string) (bool, error) {
+	for _, command := range append(first, "START_REPLICATION SLOT "+slot+" LOGICAL "+after.String()+" ("+options+")") {
+		conn.Frontend().SendQuery(&pgproto3.Query{String: command})
+	}
+	if err := conn.Frontend().Flush(); err != nil {
+		return false, err
+	}
+	var refusal error
+	for ahead := len(first); ; {
 		message, err := conn.ReceiveMessage(ctx)
 		if err != nil {
-			return err
+			return false, err
 		}
 		switch message := message.(type) {
 		case *pgproto3.CopyBothResponse:
-			return nil
+			return true, refusal
 		case *pgproto3.ErrorResponse:
-			refusal = pgconn.ErrorResponseToPgError(message)
+			if ahead == 0 || message.Code == sqlstate.InUse {
+				refusal = pgconn.ErrorResponseToPgError(message)
+			}
 		case *pgproto3.ReadyForQuery:
-			return refusal
+			if ahead--; ahead < 0 {
+				return false, cmp.Or(refusal, errors.New("the database sent no log"))
+			}
 		}
 	}
 }

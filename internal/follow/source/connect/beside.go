@@ -74,7 +74,7 @@ func (c *Connections) replicateBeside(ctx context.Context, seat *pgx.ConnConfig,
 		if !c.Hosts.AimAtChosen(config) {
 			return nil, ErrOtherServer
 		}
-		return c.logInSeated(ctx, config, seat)
+		return c.logInSeated(ctx, config, c.newSeat(seat))
 	})
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
-	"github.com/fanlight/fanlight/internal/follow/source/fence"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
@@ -243,10 +242,7 @@ func (c *Connections) tryConn(ctx context.Context, use func(*pgx.Conn) error) er
 		}
 		defer c.polling.Release(1)
 	}
-	if lent, err := c.Lookout.Borrow(use); lent {
-		return err
-	}
-	return fence.WithSpare(ctx, c.Pool, use)
+	return c.Lookout.With(ctx, use)
 }
 
 // AsLogin is With for one statement that needs the rights of the login itself. See [setup.AsLogin].
@@ -271,10 +267,10 @@ func (c *Connections) Visit(ctx context.Context, use func(*pgx.Conn) error) erro
 	return use(conn)
 }
 
-// KeepLookout may make the node's one connection a lookout.
-func (c *Connections) KeepLookout(ctx context.Context) {
+// KeepLookout makes the node's one connection a lookout, on which some statements are prepared.
+func (c *Connections) KeepLookout(ctx context.Context, statements ...string) {
 	if c.polling.Acquire(ctx, 1) == nil {
 		defer c.polling.Release(1)
-		c.Lookout.Keep(ctx)
+		c.Lookout.Keep(ctx, append(statements, askLoan)...)
 	}
 }

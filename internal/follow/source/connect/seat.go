@@ -1,11 +1,13 @@
 package connect
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"net"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -32,50 +34,69 @@ const (
 	// The server allows that time once for the first message, and once for the password.
 	outlastLogin = `SELECT set_config('idle_session_timeout', concat((2 * int4in(textout(setting)) + 5) * 1000), false)
 		FROM pg_settings WHERE name = 'authentication_timeout'`
-	listSeats = `SELECT substr(application_name, 15) FROM pg_stat_activity
+	askLoan   = "SELECT (" + askLimited + "), current_setting('idle_session_timeout')"
+	listSeats = `SELECT substr(application_name, 15) AS seat FROM pg_stat_activity
 		WHERE usename = session_user AND datname = current_database() AND application_name ~ '^fanlight (node|seat) \w+ log'`
 	evictStalled = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-		WHERE usename = session_user AND datname = current_database() AND application_name ~ '^fanlight seat \w+ log' AND backend_start < now() - $1::interval
+		WHERE usename = session_user AND datname = current_database() AND application_name ~ '^fanlight seat \w+ log' AND state_change < now() - $1::interval
 			AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE usename = session_user AND datname = current_database() AND application_name ~ '^fanlight node \w+ log')`
 )
 
 const stateCannotConnectNow = "57P03"
+
+var errNoLoan = errors.New("the session cannot hold a seat")
 
 // ErrNoSeat refuses a replication connection.
 var ErrNoSeat = errors.New("two other nodes have a replication connection")
 
 // Replicate opens a replication connection. The stand-in's own limit covers those.
 func (c *Connections) Replicate(ctx context.Context) (*pgconn.PgConn, error) {
+	return c.ReplicateAfter(ctx, func() error { return nil })
+}
+
+// ReplicateAfter is Replicate whose login follows first. The socket is opened meanwhile.
+func (c *Connections) ReplicateAfter(ctx context.Context, first func() error) (*pgconn.PgConn, error) {
 	c.pin.Store(nil)
-	conn, err := WithEitherPassword(c, func() (*pgconn.PgConn, error) { return c.logInToReplicate(ctx) })
+	first = sync.OnceValue(first)
+	conn, err := WithEitherPassword(c, func() (*pgconn.PgConn, error) { return c.logInToReplicate(ctx, first) })
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == stateCannotConnectNow {
 		c.StandDown() // A smart shutdown waits for all sessions to end.
 	}
 	return conn, err
 }
 
-func (c *Connections) logInToReplicate(ctx context.Context) (*pgconn.PgConn, error) {
+func (c *Connections) logInToReplicate(ctx context.Context, first func() error) (*pgconn.PgConn, error) {
 	config := c.Replication.Copy()
 	if err := c.Hosts.Aim(ctx, config); err != nil {
 		return nil, err
 	}
-	OnPostgreSQL, err := c.OnPostgreSQL(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if !OnPostgreSQL {
-		return c.logIn(ctx, config)
-	}
-	err = c.With(ctx, func(conn *pgx.Conn) error {
-		if !c.config.Private {
+	var seated bool
+	err := c.With(ctx, func(conn *pgx.Conn) error {
+		if setup.IsStandIn(conn.PgConn()) {
+			return nil
+		}
+		if seated = !c.config.Private; seated {
 			c.config.BeforeReplication(conn.PgConn())
 		}
 		return setup.CheckRelease(ctx, conn)
 	})
+	if err == nil && !seated {
+		err = first()
+	}
 	if err != nil {
 		return nil, err
 	}
-	return c.logInSeated(ctx, config, c.seat)
+	if !seated {
+		return c.logIn(ctx, config)
+	}
+	go first() //nolint:errcheck // Each later call gives its result.
+	conn, err := c.logInSeated(ctx, config, func(ctx context.Context, name string) (func(), error) {
+		if err := first(); err != nil {
+			return nil, err
+		}
+		return c.borrowSeat(ctx, name)
+	})
+	return conn, cmp.Or(first(), err)
 }
 
 func (c *Connections) logIn(ctx context.Context, config *pgconn.Config) (*pgconn.PgConn, error) {
@@ -83,20 +104,28 @@ func (c *Connections) logIn(ctx context.Context, config *pgconn.Config) (*pgconn
 	return pgconn.ConnectConfig(ctx, config)
 }
 
-func (c *Connections) logInSeated(ctx context.Context, config *pgconn.Config, seatLogin *pgx.ConnConfig) (*pgconn.PgConn, error) {
+// A seater takes a seat under a name. The caller calls any leave, also after an error.
+type seater func(ctx context.Context, name string) (leave func(), err error)
+
+func (c *Connections) logInSeated(ctx context.Context, config *pgconn.Config, takeSeat seater) (*pgconn.PgConn, error) {
 	if c.config.Private {
 		return c.logIn(ctx, config)
 	}
 	name := config.RuntimeParams["application_name"] + " " + strings.ToLower(rand.Text()[:8])
 	config.RuntimeParams["application_name"] = name
-	var seat *pgx.Conn
+	var taken func()
 	leave := func() {
-		if seat != nil {
-			seat.Close(ctx)
+		if taken != nil {
+			taken()
 		}
+		taken = nil
 	}
 	defer leave()
-	takePlace := config.AfterNetConnect
+	takePlace, validate := config.AfterNetConnect, config.ValidateConnect
+	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		leave() // The connection now shows for itself.
+		return validate(ctx, conn)
+	}
 	config.AfterNetConnect = func(ctx context.Context, _ *pgconn.Config, socket net.Conn) (_ net.Conn, err error) {
 		leave() // The URL may allow several attempts.
 		if takePlace != nil {
@@ -104,53 +133,105 @@ func (c *Connections) logInSeated(ctx context.Context, config *pgconn.Config, se
 				return socket, err
 			}
 		}
-		seat, err = c.takeSeat(ctx, seatLogin.Copy(), strings.TrimPrefix(name, NodePrefix))
+		taken, err = takeSeat(ctx, SeatPrefix+strings.TrimPrefix(name, NodePrefix))
 		return socket, err
 	}
 	return c.logIn(ctx, config)
 }
 
-// takeSeat returns the connection that holds the seat. The caller closes it, also after an error.
-func (c *Connections) takeSeat(ctx context.Context, config *pgx.ConnConfig, name string) (*pgx.Conn, error) {
-	if err := c.Hosts.Aim(ctx, &config.Config); err != nil {
-		return nil, err
+// newSeat logs in for the seat.
+func (c *Connections) newSeat(login *pgx.ConnConfig) seater {
+	return func(ctx context.Context, name string) (func(), error) {
+		config := login.Copy()
+		if err := c.Hosts.Aim(ctx, &config.Config); err != nil {
+			return nil, err
+		}
+		config.RuntimeParams["application_name"] = name
+		seat, err := pgx.ConnectConfig(ctx, config)
+		if err != nil {
+			return nil, err
+		}
+		leave := func() { hangUp(seat) }
+		if c.limiter.granted() == nil {
+			return leave, errDeposed
+		}
+		return leave, awaitSeat(ctx, seat, "")
 	}
-	config.RuntimeParams["application_name"] = SeatPrefix + name
-	seat, err := pgx.ConnectConfig(ctx, config)
-	if err != nil {
-		return nil, err
-	}
+}
+
+func hangUp(conn *pgx.Conn) {
+	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
+	defer cancel()
+	conn.Close(ctx)
+}
+
+// borrowSeat saves that login: it renames a session that the node has, and gives it back afterwards. Other logins
+// go on meanwhile, so a login without a limit gets a newSeat.
+func (c *Connections) borrowSeat(ctx context.Context, name string) (func(), error) {
 	if c.limiter.granted() == nil {
-		return seat, errDeposed
+		return nil, errDeposed
 	}
+	taken, left := make(chan error, 2), make(chan struct{})
+	go func() {
+		taken <- c.With(ctx, func(conn *pgx.Conn) error {
+			if err := c.Hosts.Vet(ctx, conn.PgConn()); err != nil { // The pool does not vet a lookout.
+				return errNoLoan
+			}
+			var limited bool
+			var idle string
+			if err := conn.QueryRow(ctx, askLoan).Scan(&limited, &idle); err != nil || !limited {
+				return cmp.Or(err, errNoLoan)
+			}
+			taken <- awaitSeat(ctx, conn, "SET application_name = '"+name+"';")
+			<-left
+			ctx, cancel := context.WithTimeout(context.Background(), Timeout)
+			defer cancel()
+			if _, err := conn.Exec(ctx, "RESET application_name; SET idle_session_timeout = '"+idle+"'"); err != nil {
+				conn.Close(ctx)
+			}
+			return nil
+		})
+	}()
+	err := <-taken
+	if errors.Is(err, errNoLoan) {
+		return c.newSeat(c.seat)(ctx, name)
+	}
+	return func() { close(left) }, err
+}
+
+// awaitSeat runs some statements, and then fails unless the session's seat is one of those that there are.
+func awaitSeat(ctx context.Context, seat *pgx.Conn, first string) error {
 	for deadline := time.Now().Add(seatWait); ; {
-		taken, err := countSeats(ctx, seat)
+		taken, err := countSeats(ctx, seat.PgConn(), first)
 		switch {
-		case err != nil:
-			return seat, err
-		case taken <= Seats:
-			_, err = seat.Exec(ctx, outlastLogin)
-			return seat, err
+		case err != nil || taken <= Seats:
+			return err
 		case time.Now().After(deadline):
-			return seat, errors.Join(ErrNoSeat, setup.AsLogin(ctx, seat, func(conn *pgx.Conn) error {
-				_, err := conn.Exec(ctx, evictStalled, 2*config.ConnectTimeout) // The next attempt finds room.
+			return errors.Join(ErrNoSeat, setup.AsLogin(ctx, seat, func(conn *pgx.Conn) error {
+				_, err := conn.Exec(ctx, evictStalled, 2*seat.Config().ConnectTimeout) // The next attempt finds room.
 				return err
 			}))
 		}
 		if err := wait.Sleep(ctx, releasePoll); err != nil {
-			return seat, err
+			return err
 		}
 	}
 }
 
-// countSeats looks twice, because one look can miss a seat just as it passes to its stream.
-func countSeats(ctx context.Context, conn *pgx.Conn) (int, error) {
+// countSeats looks twice, in a transaction each, because one look can miss a seat just as it passes to its stream.
+func countSeats(ctx context.Context, conn *pgconn.PgConn, first string) (int, error) {
+	const look = ";COMMIT;BEGIN;" + listSeats
+	results, err := conn.Exec(ctx, "BEGIN;"+first+outlastLogin+look+look+";COMMIT").ReadAll()
+	if err != nil {
+		conn.Close(ctx) // Its transaction has failed.
+		return 0, err
+	}
 	taken := map[string]bool{}
-	for range 2 {
-		var name string
-		rows, _ := conn.Query(ctx, listSeats)
-		if _, err := pgx.ForEachRow(rows, []any{&name}, func() error { taken[name] = true; return nil }); err != nil {
-			return 0, err
+	for _, result := range results {
+		for _, row := range result.Rows {
+			if result.FieldDescriptions[0].Name == "seat" {
+				taken[string(row[0])] = true
+			}
 		}
 	}
 	return len(taken), nil

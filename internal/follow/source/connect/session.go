@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/base/dburl"
+	"github.com/fanlight/fanlight/internal/follow/source/hosts"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
@@ -69,7 +70,10 @@ func configure(pooled, replication *pgconn.Config) {
 	maps.Copy(all, settings)
 	all["idle_session_timeout"] = "0"
 	dburl.SetAtLogin(replication, all)
-	AfterLogin(replication, "", postgresSettings)
+	afterLogin(replication, "", postgresSettings, func(ctx context.Context, conn *pgconn.PgConn, sql string) error {
+		_, err := hosts.IdentifyAfter(ctx, conn, sql)
+		return err
+	})
 }
 
 // AfterLogin has each login of a configuration run some statements, and more on PostgreSQL.

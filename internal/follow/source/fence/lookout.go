@@ -19,7 +19,7 @@ const lookoutIdle = 2 * time.Second
 //
 // A login that may not read the roles' versions learns of a change to a role's attributes only through a
 // session that was open at the time. So the session is kept between two fences, and the node that is next
-// in line keeps one too. Their first fence then resets nobody for roles that did not change.
+// in line keeps one too. Their first fence then resets nobody for roles that did not change, and needs no login.
 type Lookout struct {
 	// Missed counts the changes that only an audit has found, and Witnessed the commits that the witness has cleared.
 	Missed, Witnessed prometheus.Counter
@@ -31,8 +31,8 @@ type Lookout struct {
 	session *pgxpool.Conn
 	watch   *watch
 	idle    *time.Timer
-	// needless is set while the last session could read the versions.
-	needless bool
+	// rehearsed is set once Keep has prepared its statements on the session.
+	rehearsed bool
 	// surveyedAt is when the zones were last compared, and auditedAt when all else was. A new fence must not put off the next time.
 	surveyedAt, auditedAt atomic.Pointer[time.Time]
 }
@@ -52,14 +52,18 @@ func NewLookout(pool *pgxpool.Pool) *Lookout {
 	return l
 }
 
-// Keep keeps the session for a while longer, if one is needed. It gives way to a running fence.
-func (l *Lookout) Keep(ctx context.Context) {
+// Keep keeps the session for a while longer, and once prepares the statements that a first look or the caller
+// will run on it. It gives way to a running fence.
+func (l *Lookout) Keep(ctx context.Context, statements ...string) {
 	if !l.mu.TryLock() {
 		return
 	}
 	defer l.mu.Unlock()
-	if !l.needless && !l.resume(ctx) {
+	if !l.resume(ctx) {
 		_ = l.open(ctx) // A fence will report whatever went wrong.
+	} else if !l.rehearsed {
+		l.rehearsed = true
+		l.watch.rehearse(ctx, statements)
 	}
 	l.rest()
 }
@@ -137,13 +141,13 @@ func (l *Lookout) open(ctx context.Context) (err error) {
 	return err
 }
 
-// rest keeps the session only if it is needed and sound.
+// rest keeps the session only if it is sound.
 func (l *Lookout) rest() {
 	if l.watch == nil {
 		return
 	}
 	conn := l.watch.conn.PgConn()
-	if l.needless = l.watch.versioned; l.needless || conn.IsClosed() || conn.TxStatus() != 'I' {
+	if conn.IsClosed() || conn.TxStatus() != 'I' {
 		l.drop()
 		return
 	}
@@ -162,5 +166,5 @@ func (l *Lookout) drop() {
 		l.session.Conn().Close(ctx) // Its settings are no use to others.
 		l.session.Release()
 	}
-	l.session, l.watch = nil, nil
+	l.session, l.watch, l.rehearsed = nil, nil, false
 }

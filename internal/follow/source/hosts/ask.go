@@ -48,20 +48,24 @@ var errPromoted = errors.New("the standby was promoted while it was asked")
 
 // Identify names a session's database, for as long as its server runs. It is not zero, and costs one statement for each connection.
 func Identify(ctx context.Context, conn *pgconn.PgConn) (uint64, error) {
-	known := conn.CustomData()
-	if identity, found := known[identityKey].(uint64); found {
+	if identity, found := conn.CustomData()[identityKey].(uint64); found {
 		return identity, nil
 	}
+	return IdentifyAfter(ctx, conn, "")
+}
+
+// IdentifyAfter is Identify, which on PostgreSQL first runs some statements in the same round trip.
+func IdentifyAfter(ctx context.Context, conn *pgconn.PgConn, first string) (uint64, error) {
 	name := conn.ParameterStatus("fanlight_run")
 	if !setup.IsStandIn(conn) {
-		results, err := conn.Exec(ctx, identityQuery).ReadAll()
+		results, err := conn.Exec(ctx, first+";"+identityQuery).ReadAll()
 		if err != nil {
 			return 0, err
 		}
-		name = string(bytes.Join(slices.Concat(results[0].Rows...), []byte(" ")))
+		name = string(bytes.Join(slices.Concat(results[len(results)-1].Rows...), []byte(" ")))
 	}
 	identity := xxhash.Sum64String(name) | 1
-	known[identityKey] = identity
+	conn.CustomData()[identityKey] = identity
 	return identity, nil
 }
 

@@ -24,12 +24,20 @@ var leastMinor = map[int]int{15: 14, 16: 10, 17: 6}
 type release struct{ major, minor int }
 
 func readRelease(ctx context.Context, conn *pgx.Conn) (release, error) {
+	const key = "release"
+	if known, found := conn.PgConn().CustomData()[key].(release); found {
+		return known, nil
+	}
 	var text string
 	if err := conn.QueryRow(ctx, "SHOW server_version_num").Scan(&text); err != nil {
 		return release{}, err
 	}
 	number, err := strconv.Atoi(text)
-	return release{number / 10000, number % 10000}, err
+	r := release{number / 10000, number % 10000}
+	if err == nil {
+		conn.PgConn().CustomData()[key] = r
+	}
+	return r, err
 }
 
 // CheckRelease fails for a PostgreSQL whose answers are not known or whose log cannot be trusted, and says what to upgrade.

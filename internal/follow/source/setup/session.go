@@ -20,6 +20,15 @@ func AsLogin(ctx context.Context, conn *pgx.Conn, use func(*pgx.Conn) error) err
 	return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: "BEGIN; SET LOCAL ROLE NONE"}, func(pgx.Tx) error { return use(conn) })
 }
 
+// ExecAsLogin is AsLogin in one round trip, for a statement with no parameters on PostgreSQL. It gives the rows.
+func ExecAsLogin(ctx context.Context, conn *pgconn.PgConn, sql string) ([][][]byte, error) {
+	results, err := conn.Exec(ctx, "SET LOCAL ROLE NONE;"+sql).ReadAll()
+	if err != nil {
+		return nil, err
+	}
+	return results[len(results)-1].Rows, nil
+}
+
 // SessionOf gives none for the stand-in, which does not show what its sessions wait for.
 func SessionOf(conn *pgconn.PgConn) silence.Session {
 	if IsStandIn(conn) {
