@@ -51,6 +51,7 @@ type nodeCommand struct {
 	Roles             []string `group:"Tokens" default:"anon,authenticated" placeholder:"ROLE" help:"The database roles that a token may claim (${default})."`
 
 	Peer                   string   `group:"Cluster" default:"127.0.0.1:7402" placeholder:"HOST:PORT" help:"The address for other nodes (${default})."`
+	Zone                   string   `group:"Cluster" placeholder:"NAME" help:"This node's availability zone or region. The log enters each once, and the standby is in another than the reader."`
 	Advertise              string   `group:"Cluster" placeholder:"HOST:PORT" help:"How other nodes reach --peer, if not by that address."`
 	Join                   []string `group:"Cluster" placeholder:"HOST:PORT" help:"Peer addresses of other nodes."`
 	ClusterSecret          string   `group:"Cluster" required:"" placeholder:"SECRET" help:"The same on all nodes, and 32 bytes or more. It secures their traffic and signs clients' cursors."`
@@ -180,7 +181,7 @@ func (c *nodeCommand) config() node.Config {
 		Listen: c.Listen, PublicURL: c.PublicURL, Admin: c.Admin, AdminPassword: c.AdminPassword, Origins: c.Origins, History: c.History, Inherit: c.Inherit,
 		TLSCert: c.TLSCert, TLSKey: c.TLSKey, AdminTLS: c.AdminTLS, AllowedQueries: c.AllowedQueries, Compress: c.Compress, Version: version,
 		Cluster: cluster.Config{
-			DB: c.DB, Fenced: c.DBFenced, AlternateDBPassword: c.AlternateDBPassword, Roles: c.Roles, Dir: c.Dir, PeerListen: c.Peer, Advertise: c.Advertise, Join: c.Join, MaxLogBytes: c.MaxLogMiB << 20,
+			DB: c.DB, Fenced: c.DBFenced, AlternateDBPassword: c.AlternateDBPassword, Roles: c.Roles, Dir: c.Dir, PeerListen: c.Peer, Advertise: c.Advertise, Join: c.Join, Zone: c.Zone, MaxLogBytes: c.MaxLogMiB << 20,
 			Secret: c.ClusterSecret, AlternateSecret: c.AlternateClusterSecret,
 		},
 		Auth: auth.Config{JWKSURL: c.JWKSURL, Issuer: c.JWTIssuer, Audiences: c.JWTAudience, DefaultRole: c.JWTDefaultRole, Roles: c.Roles},

@@ -56,6 +56,10 @@ type Cluster struct {
 	wanted   wantedProof
 	wake     *time.Timer // the member's WakeAfter
 	replay   replay
+	// served is set once the node has been ready.
+	served atomic.Bool
+	// warming is set while a standby prepares for a takeover.
+	warming atomic.Bool
 	// undecided spaces out the warnings that the primary is not known.
 	undecided rate.Sometimes
 	// stored is the timeline on disk. Its lock is held while that is written.
@@ -178,7 +182,7 @@ func (c *Cluster) join(held *replica.Replica) {
 	c.released, c.feed = nothing, &feed{cancel: func() {}, done: nothing}
 	c.metrics = newMetrics(c)
 	config := member.Config{
-		Address: c.config.Advertise, Join: c.config.Join, Logger: c.config.Logger,
+		Address: c.config.Advertise, Join: c.config.Join, Zone: c.config.Zone, Logger: c.config.Logger,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	if held != nil {

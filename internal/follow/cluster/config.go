@@ -39,6 +39,8 @@ type Config struct {
 	PeerListen, Advertise string
 	// Join lists peer addresses. One that answers is enough, and the node's own may be among them.
 	Join []string
+	// Zone names the nodes that are close together and may fail together. It may be empty.
+	Zone string
 	// Secret authenticates the node to its peers. They may have it, or AlternateSecret if that is set.
 	Secret, AlternateSecret string
 	// Answer, if set, answers the questions that peers put with Ask.

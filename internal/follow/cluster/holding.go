@@ -40,13 +40,13 @@ const (
 // holding is a replica with the goroutines that sync it, apply it and write its checkpoints.
 type holding struct {
 	*replica.Replica
-	ctx      context.Context
-	cancel   context.CancelFunc
-	applied  atomic.Uint64
-	caughtUp atomic.Bool
-	tables   atomic.Pointer[store.Store]   // nil until they are loaded
-	receipts atomic.Pointer[ledger.Ledger] // the same
-	brake    brake
+	ctx            context.Context
+	cancel         context.CancelFunc
+	applied        atomic.Uint64
+	caughtUp, warm atomic.Bool
+	tables         atomic.Pointer[store.Store]   // nil until they are loaded
+	receipts       atomic.Pointer[ledger.Ledger] // the same
+	brake          brake
 }
 
 // hold starts to use a replica. It loads the tables unless they are given. The caller holds mu.
@@ -121,6 +121,7 @@ func (c *Cluster) useTables(h *holding, tables *store.Store, workers *sync.WaitG
 	c.consumer.Install(h.History(), tables)
 	c.noteApplied(tables.Head(), false)
 	workers.Go(func() { c.react(h, c.maintain(h, tables)) })
+	workers.Go(func() { c.react(h, c.keepIndexes(h, tables)) })
 	workers.Go(func() { c.react(h, keepUp(h.ctx, h, tables.Head)) })
 	return c.apply(h, tables)
 }
@@ -162,9 +163,10 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 		for _, batch := range batches {
 			replayed.add(batch.Bytes())
 		}
-		caughtUp := c.staleness(h) < staleAfter/2
+		caughtUp := c.staleness(h) < staleAfter/2 && c.warmEnough(h)
 		if c.noteApplied(last.Last.Position, caughtUp); caughtUp {
 			h.caughtUp.Store(true)
+			c.served.Store(true)
 			c.config.Logger.Info("caught up with the primary", "position", last.Last.Position)
 		}
 		return nil

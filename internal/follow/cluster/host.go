@@ -18,6 +18,9 @@ import (
 // by itself.
 const callTimeout = 5 * time.Second
 
+// takeoverBeats is how many heartbeats of a term leave the connection to the opening of the log as soon as they can.
+const takeoverBeats = 5
+
 // host is the member's view of the Cluster. Its methods run with mu held.
 type host struct{ *Cluster }
 
@@ -65,14 +68,18 @@ func (h host) Call(call member.Call) {
 		if errors.Is(err, choice.ErrUndecided) { // The member reports only the start of an outage.
 			h.undecided.Do(func() { h.config.Logger.Warn("no host of --db is followed, so results stay stale", "error", err) })
 		}
+		warmUp := false
 		h.tell(func(m *member.Member, now time.Duration) {
 			if err != nil {
 				m.Failed(now, classify(err))
 			} else {
+				row.Distance = h.database.Distance()
 				m.Answered(now, row)
+				warmUp = call.Kind == member.Read && m.MayWarmUp()
 			}
 		})
-		if err == nil && call.Kind == member.Read {
+		if warmUp && h.warming.CompareAndSwap(false, true) {
+			defer h.warming.Store(false)
 			ctx, cancel := context.WithTimeout(h.ctx, callTimeout)
 			defer cancel()
 			h.database.StandBy(ctx)
@@ -89,6 +96,9 @@ func (c *Cluster) execute(call member.Call) (member.Row, error) {
 	}
 	if call.Kind == member.EarlyBeat {
 		return member.Row{}, c.database.EarlyBeat(ctx, call.Beat)
+	}
+	if call.Kind == member.Heartbeat && call.Beat.Number > takeoverBeats {
+		c.database.Measure(ctx)
 	}
 	database, err := c.database.Identity(ctx)
 	if err != nil {

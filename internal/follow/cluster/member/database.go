@@ -50,7 +50,7 @@ func (m *Member) learnDatabase(database Database, asOf time.Duration) {
 // that they leave the reader its connections. A node whose login was refused tries again now and then.
 func (m *Member) visit() {
 	s := &m.candidacy
-	again := s.refused && m.awake-s.polledAt >= complainEvery
+	again := (s.refused || m.needsMeasure()) && m.awake-s.polledAt >= complainEvery
 	if s.call == nil && (again || m.database == 0 && m.awake-s.polledAt >= beatEvery && m.firstInLine()) && m.hasRoom() {
 		m.poll(Visit)
 	}

@@ -148,6 +148,9 @@ func (m *Member) Ended(id uint64, err error) {
 	default:
 		m.logger.Debug("lost the upstream", "peer", m.feed.Peer, "error", err)
 		m.shun(m.feed.Peer, slowFor)
+		if m.feed.connected && m.feed.Peer == m.candidacy.signer {
+			m.candidacy.noteHangUp(m.awake)
+		}
 		if m.feed.linked { // It worked until now, so trying another at once cannot spin.
 			m.relay.retryAt = m.awake
 		}

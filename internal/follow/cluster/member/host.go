@@ -59,6 +59,8 @@ type Row struct {
 	Document string
 	// Database is where the row was read.
 	Database Database
+	// Distance is the Host's latest measure of a bare round trip to there, or zero. It is no part of the row.
+	Distance time.Duration
 }
 
 // CallKind names a statement. Each on the control row answers with the row as it left it.

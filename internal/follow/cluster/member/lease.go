@@ -72,6 +72,8 @@ func (m *Member) Answered(now time.Duration, row Row) {
 		m.logger.Info("the database answers again")
 	}
 	s.call, s.failures, s.hangs, s.refused = nil, 0, 0, false
+	m.noteDistance(row.Distance)
+	row.Distance = 0
 	if m.learnDatabase(row.Database, asked.begunAt); asked.Kind == Visit {
 		s.polledAt, s.visitedAt = longAgo, m.awake // It takes its place in the other line.
 		m.act()

@@ -24,6 +24,8 @@ type Config struct {
 	// Address is where peers reach the node, and its name among them.
 	Address string
 	Join    []string
+	// Zone names the nodes that are close together and may fail together. It may be empty.
+	Zone string
 	// History and Head describe the replica on disk. They are zero if there is none.
 	History lsn.History
 	Head    chain.Mark
@@ -37,6 +39,7 @@ type Member struct {
 	host        Host
 	address     string
 	join        []string
+	zone        string
 	incarnation uint64
 	rand        *rand.Rand
 	logger      *slog.Logger
@@ -66,6 +69,8 @@ type Member struct {
 	// database is the one that this node's URL was last known to lead to, as of databaseAt.
 	database   Database
 	databaseAt time.Duration
+	// distance is a bare round trip to it, which is to be measured again at remeasureAt.
+	distance, remeasureAt time.Duration
 
 	mesh      mesh
 	candidacy candidacy
@@ -82,7 +87,7 @@ type Member struct {
 // New returns a Member that acts from its first Tick.
 func New(config Config, host Host) *Member {
 	m := &Member{
-		host: host, address: config.Address, join: config.Join, rand: config.Rand, logger: config.Logger,
+		host: host, address: config.Address, join: config.Join, zone: config.Zone, rand: config.Rand, logger: config.Logger,
 		incarnation: config.Rand.Uint64() | 1, history: config.History, head: config.Head, databaseAt: longAgo,
 	}
 	m.candidacy = candidacy{contactAt: -silentAfter, unfitUntil: longAgo, polledAt: longAgo, companyAt: longAgo}
@@ -107,6 +112,9 @@ func (m *Member) Tick(now time.Duration) {
 	if m.reader != nil {
 		m.tendRoster()
 		m.watchLinks()
+	}
+	if m.reader != nil {
+		m.watchDistance()
 	}
 	m.act()
 }
@@ -180,6 +188,9 @@ type View struct {
 	Durable  lsn.Position `json:"durable"`
 	Reader   string       `json:"reader,omitempty"`
 	Upstream string       `json:"upstream,omitempty"`
+	Zone     string       `json:"zone,omitempty"`
+	// DistanceMillis is the last measure of a round trip to the database.
+	DistanceMillis float64 `json:"database_round_trip_ms,omitempty"`
 	// Refused is set while the database refuses the node's login.
 	Refused bool `json:"refused,omitempty"`
 	// Stalled is set while its disk does not answer.
@@ -209,6 +220,7 @@ type PeerView struct {
 // View describes the node.
 func (m *Member) View() View {
 	view := View{Address: m.address, Role: RoleFollower, History: m.history, Head: m.head.Position, Durable: m.disk.Durable, Upstream: m.feed.Peer}
+	view.Zone, view.DistanceMillis = m.zone, float64(m.distance.Microseconds())/1000
 	view.Refused, view.Stalled = m.candidacy.refused, m.disk.Stalled
 	if m.candidacy.standby {
 		view.Role = RoleStandby

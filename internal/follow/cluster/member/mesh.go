@@ -15,8 +15,14 @@ type Status struct {
 	From string
 	// Incarnation is random, and tells a restarted node from the one before.
 	Incarnation uint64
-	// Stamp is the sender's clock. Nobody else reads it: it only comes back, in Echo and Vouch.
+	// Stamp is the sender's clock, which began with its process. It comes back in Echo and Vouch.
 	Stamp time.Duration
+	// Zone is the operator's name for the sender's place, if any.
+	Zone string
+	// Distance is a bare round trip to the primary, or zero if that is unknown.
+	Distance time.Duration
+	// Assigned is the Parent that the sender was last given, which the next reader keeps.
+	Assigned string
 
 	// Database is the one that the sender follows, once it has been there.
 	Database Database
@@ -65,9 +71,10 @@ type Status struct {
 	Vouch chain.Proof
 	// Hurry is the last Stamp that the recipient was asked to vouch for as soon as it can.
 	Hurry time.Duration
-	// The reader tells each node whom to follow, and one that it is next in line.
+	// The reader tells each node whom to follow, and one that it is next in line. It gives the one after that the standby's address in Backs.
 	Parent  string
 	Standby bool
+	Backs   string
 }
 
 type mesh struct {
@@ -162,7 +169,7 @@ func (m *Member) Receive(now time.Duration, status Status) {
 		p.questions, p.vouchGiven, p.heardAt, p.metAt, old.Echo, old.Hurry = nil, chain.Proof{}, longAgo, m.awake, 0, 0
 	}
 	if status.For != m.incarnation {
-		status.Echo, status.Vouch, status.Parent, status.Standby = old.Echo, chain.Proof{}, old.Parent, old.Standby
+		status.Echo, status.Vouch, status.Parent, status.Standby, status.Backs = old.Echo, chain.Proof{}, old.Parent, old.Standby, old.Backs
 	}
 	p.Status = status
 	if status.Head != old.Head || status.Loading || status.Disk.Backlogged || !wasLive {
@@ -190,7 +197,13 @@ func (m *Member) Receive(now time.Duration, status Status) {
 // Gone reports that nothing listens at a peer's address.
 func (m *Member) Gone(address string) {
 	if p := m.peer(address); p != nil {
+		if s := &m.candidacy; !p.gone && p.Term != 0 && s.standby {
+			s.pollNow = true
+		}
 		p.gone = true
+		if m.candidacy.pollNow {
+			m.act()
+		}
 	}
 }
 
@@ -247,6 +260,7 @@ func (m *Member) status(withPeers bool) Status {
 		History: m.history, Head: m.head.Position, Disk: m.disk, Forked: m.forked, Spare: m.spare,
 		Orphan: m.orphan(), Polling: m.polling(), Guest: m.guest(), Unfit: m.unfit(), Hangs: m.candidacy.hangs, Leaving: m.leaving, Load: m.load,
 		Loading: m.feed.Kind == Fetch || m.feed.partial, RoundTrip: m.candidacy.roundTrip,
+		Zone: m.zone, Distance: m.distance, Assigned: m.relay.assigned,
 	}
 	if r := m.reader; r != nil {
 		status.Term, status.Leading, status.Version = r.term, m.leading(), r.row.Version
@@ -265,6 +279,9 @@ func (m *Member) send(p *peer, status Status) {
 	status.For, status.Echo, status.Vouch, status.Hurry = p.Incarnation, p.Stamp, p.vouchGiven, p.hurriedAt
 	if r := m.reader; r != nil {
 		status.Parent, status.Standby = r.parents[p.address], p.address == r.standby
+		if p.address == r.second {
+			status.Backs = r.standby
+		}
 	}
 	m.host.Send(p.address, status)
 }

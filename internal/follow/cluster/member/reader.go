@@ -48,7 +48,10 @@ type reader struct {
 
 	quorum  quorum
 	parents map[string]string
-	standby string
+	// second takes over if this node and the standby are lost together.
+	standby, second string
+	// farFor is how long the standby has been much nearer to the primary.
+	farFor time.Duration
 	// backedAt is when there was last a standby, or no peer to be one.
 	backedAt time.Duration
 }
@@ -60,10 +63,11 @@ type beat struct {
 
 func (m *Member) takeOffice(row Row, l lease) {
 	m.logger.Info("this node is now the reader")
-	m.candidacy.standby = false
+	m.candidacy.standby, m.candidacy.backs, m.relay.assigned = false, "", ""
+	// Seizing counts as a heartbeat, which leaves the connection to the opening of the log.
 	m.reader = &reader{
 		term: row.Beat.Term, row: row, lease: l, mayEvict: true,
-		beatAt: longAgo, begunAt: longAgo, renewedAt: m.awake, workingAt: m.awake, hopefulAt: m.awake, readAt: m.awake, backedAt: m.awake,
+		beatAt: m.awake, begunAt: longAgo, renewedAt: m.awake, workingAt: m.awake, hopefulAt: m.awake, readAt: m.awake, backedAt: m.awake,
 		quorum: quorum{metAt: m.awake}, freeAt: m.awake, inheritUntil: m.awake + inheritFor,
 	}
 	m.relay.retryAt = m.awake

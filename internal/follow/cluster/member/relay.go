@@ -11,8 +11,10 @@ import (
 // relay is the state behind a node's choice of upstream.
 type relay struct {
 	// best follows the furthest head among the peers that this node could follow.
-	best     trail
-	retryAt  time.Duration
+	best    trail
+	retryAt time.Duration
+	// assigned is the last parent that a reader named.
+	assigned string
 	patience patience
 	// hops grows with each upstream that was left for lag, until the node keeps up. If none of them
 	// helped, the node itself is slow, and each change costs it more. behindAt is when it last lagged.

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -142,32 +141,4 @@ func (m *Member) majorityAgrees() bool {
 // ended, or it says so itself. Waiting for it would only make the database keep log.
 func (m *Member) excused(p *peer) bool {
 	return p.gone || m.live(p) && (p.Disk.Stalled || p.Disk.Backlogged)
-}
-
-// minFanout is the number of nodes that the reader feeds itself before the relay gets a second level.
-const minFanout = 4
-
-// arrange names the standby, and lays the live nodes out as a tree of at most two levels in which
-// nobody feeds more than about the square root of their number.
-func (m *Member) arrange() {
-	r := m.reader
-	peers := m.livePeers(anyPeer)
-	fanout := max(minFanout, int(math.Ceil(math.Sqrt(float64(len(peers))))))
-	r.parents = make(map[string]string, len(peers))
-	for i, p := range peers {
-		r.parents[p.address] = m.address
-		if i >= fanout {
-			r.parents[p.address] = peers[i%fanout].address
-		}
-	}
-	able := func(p *peer) bool { return m.sound(p) && !p.Unfit && !p.Disk.Backlogged }
-	if !able(m.peer(r.standby)) {
-		r.standby = ""
-		if i := slices.IndexFunc(peers, able); i >= 0 {
-			r.standby = peers[i].address
-		}
-	}
-	if r.standby != "" || len(peers) == 0 {
-		r.backedAt = m.awake
-	}
 }

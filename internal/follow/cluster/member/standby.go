@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -10,22 +11,27 @@ import (
 	"github.com/fanlight/fanlight/internal/format/entry"
 )
 
-// Besides the reader, only one node watches the control row: the standby that the reader names, or
-// else the first in line of those that hear no reader. That is what keeps the number of database
+// Besides the reader, only one node watches the control row: the standby that the reader names, or the second that it
+// names once both are lost, or else the first in line of those that hear no reader. That is what keeps the number of database
 // connections the same for a cluster of any size.
 
 // candidacy is a node's relation to the lease.
 type candidacy struct {
 	standby bool
+	// backs is the standby's address, on the node that is second in line.
+	backs string
 	// contactAt is when there was last a sign of a working reader.
 	contactAt time.Duration
 	// decodedFor is how long the reader has been in touch while no heartbeat arrived, counted from
 	// flowingAt. That is what a large transaction looks like. It runs down again as heartbeats arrive.
 	flowingAt, decodedFor time.Duration
 	// signAt is when a status of the reader's or any of the log last came, and silence is the longest gap
-	// lately within one term. signTerm is that reader's.
+	// lately within one term. signer is that reader, and signTerm its term.
 	signAt, silence time.Duration
+	signer          string
 	signTerm        uint64
+	// A reader that was last heard before endedBy has ended, and not stalled.
+	endedBy time.Duration
 	// lonelyUntil spreads out the nodes that start together and cannot reach those that they join.
 	lonelyUntil, restUntil, unfitUntil time.Duration
 
@@ -62,6 +68,9 @@ type candidacy struct {
 	slowLinkAt   time.Duration
 	linkPatience patience
 	patience     patience
+	// movedAt is when the node last gave way for its distance.
+	movedAt      time.Duration
+	movePatience patience
 }
 
 func (m *Member) orphan() bool {
@@ -73,7 +82,7 @@ func (m *Member) polling() bool { return m.awake-m.candidacy.polledAt < silentAf
 func (m *Member) unfit() bool {
 	s := &m.candidacy
 	behind := s.behind != 0 && m.history == m.current && !m.reaches(s.behind)
-	return behind || m.awake < s.unfitUntil || m.disk.Stalled || s.call != nil && m.awake-s.call.askedAt > slowCall
+	return behind || m.awake < s.unfitUntil || m.disk.Stalled || s.call != nil && m.awake-s.call.askedAt > slowCall+loginTrips*m.distance
 }
 
 func (m *Member) noteLeader(p *peer, old Status) {
@@ -83,9 +92,10 @@ func (m *Member) noteLeader(p *peer, old Status) {
 		if m.orphan() {
 			s.flowingAt = m.awake
 		}
-		s.contactAt, s.standby = max(s.contactAt, p.heardAt), p.Standby
+		s.contactAt, s.standby, s.backs = max(s.contactAt, p.heardAt), p.Standby, p.Backs
+		m.relay.assigned = cmp.Or(p.Parent, m.relay.assigned)
 		if p.Term != s.signTerm {
-			s.signTerm, s.signAt = p.Term, m.awake
+			s.signer, s.signTerm, s.signAt = p.address, p.Term, m.awake
 		}
 		s.noteSign(p.heardAt)
 		s.decodedFor = min(max(s.decodedFor, s.contactAt-s.flowingAt), longWorkFor)
@@ -109,8 +119,41 @@ func (s *candidacy) noteSign(at time.Duration) {
 // is gone, because the kernel frees its memory before it closes its sockets.
 func (m *Member) stopped(row Row, l lease) bool {
 	s := &m.candidacy
-	timeout := s.patience.stretch(max(stoppedAfter, 2*s.silence))
-	return s.standby && row.Beat.Term == s.signTerm && len(l.Roster) > 0 && m.awake-s.signAt >= max(timeout, s.decodedFor)
+	return s.standby && row.Beat.Term == s.signTerm && len(l.Roster) > 0 && m.awake-s.signAt >= max(s.silenceLimit(), s.allowance())
+}
+
+func (s *candidacy) silenceLimit() time.Duration {
+	return s.patience.stretch(max(stoppedAfter, 2*s.silence))
+}
+
+// noteHangUp follows the end of the connection for the reader's log, which a stalled process keeps open. Behind
+// a proxy it is the only sign of a kill, since no port is closed. The last statuses may still be on their way.
+func (s *candidacy) noteHangUp(awake time.Duration) { s.endedBy = awake + settleFor }
+
+// allowance is how long the reader may be silent for its work's sake.
+func (s *candidacy) allowance() time.Duration {
+	if s.contactAt < s.endedBy {
+		return 0
+	}
+	return s.decodedFor
+}
+
+// stepsUp reports whether this node is the second, and has lost both the reader and the standby.
+func (m *Member) stepsUp() bool {
+	s := &m.candidacy
+	lost := func(address string, signAt time.Duration) bool {
+		p := m.peer(address)
+		return p != nil && (p.gone || p.Leaving || m.awake-max(p.heardAt, signAt) >= s.silenceLimit())
+	}
+	return s.backs != "" && lost(s.backs, longAgo) && lost(s.signer, s.signAt)
+}
+
+// MayWarmUp reports whether the node's connection is free to prepare for a takeover, since none is in sight.
+func (m *Member) MayWarmUp() bool {
+	s := &m.candidacy
+	holder := m.peer(s.signer)
+	doubted := m.awake-s.signAt > announceEvery+TickEvery || holder != nil && holder.gone
+	return m.reader == nil && (s.call == nil || s.call.Kind == Read) && (!s.standby || !doubted || m.orphan())
 }
 
 // noteProof takes how much later the proof is than the one before.
@@ -121,6 +164,9 @@ func (s *candidacy) noteProof(awake, gained time.Duration) {
 
 func (m *Member) standBy() {
 	s := &m.candidacy
+	if m.stepsUp() {
+		s.standby, s.backs, s.pollNow = true, "", true
+	}
 	if s.standby && m.orphan() && m.unfit() {
 		s.standby = false
 	}
@@ -215,6 +261,7 @@ func (m *Member) consider(row Row, l lease, asked *call) {
 	ours.Holder = m.address
 	switch {
 	case l.Holder == "", row.Beat.Term == s.abandoned,
+		s.standby && row.Beat.Term == s.signTerm && holder != nil && holder.gone,
 		stillFor >= goneLeaseFor && (holder == nil || holder.gone || m.heard(holder) && holder.Term == 0 || m.stopped(row, l)),
 		stillFor >= timeout:
 		m.seize(row, ours)
@@ -249,7 +296,7 @@ func (m *Member) leaseTimeout(l lease) time.Duration {
 	if len(l.Roster) == 0 {
 		return max(s.patience.stretch(leaseFor), longWorkFor)
 	}
-	return max(s.patience.stretch(leaseFor), s.decodedFor)
+	return max(s.patience.stretch(leaseFor), s.allowance())
 }
 
 func (m *Member) seize(row Row, l lease) {

@@ -42,6 +42,8 @@ const (
 	giveWayAfter = 3 * time.Second
 	// openingTrips is about twice the round trips to the database that opening the log takes.
 	openingTrips = 100
+	// loginTrips is about twice those of a login and its lookout, for which a call may have to wait.
+	loginTrips   = 50
 	firstContact = 3 * time.Second
 	// inheritFor bounds a new reader's wait for the log that its peers have.
 	inheritFor = 700 * time.Millisecond

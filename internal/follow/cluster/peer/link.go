@@ -15,6 +15,9 @@ import (
 // refusedPause keeps a peer with another secret from costing ten handshakes a second.
 const refusedPause = 500 * time.Millisecond
 
+// dyingFor is about how long the kernel takes to close all sockets of a process.
+const dyingFor = 10 * time.Millisecond
+
 // link sends statuses to one peer. It holds only the latest, so a stuck peer costs nothing.
 type link struct {
 	address string
@@ -56,7 +59,8 @@ func (n *Network) run(l *link) {
 		select {
 		case status := <-l.latest:
 			// If a connection breaks, dialling again at once tells whether the peer has died.
-			if n.connect(l, status) {
+			// A dying process may close its listener a moment after its connections.
+			if n.connect(l, status) && !n.connect(l, status) && wait.Sleep(n.ctx, dyingFor) == nil {
 				n.connect(l, status)
 			}
 		case <-time.After(idleTimeout):

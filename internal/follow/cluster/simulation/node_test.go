@@ -27,6 +27,11 @@ type machine struct {
 	node    *node
 	// dark is set while the machine has no power, and so refuses nothing.
 	dark bool
+	// proxied is set if something else listens at its address, and so refuses nothing either.
+	proxied bool
+	zone    string
+	// unready keeps its node from being ready for clients.
+	unready bool
 	// slowDisk and slowTables count the faults that delay syncing and applying.
 	slowDisk, slowTables int
 	// stalled is set while no sync returns, and starved while its streams from the primary bring nothing.
@@ -108,7 +113,7 @@ func (m *machine) start() {
 	if len(w.clients) > 0 {
 		n.engine = n.newEngine()
 	}
-	config := member.Config{Address: m.address, Join: m.join, Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)), Logger: w.logger(m.address)}
+	config := member.Config{Address: m.address, Join: m.join, Zone: m.zone, Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)), Logger: w.logger(m.address)}
 	held, err := replica.Open(m.disk, m.options())
 	if err == nil {
 		config.History = held.History()
@@ -120,7 +125,10 @@ func (m *machine) start() {
 	}
 	n.member = member.New(config, n)
 	n.control = &session{node: n, connections: 1, end: func() { n.evicted = true }}
-	w.every(func() time.Duration { return member.TickEvery }, n.process, func() { n.member.Tick(n.clock()) })
+	w.every(func() time.Duration { return member.TickEvery }, n.process, func() {
+		n.member.SetLoad(member.Load{Known: true, Ready: n.fresh() && !m.unready})
+		n.member.Tick(n.clock())
+	})
 	w.every(func() time.Duration { return w.between(50*ms, 150*ms) << (5 * min(m.slowDisk, 1)) }, n.process, n.sync)
 }
 
@@ -289,7 +297,7 @@ func (n *node) Send(to string, status member.Status) {
 			peer.noteDurable(status)
 			peer.member.Receive(peer.clock(), status)
 		})
-	} else if !target.dark {
+	} else if !target.dark && !target.proxied {
 		target.excused = true
 		n.w.post(target.place, n.process, func() { n.noteExcuse(to, true); n.member.Gone(to) })
 	}
@@ -317,6 +325,7 @@ func (n *node) Call(call member.Call) {
 		if err != nil {
 			n.member.Failed(n.clock(), err)
 		} else {
+			row.Distance = n.machine.distance + ms/5
 			n.member.Answered(n.clock(), row)
 		}
 	}

@@ -47,6 +47,7 @@ func (w *world) settle(limit time.Duration) {
 func simulate(t *testing.T, seed uint64, options ...func(*world)) *world {
 	w := newWorld(seed, []int{1, 2, 3, 3, 3, 4, 5, 8}[seed/2%8])
 	w.logBytes = 8 << 10 << w.rng.IntN(6)
+	w.scatter(seed)
 	for _, option := range options {
 		option(w)
 	}
@@ -62,6 +63,10 @@ func simulate(t *testing.T, seed uint64, options ...func(*world)) *world {
 			w.sufferAnything()
 		} else {
 			w.sufferMildly()
+		}
+		if w.machines[0].zone != "" {
+			w.awaitLayout(15 * second)
+			w.loseReaderAndStandby(kill, 400*ms)
 		}
 	})
 	return w
