@@ -38,6 +38,10 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "The database keeps more than 256 MiB of log that the cluster has read."}
+      - alert: FanlightSlotNearCap
+        expr: max(fanlight_slot_cap_used_ratio) >= 0.5
+        labels: {severity: page}
+        annotations: {summary: "The slot keeps half of max_slot_wal_keep_size. Past all of it, every table is copied again."}
       - alert: FanlightSlotUncapped
         expr: max(fanlight_slot_uncapped) == 1
         for: 5m

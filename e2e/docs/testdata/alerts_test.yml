@@ -32,6 +32,7 @@ tests:
       - {series: 'fanlight_commit_delay_seconds_bucket{instance="a", stage="delivered", le="0.256"}', values: 0+900x40}
       - {series: 'fanlight_commit_delay_seconds_bucket{instance="a", stage="delivered", le="+Inf"}', values: 0+1000x40}
       - {series: 'fanlight_slot_unconfirmed_bytes{instance="a"}', values: 300000000x40}
+      - {series: 'fanlight_slot_cap_used_ratio{instance="a"}', values: 0.6x40}
       - {series: 'fanlight_slot_uncapped{instance="a"}', values: 1x40}
       - {series: 'fanlight_log_backlogged{instance="a"}', values: 1x40}
       - {series: 'fanlight_resets_total{instance="a", reason="history"}', values: 0x30 1000x10}
@@ -55,6 +56,7 @@ tests:
           - {labels: '{alertname="FanlightPeersLost"}', value: 1}
           - {labels: '{alertname="FanlightSlowDelivery"}', value: 1}
           - {labels: '{alertname="FanlightSlotGrowing"}', value: 1}
+          - {labels: '{alertname="FanlightSlotNearCap"}', value: 1}
           - {labels: '{alertname="FanlightSlotUncapped"}', value: 1}
           - {labels: '{alertname="FanlightLogBacklogged"}', value: 1}
           - {labels: '{alertname="FanlightManyResets"}', value: 1}

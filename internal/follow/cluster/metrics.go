@@ -59,6 +59,7 @@ func newMetrics(c *Cluster) *metrics {
 		}
 		return 0
 	})
+	gauge("fanlight_slot_cap_used_ratio", "On the reader, the share of max_slot_wal_keep_size that the slot keeps.", func() float64 { return c.database.CapUsed() })
 	gauge("fanlight_slot_uncapped", "1 on the reader while max_slot_wal_keep_size is unlimited.", func() float64 { return one(c.SlotUncapped()) })
 	gauge("fanlight_receipts", "Receipts of writes that the node remembers.", held((*holding).countReceipts))
 	gauge("fanlight_log_bytes", "Size of the node's log on disk.", held(func(h *holding) float64 { return float64(h.LogBytes()) }))
