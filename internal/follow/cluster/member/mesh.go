@@ -100,6 +100,8 @@ type peer struct {
 	shunUntil  time.Duration
 	questions  []question
 	vouchGiven chain.Proof
+	// benchedUntil is how long any other is preferred as the standby.
+	benchedUntil time.Duration
 	// hurriedAt is the Hurry that it is sent.
 	hurriedAt time.Duration
 }
@@ -166,6 +168,7 @@ func (m *Member) Receive(now time.Duration, status Status) {
 	old, wasLive, wasHeard := p.Status, m.live(p), m.heard(p)
 	status = m.admit(p, status)
 	if status.Incarnation != old.Incarnation {
+		p.benchedUntil = 0
 		p.questions, p.vouchGiven, p.heardAt, p.metAt, old.Echo, old.Hurry = nil, chain.Proof{}, longAgo, m.awake, 0, 0
 	}
 	if status.For != m.incarnation {

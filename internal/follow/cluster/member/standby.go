@@ -165,6 +165,7 @@ func (s *candidacy) noteProof(awake, gained time.Duration) {
 func (m *Member) standBy() {
 	s := &m.candidacy
 	if m.stepsUp() {
+		m.logger.Info("the reader and its standby are both lost, so this node stands by")
 		s.standby, s.backs, s.pollNow = true, "", true
 	}
 	if s.standby && m.orphan() && m.unfit() {

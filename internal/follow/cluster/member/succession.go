@@ -5,8 +5,12 @@ import (
 	"time"
 )
 
-// restartedSince is how much later a node must have started than another to count as restarted after it.
-const restartedSince = 3 * time.Second
+const (
+	// restartedSince is how much later a node must have started than another to count as restarted after it.
+	restartedSince = 3 * time.Second
+	// benchFor keeps a standby whose troubles come and go from being named again each time.
+	benchFor = 5 * time.Second
+)
 
 // serves reports whether a peer is ready for clients and means to stay so, as far as it has said.
 func serves(p *peer) bool { return !p.Load.Known || p.Load.Ready && !p.Load.Stopping }
@@ -14,15 +18,21 @@ func serves(p *peer) bool { return !p.Load.Known || p.Load.Ready && !p.Load.Stop
 // nameSuccessors names the standby and the second. The standby keeps its place until another is better, since a new one needs time to warm up.
 func (m *Member) nameSuccessors(peers []*peer) {
 	r := m.reader
-	able := slices.DeleteFunc(slices.Clone(peers), func(p *peer) bool { return !m.sound(p) || p.Unfit || p.Disk.Backlogged })
-	able = prefer(able, serves) // While nobody does, as when the reader is stuck, a standby is needed most.
+	sound := slices.DeleteFunc(slices.Clone(peers), func(p *peer) bool { return !m.sound(p) })
+	able := func(p *peer) bool { return !p.Unfit && !p.Disk.Backlogged }
 
-	r.standby = keepOrPick(r.standby, lastStarted(elsewhere(nearest(able), m.zone)))
-	able = slices.DeleteFunc(able, func(p *peer) bool { return p.address == r.standby })
-	r.second = ""
-	if r.standby != "" {
+	// While nobody serves, as when the reader is stuck, a standby is needed most.
+	candidates := prefer(slices.DeleteFunc(slices.Clone(sound), func(p *peer) bool { return !able(p) }), serves)
+	candidates = prefer(candidates, func(p *peer) bool { return m.awake >= p.benchedUntil })
+	before := m.peer(r.standby)
+	r.standby, r.second = keepOrPick(r.standby, lastStarted(elsewhere(nearest(candidates), m.zone))), ""
+	if before != nil && before.address != r.standby {
+		before.benchedUntil = m.awake + benchFor
+	}
+	if standby := m.peer(r.standby); standby != nil {
 		// The second is for the loss of a zone, so there distance counts less.
-		r.second = keepOrPick("", nearest(elsewhere(elsewhere(able, m.zone), m.peer(r.standby).Zone)))
+		others := prefer(prefer(slices.DeleteFunc(sound, func(p *peer) bool { return p == standby }), able), serves)
+		r.second = keepOrPick("", nearest(elsewhere(elsewhere(others, m.zone), standby.Zone)))
 	}
 	if r.standby != "" || len(peers) == 0 {
 		r.backedAt = m.awake
