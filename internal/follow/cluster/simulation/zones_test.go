@@ -90,12 +90,24 @@ func (w *world) awaitLayout(limit time.Duration) {
 	}
 }
 
-// loseReaderAndStandby allows for the way to the primary.
+// loseReaderAndStandby waits until one node has stood by for a moment, which none does while all have a backlog.
 func (w *world) loseReaderAndStandby(f fault, limit time.Duration) {
-	lost := append(w.withRole(member.RoleStandby), w.reader())
-	if len(w.machines) < 3 || w.violation != nil {
+	var standbys []*machine
+	since := w.now
+	steady := func() bool {
+		if now := w.withRole(member.RoleStandby); len(now) != 1 || !slices.Equal(now, standbys) {
+			standbys, since = now, w.now
+		}
+		return w.now-since >= 200*ms
+	}
+	if len(w.machines) < 3 {
 		return
 	}
+	if !w.runUntil(10*second, steady) {
+		w.violate("there is no steady standby")
+		return
+	}
+	lost := append(standbys, w.reader())
 	for _, m := range lost {
 		f.begin(w, m)
 	}
