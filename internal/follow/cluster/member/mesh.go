@@ -168,7 +168,7 @@ func (m *Member) Receive(now time.Duration, status Status) {
 	old, wasLive, wasHeard := p.Status, m.live(p), m.heard(p)
 	status = m.admit(p, status)
 	if status.Incarnation != old.Incarnation {
-		p.benchedUntil = 0
+		p.benchedUntil, p.gone = 0, false // Something listens there again, though it may not hear this node.
 		p.questions, p.vouchGiven, p.heardAt, p.metAt, old.Echo, old.Hurry = nil, chain.Proof{}, longAgo, m.awake, 0, 0
 	}
 	if status.For != m.incarnation {
