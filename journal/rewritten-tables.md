@@ -5,7 +5,7 @@ Topic: Following PostgreSQL
 All figures are from PostgreSQL 18 over loopback, on a 32-core virtual machine that was busy with
 other work. The table has a million rows of six columns.
 
-The trigger that this page describes is gone. [Publishing](publishing.md) says what became of the copy.
+The trigger that this page describes is gone. [Publishing](publishing.md) says what became of the copy, and [a first copy](first-copy.md) how it resumes.
 
 ## Problem
 

@@ -50,7 +50,7 @@ func (h handler) Serve(ctx context.Context, request peer.Request, sender *peer.S
 			return ctx.Err()
 		})), request.Kept...)
 	} else {
-		err = h.relay(ctx, held.Cursor(request.After), sender)
+		err = h.relay(ctx, held.Cursor(request.After), request.Format, sender)
 	}
 	if errors.Is(err, changelog.ErrCorrupt) {
 		h.react(held, err)
@@ -58,7 +58,7 @@ func (h handler) Serve(ctx context.Context, request peer.Request, sender *peer.S
 	return err
 }
 
-func (c *Cluster) relay(ctx context.Context, cursor *replica.Cursor, sender *peer.Sender) error {
+func (c *Cluster) relay(ctx context.Context, cursor *replica.Cursor, peerFormat int, sender *peer.Sender) error {
 	defer cursor.Close()
 	writer := chain.NewWriter(func(header, body []byte) error {
 		c.metrics.sentBytes.Add(float64(len(header) + len(body)))
@@ -66,6 +66,9 @@ func (c *Cluster) relay(ctx context.Context, cursor *replica.Cursor, sender *pee
 	})
 	return cursor.Each(ctx, func(batches []*chain.Batch) error {
 		for _, batch := range batches {
+			if !replica.Follows(peerFormat, batch) {
+				return errors.Join(sender.Flush(), errors.New("the log goes on with a large table's copy, which needs a later release: upgrade the node that needs it"))
+			}
 			if err := writer.Batch(batch); err != nil {
 				return err
 			}

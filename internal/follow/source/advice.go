@@ -43,7 +43,7 @@ func (b *board) read() (sentences []string) {
 
 // Waits says what holds up results on the database's side, while this node copies the tables or reads the log.
 func (s *Source) Waits() []string {
-	waits := s.waits.read()
+	waits := append(s.waits.read(), s.copies.report(time.Now())...)
 	if r := s.refusal.Load(); r != nil && r.last.Sub(r.first) >= explainAfter && time.Since(r.last) < refusalLasts {
 		waits = append(waits, "The database keeps refusing this node as the reader: "+r.text)
 	}

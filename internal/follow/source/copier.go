@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -17,7 +18,6 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/copytext"
-	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
 	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -32,7 +32,7 @@ const (
 )
 
 // copier reads all tables at one exported snapshot, several at a time. A table that cannot be read
-// there is marked instead, and the stream copies it.
+// there, or that would keep the slot unread for too long, is marked instead, and the stream copies it.
 type copier struct {
 	source *Source
 	// snapshot is empty if the slot has none. Then every table is marked.
@@ -46,7 +46,9 @@ type copier struct {
 	loader      *store.Loader
 	rows, bytes atomic.Int64
 
-	mu      sync.Mutex
+	mu sync.Mutex
+	// room is what the tables that are yet to be read may take in the database.
+	room    int64
 	missed  []catalog.TableID
 	drifted map[catalog.TableID][]int
 }
@@ -59,6 +61,11 @@ func (c *copier) run(ctx context.Context, position lsn.Position, options store.O
 	if err != nil {
 		return nil, err
 	}
+	tables, err := c.plan(ctx, cat)
+	if err != nil {
+		return nil, err
+	}
+	defer c.source.copies.expect(nil)
 	c.loader, c.drifted = store.NewLoader(cat, position, options), map[catalog.TableID][]int{}
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
@@ -71,13 +78,18 @@ func (c *copier) run(ctx context.Context, position lsn.Position, options store.O
 			}
 		})
 	}
+	if c.hurries() {
+		watcher.Go(func() {
+			if c.awaitPressure(ctx, reading, position) {
+				stop(errPressed)
+			}
+		})
+	}
 	workers, working := errgroup.WithContext(reading)
 	workers.SetLimit(copyWorkers)
 	go c.logProgress(working)
-	for _, table := range cat.Tables {
-		if table.Schema != decode.Schema && table.Unsupported == "" && !table.Partitioned && table.Copying == 0 {
-			workers.Go(func() error { return c.copyTable(working, table) })
-		}
+	for _, table := range tables {
+		workers.Go(func() error { return c.copyTable(working, table) })
 	}
 	if err := workers.Wait(); err != nil {
 		return nil, err
@@ -156,7 +168,13 @@ func (c *copier) atSnapshot(ctx context.Context, read func(*pgx.Conn) error) err
 }
 
 func (c *copier) copyTable(ctx context.Context, table *catalog.Table) error {
-	read := tableRead{table: table, exported: c.snapshot, beside: c.watchLink, Chunking: copytext.Chunking{ChunkBytes: copyChunkBytes, Goroutines: runtime.GOMAXPROCS(0)}, take: func(rows []value.Row) {
+	var expected, taken atomic.Int64
+	accept := func(_ context.Context, _ *pgx.Conn, facts tableFacts) error {
+		expected.Store(facts.rows)
+		c.source.copies.weigh(table, facts.bytes)
+		return c.admit(facts.bytes)
+	}
+	read := tableRead{table: table, exported: c.snapshot, accept: accept, beside: c.watchLink, Chunking: copytext.Chunking{ChunkBytes: copyChunkBytes, Goroutines: runtime.GOMAXPROCS(0)}, take: func(rows []value.Row) {
 		c.loader.Add(table.ID, rows...)
 		size := 0
 		for _, row := range rows {
@@ -164,6 +182,7 @@ func (c *copier) copyTable(ctx context.Context, table *catalog.Table) error {
 		}
 		c.rows.Add(int64(len(rows)))
 		c.bytes.Add(int64(size))
+		c.source.copies.advance(table.ID, taken.Add(int64(len(rows))), expected.Load())
 	}}
 	if c.published == nil { // The stand-in keeps names and rows by position, and has no locks.
 		rows := copytext.NewDecoding(table, read.Chunking, read.take)
@@ -181,10 +200,15 @@ func (c *copier) copyTable(ctx context.Context, table *catalog.Table) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
-	case err == nil && len(found.drifted) > 0:
-		c.drifted[table.ID] = found.drifted
+	case err == nil:
+		c.source.copies.advance(table.ID, 1, 1)
+		if len(found.drifted) > 0 {
+			c.drifted[table.ID] = found.drifted
+		}
 		return nil
-	case errors.Is(err, errRaced), err != nil && errors.Is(context.Cause(ctx), errRaced):
+	case errors.Is(err, errLarge), errors.Is(context.Cause(ctx), errPressed):
+		slog.Info("a table will be copied while the others are served", "table", copytext.TableName(table), "reason", cmp.Or(context.Cause(ctx), err))
+	case errors.Is(err, errRaced), errors.Is(context.Cause(ctx), errRaced):
 		slog.Info("a table will be copied later", "table", copytext.TableName(table), "reason", err)
 	case (sqlstate.StatementFailed(err) || errors.Is(err, errCut)) && ctx.Err() == nil:
 		slog.Warn("could not copy a table, and will retry", "table", copytext.TableName(table), "error", err)

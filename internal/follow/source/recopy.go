@@ -1,12 +1,15 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -36,15 +39,18 @@ type gate interface {
 // It reads a table at one snapshot, and has the fence attach the rows to commits. After them come
 // Replay ops for the changes since that snapshot, which package entry explains. The last step clears
 // the mark. So all that nodes need is in their log. The recopier's own state may be lost at any time:
-// the next attempt starts afresh.
+// the next attempt starts afresh, or carries on from the last range that the catalog records.
 //
-// Small tables go many to a commit. Large ones go one at a time beside those, in many commits.
+// Small tables go many to a commit. Large ones go one at a time beside those, the least work first, in many commits.
 // It takes no lock that a writer would wait for.
 type recopier struct {
 	source *Source
 	fence  gate
 	// jobs has one for each mark, and belongs to run.
 	jobs map[catalog.TableID]*job
+
+	// leastWaiting is the least work among the large tables that are ready and wait for their turn, in bytes.
+	leastWaiting atomic.Int64
 
 	mu sync.Mutex
 	// backlog has each table's changes that wait, leaving out those from before the stream. It
@@ -128,6 +134,7 @@ func (r *recopier) subtract(table catalog.TableID, changes int) (waiting volume)
 
 // run copies the marked tables until ctx ends.
 func (r *recopier) run(ctx context.Context) {
+	defer r.source.copies.expect(nil)
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	ended, busy := make(chan largeEnd, 1), false
@@ -138,8 +145,8 @@ func (r *recopier) run(ctx context.Context) {
 		r.reportFailures(ctx)
 		ready := r.ready(ctx)
 		r.copySmall(ctx, slices.DeleteFunc(slices.Clone(ready), func(j *job) bool { return j.large }))
-		if i := slices.IndexFunc(ready, func(j *job) bool { return j.large }); i >= 0 && !busy {
-			j, table := ready[i], ready[i].table
+		if j := r.pickLarge(ready, busy); j != nil {
+			table := j.table
 			busy, j.running = true, true
 			beside.Go(func() { ended <- largeEnd{j, r.copyLarge(ctx, table)} })
 		}
@@ -152,6 +159,22 @@ func (r *recopier) run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// pickLarge gives the job that is to run next, if any, and tells the one that runs of the others.
+func (r *recopier) pickLarge(ready []*job, busy bool) (next *job) {
+	left := func(j *job) int64 { return r.source.copies.left(j.table.ID) }
+	large := slices.DeleteFunc(ready, func(j *job) bool { return !j.large })
+	slices.SortStableFunc(large, func(a, b *job) int { return cmp.Compare(left(a), left(b)) })
+	if len(large) > 0 && !busy {
+		next, large = large[0], large[1:]
+	}
+	if len(large) > 0 {
+		r.leastWaiting.Store(left(large[0]))
+	} else {
+		r.leastWaiting.Store(math.MaxInt64)
+	}
+	return next
 }
 
 // plan keeps a job for each mark on a published table.
@@ -169,6 +192,7 @@ func (r *recopier) plan(cat *catalog.Catalog) {
 		j.table, jobs[table.ID] = table, j
 	}
 	r.jobs = jobs
+	r.source.copies.expect(slices.Collect(maps.Keys(jobs)))
 }
 
 // nextDue fires when a job has had its pause, or backlogs may need trimming. It is nil if there is no job.
@@ -242,7 +266,7 @@ func (j *job) settle(ctx context.Context, err error) {
 	case errors.Is(err, errLarge):
 		j.large = true
 		return
-	case err == nil, ctx.Err() != nil, errors.Is(err, errRaced), errors.Is(err, fence.ErrSuperseded):
+	case err == nil, ctx.Err() != nil, errors.Is(err, errRaced), errors.Is(err, errYielded), errors.Is(err, fence.ErrSuperseded):
 		longest = 2 * yieldPoll
 	case j.pause == maxRecopyPause:
 		slog.Warn("could not copy a table, and will retry", "table", copytext.TableName(j.table), "error", explain("copying", err))

@@ -26,20 +26,38 @@ type setback struct {
 	count int
 	lost  time.Duration
 	last  time.Time
+	// invested is the work of earlier attempts that the next can carry on.
+	invested time.Duration
 }
 
 // note counts a copy that was lost, and how long it had run.
 func (s *setbacks) note(table catalog.TableID, ran time.Duration) {
+	s.update(table, func(b *setback) { b.count, b.lost = b.count+1, b.lost+ran })
+}
+
+// invest takes the time of an attempt whose work is kept.
+func (s *setbacks) invest(table catalog.TableID, ran time.Duration) {
+	s.update(table, func(b *setback) { b.invested += ran })
+}
+
+// forfeit counts the loss of the work that was kept.
+func (s *setbacks) forfeit(table catalog.TableID) {
+	s.update(table, func(b *setback) { b.count, b.lost, b.invested = b.count+1, b.lost+b.invested, 0 })
+}
+
+func (s *setbacks) update(table catalog.TableID, change func(*setback)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.tables == nil {
 		s.tables = map[catalog.TableID]setback{}
 	}
-	before, now := s.tables[table], time.Now()
-	if now.Sub(before.last) > forgetSetbacks {
-		before = setback{}
+	found := s.tables[table]
+	if time.Since(found.last) > forgetSetbacks {
+		found = setback{}
 	}
-	s.tables[table] = setback{before.count + 1, before.lost + ran, now}
+	change(&found)
+	found.last = time.Now()
+	s.tables[table] = found
 }
 
 // keepMarked forgets the tables that need no copy.

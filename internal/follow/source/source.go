@@ -85,6 +85,8 @@ type Source struct {
 	// racedReads has a tableRead's raced for each catalog.TableID.
 	racedReads sync.Map
 	setbacks   setbacks
+	copies     copyGauge
+	copyLimits copyLimits
 	starvedFor time.Duration
 	// readTurns is set if each read of a table needs a watchdog.
 	readTurns *semaphore.Weighted
@@ -130,7 +132,7 @@ type querier interface {
 // Open checks the URL. It does not connect.
 func Open(config Config) (*Source, error) {
 	id := strings.ToLower(rand.Text()[:8])
-	s := &Source{config: config, senderLimit: 2 * silence.WorkLimit, stallLimit: stallLimit, starvedFor: starvedFor}
+	s := &Source{config: config, senderLimit: 2 * silence.WorkLimit, stallLimit: stallLimit, starvedFor: starvedFor, copyLimits: defaultCopyLimits}
 	s.seals = decode.NewClusterSeals(config.Secret, config.AlternateSecret)
 	s.maxEarlyBytes, s.maxHeldBytes, s.costlyBytes = maxEarlyBytes, maxHeldBytes, costlyBytes
 	conns, err := connect.Open(connect.Config{

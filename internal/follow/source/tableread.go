@@ -32,18 +32,20 @@ var (
 	errRaced = errors.New("a migration came between")
 	// errCut means that a read lost its connection.
 	errCut = errors.New("the read was cut off")
-	// errLarge means that a table is over a read's maxBytes.
+	// errLarge means that a table is too large for the way in which it was to be copied.
 	errLarge = errors.New("the table is large")
 )
 
-// tableRead reads all rows of one of PostgreSQL's tables at one snapshot. It goes at full speed, so that
+// tableRead reads the rows of one of PostgreSQL's tables at one snapshot. It goes at full speed, so that
 // its lock and its snapshot are held only briefly, and gives way to anyone who waits for either.
 type tableRead struct {
 	table *catalog.Table
 	// exported, if set, is the snapshot to read at. Otherwise the read takes its own.
 	exported string
-	// maxBytes is zero for no limit.
-	maxBytes int64
+	// accept, if set, can end the read before any row is asked for. It may query on conn, which has the table's lock.
+	accept func(ctx context.Context, conn *pgx.Conn, table tableFacts) error
+	// only, if set, picks the rows.
+	only *pageRange
 	// raced counts the table's reads that have given way since the last whole one.
 	raced int
 	copytext.Chunking
@@ -52,10 +54,20 @@ type tableRead struct {
 	beside func(ctx context.Context, conn *pgconn.PgConn)
 }
 
-// findings is what a read finds besides the rows.
-type findings struct {
+// tableFacts is what a read knows before it asks for rows.
+type tableFacts struct {
 	// snapshot is the text of the snapshot.
 	snapshot string
+	// file is the table's relfilenode, which has some pages. bytes includes its large values.
+	file         uint32
+	pages, bytes int64
+	// rows is a guess from the statistics, or 0.
+	rows int64
+}
+
+// findings is what a read finds besides the rows.
+type findings struct {
+	tableFacts
 	// drifted is to be the table's Drifted.
 	drifted []int
 }
@@ -127,11 +139,13 @@ func (s *Source) awaitRival(ctx, reading context.Context, pid uint32, forIndexes
 
 // inspectTable gives a row only if the table still has the file that it has in the snapshot, to which a
 // truncated or rewritten one looks empty. COPY finds columns by their latest names, so those are given.
-const inspectTable = `SELECT pg_current_snapshot()::text, pg_table_size(c.oid),
+const inspectTable = `SELECT pg_current_snapshot()::text, relfilenode, file.pages, pg_table_size(c.oid),
+		CASE WHEN relpages > 0 AND reltuples > 0 THEN int8(reltuples / relpages * file.pages) ELSE 0 END,
 		ARRAY(SELECT CASE WHEN attisdropped THEN '' ELSE (pg_identify_object_as_address(c.tableoid, c.oid, attnum)).object_names[3] END
 			FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum),
 		ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '')
-	FROM pg_class c WHERE c.oid = $1 AND c.oid = to_regclass($2) AND relfilenode = pg_relation_filenode(c.oid)`
+	FROM pg_class c, int8div(pg_relation_size(c.oid), int8in(textout(current_setting('block_size')))) file (pages)
+	WHERE c.oid = $1 AND c.oid = to_regclass($2) AND relfilenode = pg_relation_filenode(c.oid)`
 
 func (t *tableRead) run(ctx context.Context, conn *pgx.Conn, rows *copytext.Decoding, watch func(*pgconn.PgConn)) (found findings, err error) {
 	name := copytext.TableName(t.table)
@@ -139,17 +153,18 @@ func (t *tableRead) run(ctx context.Context, conn *pgx.Conn, rows *copytext.Deco
 	if _, err := conn.Exec(ctx, beginAt(t.exported)+"; LOCK TABLE ONLY "+name+" IN ACCESS SHARE MODE NOWAIT"); err != nil {
 		return findings{}, err
 	}
-	var bytes int64
 	var names, generated []string
-	err = conn.QueryRow(ctx, inspectTable, uint32(t.table.ID), name).Scan(&found.snapshot, &bytes, &names, &generated)
+	err = conn.QueryRow(ctx, inspectTable, uint32(t.table.ID), name).Scan(&found.snapshot, &found.file, &found.pages, &found.bytes, &found.rows, &names, &generated)
 	same := slices.EqualFunc(t.table.Columns, names, func(c *catalog.Column, name string) bool { return c.Dropped && name == "" || c.Name == name })
 	switch {
 	case errors.Is(err, pgx.ErrNoRows), err == nil && !same:
 		return findings{}, errRaced
 	case err != nil:
 		return findings{}, err
-	case t.maxBytes > 0 && bytes > t.maxBytes:
-		return findings{}, errLarge
+	case t.accept != nil:
+		if err := t.accept(ctx, conn, found.tableFacts); err != nil {
+			return findings{}, err
+		}
 	}
 	if copytext.Selects(t.table, generated) {
 		// An index may have been made since the table was described.
@@ -157,13 +172,18 @@ func (t *tableRead) run(ctx context.Context, conn *pgx.Conn, rows *copytext.Deco
 			return findings{}, cmp.Or(err, errRaced)
 		}
 	}
-	if len(generated) > 0 {
+	if len(generated) > 0 && (t.only == nil || t.only.recent) {
 		if found.drifted, err = drift.Find(ctx, conn, t.table); err != nil {
 			return findings{}, err
 		}
 	}
 	watch(conn.PgConn())
-	if err := rows.Read(ctx, conn.PgConn(), generated); err != nil {
+	if t.only == nil {
+		err = rows.Read(ctx, conn.PgConn(), generated)
+	} else {
+		err = t.only.read(ctx, conn, t.table, found.tableFacts, rows)
+	}
+	if err != nil {
 		return findings{}, err
 	}
 	// The lock does not stop a rename of the schema, after which the name may be another table's.

@@ -46,6 +46,12 @@ func NewReplay(table catalog.TableID, copied, settled string, limit int) Op {
 	return Op{Kind: Replay, Table: table, New: value.NewRow(value.Text(copied), value.Text(settled), value.Int(int64(limit)))}
 }
 
+// NewOutdate gives a Replay op that applies no change, and discards the row which it has replaced instead. That is for
+// a table that has only some of its rows. With a limit of 0 it takes all changes that settled saw, and leaves the others.
+func NewOutdate(table catalog.TableID, copied, settled string, limit int) Op {
+	return Op{Kind: Replay, Table: table, New: value.NewRow(value.Text(copied), value.Text(settled), value.Int(int64(limit)), value.Bool(true))}
+}
+
 // Replaying is what a Replay op says.
 type Replaying struct {
 	// Copied is the snapshot that the table's rows came from.
@@ -55,11 +61,15 @@ type Replaying struct {
 	// that has left the backlog.
 	Settled *Snapshot
 	Limit   int
+	// Outdates is set by NewOutdate.
+	Outdates bool
 }
 
 // Replaying reads a Replay op.
 func (op *Op) Replaying() (Replaying, error) {
-	if op.New.Len() != 3 {
+	const fields = 3
+	outdates := op.New.Len() == fields+1
+	if op.New.Len() != fields && !outdates {
 		return Replaying{}, errors.New("a replay has the wrong fields")
 	}
 	copied, copiedErr := ParseSnapshot(op.New.Value(0).Str())
@@ -67,5 +77,5 @@ func (op *Op) Replaying() (Replaying, error) {
 	if err := errors.Join(copiedErr, settledErr); err != nil {
 		return Replaying{}, fmt.Errorf("reading a replay: %w", err)
 	}
-	return Replaying{Copied: copied, Settled: settled, Limit: int(op.New.Value(2).Int())}, nil
+	return Replaying{Copied: copied, Settled: settled, Limit: int(op.New.Value(2).Int()), Outdates: outdates}, nil
 }

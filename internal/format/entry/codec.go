@@ -47,7 +47,7 @@ func appendOp(dst []byte, op *Op) []byte {
 		return appendField(dst, op.New)
 	case Update:
 		return appendField(appendField(dst, op.Old), op.New)
-	case Delete:
+	case Delete, Discard:
 		return appendField(dst, op.Old)
 	case SetCatalog:
 		document, err := op.Catalog.Encode()
@@ -171,7 +171,7 @@ func (d *decoder) row() value.Row {
 
 func (d *decoder) op(op *Op) {
 	kind, table := d.number(), d.number()
-	if kind < uint64(Insert) || kind > uint64(Replay) || table > math.MaxUint32 {
+	if kind < uint64(Insert) || kind > uint64(Discard) || table > math.MaxUint32 {
 		d.fail(fmt.Errorf("an op has kind %d and table %d", kind, table))
 		return
 	}
@@ -181,7 +181,7 @@ func (d *decoder) op(op *Op) {
 		op.New = d.row()
 	case Update:
 		op.Old, op.New = d.optionalRow(), d.row()
-	case Delete:
+	case Delete, Discard:
 		op.Old = d.row()
 	case SetCatalog:
 		var err error

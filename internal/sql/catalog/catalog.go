@@ -196,6 +196,8 @@ type Table struct {
 	Copying int64 `json:"copying,omitempty"`
 	// CopyFailure is the SQLSTATE with which the database keeps refusing that copy. Queries then fail and do not wait.
 	CopyFailure string `json:"copy_failure,omitempty"`
+	// CopyProgress is set while that copy goes range by range, so that any reader can carry it on.
+	CopyProgress *CopyProgress `json:"copy_progress,omitempty"`
 	// Drifted lists the generated columns whose stored values the last copy did not find to be what their
 	// expressions give. Queries that read them are refused. It is empty while the table is being copied.
 	Drifted []int `json:"drifted,omitempty"`

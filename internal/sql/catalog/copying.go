@@ -20,6 +20,18 @@ const (
 	BacklogOp
 )
 
+// CopyProgress says how far a copy that goes range by range has come. It is immutable.
+type CopyProgress struct {
+	// Since is a transaction ID with its epoch. All before it had ended when the copy began.
+	Since uint64 `json:"since"`
+	// File is the table's relfilenode, and Pages the size that it had then.
+	File  uint32 `json:"file"`
+	Pages int64  `json:"pages"`
+	// The rows of the first Done pages have been sent, and maybe some of the next RangePages.
+	Done       int64 `json:"done"`
+	RangePages int64 `json:"range_pages"`
+}
+
 // Queried reports whether the table's rows are there for queries to read.
 func (t *Table) Queried() bool { return t.Copying == 0 && t.ID != BacklogID }
 

@@ -315,7 +315,7 @@ func (v *view) check(op *entry.Op) error {
 	switch {
 	case op.Kind == entry.Insert && !hasOld && hasNew,
 		op.Kind == entry.Update && (hasOld || !v.primary.keyless) && hasNew,
-		op.Kind == entry.Delete && hasOld && !hasNew:
+		(op.Kind == entry.Delete || op.Kind == entry.Discard && v.takesDiscards()) && hasOld && !hasNew:
 		return nil
 	default:
 		return fmt.Errorf("an op of kind %d has the wrong rows", op.Kind)

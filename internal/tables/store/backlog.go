@@ -53,15 +53,7 @@ func (s *Store) replay(op *entry.Op) error {
 			return err
 		}
 		for _, row := range rows {
-			change, transaction, err := entry.Deferred(row)
-			if err != nil || wanted.Limit > 0 && !wanted.Settled.Sees(transaction) {
-				return err
-			}
-			err = tx.addReplayed(&entry.Op{Kind: entry.Delete, Table: catalog.BacklogID, Old: row})
-			if err == nil && !wanted.Copied.Sees(transaction) {
-				err = tx.addReplayed(&change)
-			}
-			if err != nil {
+			if stop, err := tx.replayChange(row, wanted); stop || err != nil {
 				return err
 			}
 		}
@@ -71,6 +63,33 @@ func (s *Store) replay(op *entry.Op) error {
 		}
 	}
 	return nil
+}
+
+// replayChange takes one row of the backlog, and reports whether the replay ends before it.
+func (tx *transaction) replayChange(row value.Row, wanted entry.Replaying) (stop bool, err error) {
+	change, transaction, err := entry.Deferred(row)
+	if err != nil || (wanted.Limit > 0 || wanted.Outdates) && !wanted.Settled.Sees(transaction) {
+		return wanted.Limit > 0, err
+	}
+	err = tx.addReplayed(&entry.Op{Kind: entry.Delete, Table: catalog.BacklogID, Old: row})
+	switch {
+	case err != nil || wanted.Copied.Sees(transaction):
+	case !wanted.Outdates:
+		err = tx.addReplayed(&change)
+	case change.Kind == entry.Update || change.Kind == entry.Delete: // After a TRUNCATE, the copy finds another file and starts again.
+		err = tx.addReplayed(&entry.Op{Kind: entry.Discard, Table: change.Table, Old: cmp.Or(change.Old, change.New)})
+	}
+	return false, err
+}
+
+func (v *view) takesDiscards() bool { return v.definition.Copying != 0 && !v.primary.keyless }
+
+// discard empties the row at a Discard's key, unless their keys only clash. A rewrite has told those apart, and gives no Old.
+func (v *view) discard(op *entry.Op, row *value.Row) {
+	differs := func(column int) bool { return row.Cell(column) != op.Old.Cell(column) }
+	if *row != "" && (op.Old == "" || !slices.ContainsFunc(v.definition.Key, differs)) {
+		*row = ""
+	}
 }
 
 // writeBacklogOf lets a read see what the transaction has done so far to one table's rows in the backlog.

@@ -30,7 +30,7 @@ func newFetching(v *view, horizon lsn.Position) *fetching {
 
 // add trusts the database that a new key is free, unless keys of its kind can clash.
 func (f *fetching) add(op *entry.Op) {
-	if op.Kind == entry.Update || op.Kind == entry.Delete {
+	if op.Kind == entry.Update || op.Kind == entry.Delete || op.Kind == entry.Discard {
 		f.need(cmp.Or(op.Old, op.New))
 	}
 	if (op.Kind == entry.Insert || op.Kind == entry.Update && op.Old != "") && f.view.mayClash(op.New) {

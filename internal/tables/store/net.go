@@ -167,6 +167,10 @@ func (v *view) find(keys []tree.Entry, changes []change) {
 
 // replay applies an op to the rows at its old key and its new key, which may be the same.
 func (v *view) replay(op *entry.Op, whole bool, from, to *value.Row) (err error) {
+	if op.Kind == entry.Discard {
+		v.discard(op, from)
+		return nil
+	}
 	var old value.Row
 	if op.Kind != entry.Insert {
 		if old, *from = *from, ""; old == "" {

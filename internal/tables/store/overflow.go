@@ -33,7 +33,7 @@ func (g *growth) add(op *entry.Op) {
 		g.inserts, g.insertedBytes = g.inserts+1, g.insertedBytes+len(op.New)
 	case entry.Update:
 		g.updates, g.updatedBytes = g.updates+1, g.updatedBytes+len(op.New)
-	case entry.Delete:
+	case entry.Delete, entry.Discard:
 		g.deletes++
 	default:
 	}

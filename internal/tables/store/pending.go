@@ -114,6 +114,8 @@ func (p *pendingOps) write(to image.Image, v *view, ops []*entry.Op) error {
 				}
 			} else if v.primary.keyless {
 				op.row = logged.Old
+			} else if logged.Kind == entry.Discard {
+				op.kind = entry.Discard
 			}
 			stored = op.appendValue(stored[:0])
 			err = w.put(side.Key, value.Row(tree.Borrow(stored)))

@@ -214,13 +214,25 @@ func TestAnOldImageBesideANewLogIsDamage(t *testing.T) {
 	}
 }
 
-func TestADirectoryOfFormat3KeepsItsRowsAndIsRelabelled(t *testing.T) {
+func TestADirectoryOfAnEarlierFormatKeepsItsRowsAndIsRelabelled(t *testing.T) {
 	t.Parallel()
-	earlier := withLog(t)
-	l, err := readLabel(earlier)
-	l.Format = 3
-	testkit.Check(t, errors.Join(err, changelog.WriteFile(earlier, labelName, l.write)))
-	wantUpgraded(t, earlier)
+	for number := 3; number < format; number++ {
+		earlier := withLog(t)
+		l, err := readLabel(earlier)
+		l.Format = number
+		testkit.Check(t, errors.Join(err, changelog.WriteFile(earlier, labelName, l.write)))
+		wantUpgraded(t, earlier)
+	}
+}
+
+func TestAnEarlierReleaseFollowsUpToACopyInRanges(t *testing.T) {
+	for _, progress := range []*catalog.CopyProgress{nil, {Pages: 9}} {
+		document, err := (&catalog.Catalog{Version: catalog.Version, Tables: []*catalog.Table{{Copying: 1, CopyProgress: progress}}}).Encode()
+		testkit.Check(t, err)
+		if batch := (&chain.Batch{Catalog: document}); Follows(4, batch) != (progress == nil) || !Follows(format, batch) {
+			t.Errorf("it is wrong about a table whose progress is %v", progress)
+		}
+	}
 }
 
 // wantUpgraded opens what withLog wrote, in an earlier format, with a power cut at each step.

@@ -4,12 +4,15 @@ import (
 	"bufio"
 	"encoding/json"
 	"io"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 
 	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/changelog"
+	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/tables/image"
 	"github.com/fanlight/fanlight/internal/tables/store"
 )
@@ -17,6 +20,18 @@ import (
 // streamFormat is that of release 0.2.0, on disk and from a peer. The first line also has the fields of a
 // note, and the store's own stream follows, compressed.
 const streamFormat = 2
+
+// rangesFormat is the first whose log can have a copy that goes range by range.
+const rangesFormat = 5
+
+// Follows reports whether a peer that reads up to a format can take a batch, having taken all before it.
+func Follows(peerFormat int, batch *chain.Batch) bool {
+	if peerFormat >= rangesFormat || len(batch.Catalog) == 0 {
+		return true
+	}
+	tables, err := catalog.Decode(batch.Catalog)
+	return err != nil || !slices.ContainsFunc(tables.Tables, func(t *catalog.Table) bool { return t.CopyProgress != nil })
+}
 
 // convertStream fills an image from a checkpoint in streamFormat.
 func convertStream(to image.Image, options Options, firstLine []byte, rest io.Reader) error {

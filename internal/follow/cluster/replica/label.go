@@ -21,8 +21,8 @@ const (
 	// arrivingName holds a new image's label until the old replica is gone.
 	arrivingName = "arriving"
 	// format rises whenever earlier releases could not read a checkpoint, on disk or from a peer.
-	// An image of format 3 is also one of format 4.
-	format = 4
+	// An image or a log of format 3 or 4 is also one of format 5.
+	format = 5
 
 	// A directory has room for two images, so that it keeps its own while a peer's arrives.
 	imagePrefix             = "image-"

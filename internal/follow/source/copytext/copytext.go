@@ -43,8 +43,17 @@ func NewDecoding(table *catalog.Table, c Chunking, take func([]value.Row)) *Deco
 
 // Read returns when all text has arrived. generated names the columns that PostgreSQL generates.
 func (d *Decoding) Read(ctx context.Context, conn *pgconn.PgConn, generated []string) error {
+	return d.read(ctx, conn, Statement(d.table, d.format.Columns, generated))
+}
+
+// ReadWhere is Read for the rows that meet a condition, and may be called again. It plans a query, so see Statement.
+func (d *Decoding) ReadWhere(ctx context.Context, conn *pgconn.PgConn, condition string) error {
+	return d.read(ctx, conn, selecting(d.table, d.format.Columns, " WHERE "+condition))
+}
+
+func (d *Decoding) read(ctx context.Context, conn *pgconn.PgConn, statement string) error {
 	lines := &lineChunker{stopped: ctx.Err, chunkBytes: d.chunkBytes, full: d.add}
-	_, err := conn.CopyTo(ctx, lines, Statement(d.table, d.format.Columns, generated))
+	_, err := conn.CopyTo(ctx, lines, statement)
 	if err == nil {
 		lines.flush()
 	}
@@ -86,17 +95,25 @@ func (d *Decoding) name(err error) error {
 // Statement has a query only for generated columns, which COPY cannot name. Without one it plans
 // nothing, so it runs none of the functions that the table's indexes call.
 func Statement(table *catalog.Table, columns, generated []string) string {
+	switch {
+	case Selects(table, generated):
+		return selecting(table, columns, "")
+	case len(columns) > 0:
+		return "COPY " + TableName(table) + " (" + listed(columns) + ") TO STDOUT"
+	}
+	return "COPY " + TableName(table) + " TO STDOUT"
+}
+
+func selecting(table *catalog.Table, columns []string, where string) string {
+	return "COPY (SELECT " + listed(columns) + " FROM ONLY " + TableName(table) + where + ") TO STDOUT"
+}
+
+func listed(columns []string) string {
 	quoted := make([]string, len(columns))
 	for i, name := range columns {
 		quoted[i] = pgx.Identifier{name}.Sanitize()
 	}
-	switch list := strings.Join(quoted, ", "); {
-	case Selects(table, generated):
-		return "COPY (SELECT " + list + " FROM ONLY " + TableName(table) + ") TO STDOUT"
-	case list != "":
-		return "COPY " + TableName(table) + " (" + list + ") TO STDOUT"
-	}
-	return "COPY " + TableName(table) + " TO STDOUT"
+	return strings.Join(quoted, ", ")
 }
 
 // Selects reports whether nodes store a column that PostgreSQL generates.

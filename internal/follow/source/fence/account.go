@@ -214,13 +214,16 @@ func (a *account) endSpans(position lsn.Position) {
 }
 
 // markMisfits starts new copies of tables whose changes are missing from a commit. A copy that starts
-// now has them. Nodes need not hear that one has started again.
+// now has them. Nodes need not hear that one has started again, unless the next reader would carry it on.
 func (a *account) markMisfits(misfits []decode.Misfit) {
 	var ids []catalog.TableID
 	for _, m := range misfits {
 		if !slices.Contains(a.copying, m.Table) && !slices.Contains(ids, m.Table) {
 			slog.Info("a table will be copied again", "reason", m.Err)
 			a.voided, a.due = append(a.voided, m.Table), true
+		}
+		if table := a.catalog.Table(m.Table); table != nil && table.CopyProgress != nil {
+			a.due = true
 		}
 		ids = append(ids, m.Table)
 	}
@@ -244,7 +247,10 @@ func (a *account) log(ops []entry.Op) []entry.Op {
 
 func (a *account) current(s Step) bool {
 	table := a.catalog.Table(s.Table)
-	return table != nil && table.Copying == s.Mark && s.Mark != 0
+	if table == nil || table.Copying != s.Mark || s.Mark == 0 {
+		return false
+	}
+	return s.Failure != "" || s.startsAfresh() || sameCopy(table.CopyProgress, s.Progress)
 }
 
 func (a *account) takeSteps(ops []entry.Op, steps []Step) []entry.Op {
@@ -255,11 +261,15 @@ func (a *account) takeSteps(ops []entry.Op, steps []Step) []entry.Op {
 			continue
 		}
 		ops = append(ops, s.Ops...)
-		if s.Last {
+		switch progress := a.catalog.Table(s.Table).CopyProgress; {
+		case s.Last:
 			copied, drifted[s.Table] = append(copied, s.Table), s.Drifted
-		} else if s.Failure != "" {
+		case s.Failure != "":
 			a.due = true
-			a.set(withFailure(a.catalog, s.Mark, s.Failure, s.Table))
+			a.set(amending(a.catalog, func(t *catalog.Table) { t.CopyFailure = s.Failure }, s.Table))
+		case s.startsAfresh() && progress != s.Progress, progress != nil && s.Progress.Done > progress.Done:
+			a.due = true
+			a.set(amending(a.catalog, func(t *catalog.Table) { t.CopyProgress = s.Progress }, s.Table))
 		}
 	}
 	if len(copied) > 0 {

@@ -295,7 +295,7 @@ func withoutMarks(cat *catalog.Catalog) *catalog.Catalog {
 	for _, table := range cat.Tables {
 		if table.ID != catalog.BacklogID {
 			table = new(*table)
-			table.Drifted = nil
+			table.Drifted, table.CopyProgress = nil, nil
 			table.Copying, table.CopyFailure, table.Publication, bare.Tables = 0, "", "", append(bare.Tables, table)
 		}
 	}

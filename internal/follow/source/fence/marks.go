@@ -12,7 +12,7 @@ func (f *finding) markTables(after *catalog.Catalog, mark int64) {
 	tables := tablesByID(f.before)
 	for _, table := range after.Tables {
 		c := tableChange{old: tables[table.ID], now: table, oldRows: f.before.Stamp.Rows[table.ID], rows: after.Stamp.Rows[table.ID], verdict: f.verdicts[table.ID], keptRow: f.keptRow(uint32(table.ID))}
-		table.CopyFailure, table.Drifted = "", nil
+		table.CopyFailure, table.CopyProgress, table.Drifted = "", nil, nil
 		switch {
 		case c.rows == nil:
 			continue
@@ -25,7 +25,7 @@ func (f *finding) markTables(after *catalog.Catalog, mark int64) {
 		case !c.sameRows() || f.distrusts(table.ID, c.rows) || f.respells(c.rows) && (f.unlabelled[table.ID] == nil || c.old.Copying != 0):
 			table.Copying = mark
 		default:
-			table.Copying, table.CopyFailure, table.Drifted = c.old.Copying, c.old.CopyFailure, c.old.Drifted
+			table.Copying, table.CopyFailure, table.CopyProgress, table.Drifted = c.old.Copying, c.old.CopyFailure, c.old.CopyProgress, c.old.Drifted
 		}
 		c.noteEarlierColumns(f.tables[table.ID])
 	}
@@ -122,19 +122,19 @@ func sameMissing(was, is *catalog.Column) bool {
 
 // withMarks gives a catalog in which some tables have another mark.
 func withMarks(cat *catalog.Catalog, mark int64, ids ...catalog.TableID) *catalog.Catalog {
-	return withFailure(cat, mark, "", ids...)
+	return amending(cat, func(t *catalog.Table) { t.Copying, t.CopyFailure, t.CopyProgress, t.Drifted = mark, "", nil, nil }, ids...)
 }
 
-// withFailure is withMarks that also says how their copies fail.
-func withFailure(cat *catalog.Catalog, mark int64, failure string, ids ...catalog.TableID) *catalog.Catalog {
-	marked, chosen := *cat, setOf(ids)
-	marked.Tables = slices.Clone(cat.Tables)
-	for i, table := range marked.Tables {
+// amending gives a catalog with amended copies of some tables.
+func amending(cat *catalog.Catalog, amend func(*catalog.Table), ids ...catalog.TableID) *catalog.Catalog {
+	amended, chosen := *cat, setOf(ids)
+	amended.Tables = slices.Clone(cat.Tables)
+	for i, table := range amended.Tables {
 		if chosen[table.ID] {
-			marked.Tables[i] = new(*table)
-			marked.Tables[i].Copying, marked.Tables[i].CopyFailure, marked.Tables[i].Drifted = mark, failure, nil
+			amended.Tables[i] = new(*table)
+			amend(amended.Tables[i])
 		}
 	}
-	marked.FitBacklog()
-	return &marked
+	amended.FitBacklog()
+	return &amended
 }

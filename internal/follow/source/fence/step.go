@@ -20,6 +20,9 @@ type Step struct {
 	// Mark is what the table's Copying was before the copy's snapshot was taken.
 	Mark int64
 	Ops  []entry.Op
+	// Progress is that of a copy which goes range by range, after this step. Unless the ops begin with a Truncate,
+	// the step is superseded if the table has another copy's.
+	Progress *catalog.CopyProgress
 	// Last clears the mark, and gives the table its Drifted.
 	Last    bool
 	Drifted []int
@@ -27,6 +30,15 @@ type Step struct {
 	Failure string
 
 	taken bool
+}
+
+func (s *Step) startsAfresh() bool { return len(s.Ops) > 0 && s.Ops[0].Kind == entry.Truncate }
+
+func sameCopy(a, b *catalog.CopyProgress) bool {
+	if a == nil || b == nil {
+		return a == b
+	}
+	return a.Since == b.Since && a.File == b.File
 }
 
 // parcel is steps that wait for a commit past a position.
