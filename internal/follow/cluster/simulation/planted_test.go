@@ -21,7 +21,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"counts a disk of another history", "../member/roster.go", "p != nil && p.History == m.history", "p != nil"},
 	{"a reader that is cut off shrinks the roster", "../member/roster.go", "return 2*votes > seats", "return true"},
 	{"the second never steps up", "../member/standby.go", "if m.stepsUp() {", "if false {"},
-	{"feeds each node of another zone itself", "../member/tree.go", `a.zone != "" && a.zone != m.zone`, "false"},
+	{"feeds each node of another zone itself", "../member/tree.go", "a.zone != m.zone", "false"},
 	{"trusts a restored primary", "../member/reader.go", " && items[i].CommitMicros == m.head.CommitMicros", ""},
 	{"streams across a gap", "../member/reader.go", "m.feed.opened, m.feed.linked = true, m.head.Position == confirmed\n\t} else {\n\t\tm.start(Feed{})",
 		"m.feed.opened, m.feed.linked = true, m.head.Position == confirmed\n\t} else {\n\t\tm.feed.opened, m.feed.linked = true, true"},
