@@ -155,7 +155,8 @@ func (st *stage) tidy(head lsn.Position) {
 	for _, g := range st.taken {
 		g.abandon(head)
 	}
-	if st.taken = nil; st.full || 2*st.endedOps >= st.ops {
+	st.taken = nil
+	if st.full || 2*st.endedOps >= st.ops {
 		st.drop(head)
 	}
 }
