@@ -18,7 +18,7 @@ Topic: Testing and measuring
 
 ## Leads that nobody has shown
 
-- On partitioned tables, `fanlight_foreseen_commits_total` stayed at 0 over 214 large commits, so the forecast may never serve them.
+- The forecast serves a partitioned table only for rows in its own order of columns, unless one partition has all of the changes.
 - A fast shutdown of PostgreSQL waited about 9 s after only the witness's connection had been lost in silence. By reading, changed zone files can wait 10 s longer for a round.
 - A receipt may be called `lost` while a former primary lives on behind one DNS name. The manual's offline sample can store a token that arrives after a sign-out.
 - A closing tab may save a revoked row within a second ([the entry](bugs/refix-closing-tab-restores-revoked-row.md)). A later try did not reproduce it.
