@@ -147,6 +147,9 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	} else {
 		err = r.target.reach(ctx, r.auditor.Position(), catchUpTimeout)
 	}
+	if err == nil {
+		err = awaitCopies(ctx, r.target.Admins, r.Log)
+	}
 	if err != nil {
 		return err
 	}

@@ -3,8 +3,10 @@ package bench
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"math"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +14,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
+	"golang.org/x/time/rate"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
 )
@@ -21,6 +24,7 @@ const (
 	metricCPU           = "process_cpu_seconds_total"
 	metricMemory        = "process_resident_memory_bytes"
 	metricDBConnections = "fanlight_db_connections"
+	metricTablesCopying = "fanlight_tables_copying"
 	metricWindows       = "fanlight_windows"
 	metricChildWindows  = "fanlight_child_windows"
 	metricConnections   = "fanlight_connections"
@@ -163,6 +167,23 @@ func scrape(ctx context.Context, admin string) (map[string]*dto.MetricFamily, er
 	}
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	return parser.TextToMetricFamilies(response.Body)
+}
+
+// awaitCopies returns once no node lacks a table. Nodes are ready before the large ones have been copied.
+func awaitCopies(ctx context.Context, admins []string, log *slog.Logger) error {
+	const poll = 250 * time.Millisecond
+	copying := func(admin string) bool {
+		families, _ := scrape(ctx, admin) // The monitor reports a node that does not answer.
+		return sumOverLabels(families)[metricTablesCopying] > 0
+	}
+	report := rate.Sometimes{Interval: time.Minute}
+	for slices.ContainsFunc(admins, copying) {
+		report.Do(func() { log.Info("waiting for the nodes to copy large tables") })
+		if err := wait.Sleep(ctx, poll); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // sumOverLabels gives a node's counters and gauges.
