@@ -106,11 +106,12 @@ export class Overlay {
   show<R extends Result<unknown>>(result: R, all: readonly Patch[]): R {
     const { sql, params, shape, key } = this.query;
     const origin = origins.get(result.rows);
+    const printed = all[0] && JSON.stringify(params);
     // A patch starts only on its writer's rows from before the write. Later ones may hold the write already.
     const fits = (patch: Patch) =>
       patch.sql === sql &&
       patch.shape === shape &&
-      (!patch.params || patch.params === JSON.stringify(params)) &&
+      (!patch.params || patch.params === printed) &&
       (this.#before.has(patch) ||
         (!!origin && mayShow(patch.write.origin, origin.claims, patch.met.has(key) ? undefined : origin)));
     const own = unsettled(all.filter(fits));
@@ -140,6 +141,7 @@ export class Overlay {
     const { params, key } = this.query;
     // Later patches met rows with a failed write in them.
     let without: readonly unknown[] | undefined;
+    const stays = new Set(patches);
     for (const [patch, before] of this.#before) {
       if (patch.write.outcome === "failed") {
         without ??= before;
@@ -148,14 +150,16 @@ export class Overlay {
         patch.met.set(key, without);
         without = patch.change(without, without, params);
       }
-      if (!patches.includes(patch)) this.#before.delete(patch);
+      if (!stays.has(patch)) this.#before.delete(patch);
     }
     let waiting: Step[] = [];
     const guess: Step = (from) => waiting.reduce((rows, change) => change(rows), from);
     return patches.reduce((rows, patch) => {
       if (!patch.met.has(key)) patch.met.set(key, rows);
-      const early = mayShow(patch.write.origin, patch.write.origin.claims, origins.get(real));
-      if (!this.#before.has(patch)) this.#before.set(patch, early ? rows : patch.met.get(key)!);
+      if (!this.#before.has(patch)) {
+        const { origin } = patch.write;
+        this.#before.set(patch, mayShow(origin, origin.claims, origins.get(real)) ? rows : patch.met.get(key)!);
+      }
       const change = (from: readonly unknown[]) => patch.change(from, this.#before.get(patch)!, params);
       if (!patch.write.outcome) waiting.push(change);
       const relation = patch.write.outcome && relate(real, rows, guess, change);

@@ -13,6 +13,20 @@ interface Guess {
   leaving?: true;
 }
 
+/** A patch's write whose origin follows the client. */
+class Waiting {
+  outcome?: "arrived" | "failed";
+
+  constructor(private readonly find: () => Origin) {}
+
+  get origin(): Origin {
+    return this.find();
+  }
+
+  /** Restored rows move the origin of every write. This one has moved already. */
+  set origin(_) {}
+}
+
 /** Lays the writes that wait over one client's results. */
 export class Guesses {
   /** By the write's key, oldest first. */
@@ -94,8 +108,7 @@ export class Guesses {
         results.origin,
       );
       for (const patch of patches) {
-        Object.defineProperty(patch.write, "origin", { get: () => originOf(patch.change.length > 1), set() {} });
-        guess.patches.push(patch);
+        guess.patches.push({ ...patch, write: new Waiting(() => originOf(patch.change.length > 1)) });
       }
     } catch {
       // It passed `check` in the release that made it. The write goes all the same.
