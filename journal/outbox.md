@@ -46,6 +46,18 @@ A sign-out that refused to happen with unsent writes would leave rows on a share
 
 A tab that did not get the receipt keeps the guess until its own results are fresh, or the row would blink.
 
+## Cost
+
+One run in Node.js 20 on a busy machine, with the stand-in, a store in memory, and a patch that adds a row to one list:
+
+| writes that wait | to save one | to send one |
+|--:|--:|--:|
+| 10 | 0.9 ms | 16 ms |
+| 200 | 1.2 ms | 15 ms |
+| 1,000 | 3.7 ms | 23 ms |
+
+Each commit runs every waiting patch again, so the time grows with the queue. 2,000 did not finish within 95 s, before the last of three small changes: a set in place of a list's `includes`, an origin that is asked for once, and a class in place of `defineProperty`. The first two took 1,000 from 43 to 29 ms a write, and the third to 23.
+
 ## Tests
 
-`outbox-random.test.ts` runs two tabs through kills, a failing store, three bearers, late and dropped answers, and failovers. Its first run found that a listener of the outbox could read the last user's guess, between two lines of a change of token. `TestEachOfflineWriteCommitsOnceInOrderAsItsOwnUser` does the like with Chromium and PostgreSQL.
+`outbox-random.test.ts` runs two tabs through kills, a failing store, three bearers, late and dropped answers, and failovers. Its first run found that a listener of the outbox could read the last user's guess, between two lines of a change of token. Of eight planted bugs it found six, and the other two got cases of their own. `TestEachOfflineWriteCommitsOnceInOrderAsItsOwnUser` does the like with Chromium and PostgreSQL.

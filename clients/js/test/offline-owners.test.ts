@@ -91,14 +91,15 @@ test("the last token signs nobody in, and the function is asked, one call at a t
   assert.deepEqual([node.token, shown(list)], [fresh, "live roof boiler"]);
 });
 
-for (const [history, left] of [
-  [7n, []],
-  [8n, ["boiler"]],
+for (const [history, url, left] of [
+  [7n, ["ws://b"], []],
+  [8n, ["ws://b", "ws://a"], []],
+  [8n, ["ws://b"], ["boiler"]],
 ] as const) {
-  test(`rows saved under other URLs go with a save from the same cluster only: history ${history}`, async (t) => {
+  test(`rows saved under other URLs go with a save from the same cluster only: history ${history}, ${url}`, async (t) => {
     const world = await device(t);
     const visit = async (token: string) => {
-      const client = world.client({ url: "ws://b", token, storage: offlineStorage({ store: world.tab() }) });
+      const client = world.client({ url, token, storage: offlineStorage({ store: world.tab() }) });
       client.subscribe(jobs);
       await world.pass(10);
       const node = Object.assign(await world.connect(), { history });

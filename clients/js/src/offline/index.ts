@@ -34,7 +34,7 @@ export function offlineStorage(options: OfflineOptions = {}): OfflineStorage {
     clear: () => new Shelf(store, name ?? "").clear(),
     attach(results, connection, emit) {
       // A proxy may choose the cluster by any part of a URL.
-      const urls = JSON.stringify(connection.nodes.all.map(({ url }) => url).sort());
+      const urls = connection.nodes.all.map(({ url }) => url);
       const shelf = name === undefined ? new Shelf(store, "", urls) : new Shelf(store, name);
       return new ResultKeeper(results, connection, emit, shelf, keep);
     },

@@ -2,7 +2,7 @@ import type { Cell } from "../bytes.js";
 import type { Claims } from "../claims.js";
 import { crc32 } from "../hash.js";
 import { mayShow } from "../origin.js";
-import { ownerOf, userOf } from "../owner.js";
+import { digest, ownerOf, userOf } from "../owner.js";
 import type { Column, Place } from "../records.js";
 import type { Statement } from "../requests.js";
 
@@ -51,6 +51,8 @@ interface PlaceEntry {
   /** Both name the user, but `user` only within the shelf's cluster. */
   user?: string;
   person?: string;
+  /** A hash of each of the client's URLs, unless the shelf has a name. */
+  urls?: string[];
   checksum: number;
   place: PrintedPlace;
   since?: PrintedPlace;
@@ -80,6 +82,8 @@ const isAsLate = (claims: Claims, place: Place, other: Place) =>
  */
 export class Shelf {
   readonly #prefix: string;
+  private readonly cluster: string;
+  readonly #urls: string[];
   #era: string | undefined;
   /** When the client was made, if the store failed then. */
   #missedAt = Infinity;
@@ -92,8 +96,10 @@ export class Shelf {
   constructor(
     private readonly store: Store,
     name: string,
-    private readonly cluster = "",
+    urls: readonly string[] = [],
   ) {
+    this.cluster = urls.length > 0 ? JSON.stringify([...urls].sort()) : "";
+    this.#urls = urls.map(digest);
     this.#prefix = `fanlight/${encodeURIComponent(name)}/`;
   }
 
@@ -268,6 +274,7 @@ export class Shelf {
       at: Date.now(),
       user: userOf(claims, this.cluster),
       person: userOf(claims),
+      urls: this.#urls,
       checksum: this.#checksum,
       place: printPlace(place),
     };
@@ -291,7 +298,9 @@ export class Shelf {
       const its = await this.#getPlace(owner);
       // Nothing would take revoked rows out of what this user saved from this cluster under other URLs. Version 0.3.0 named none.
       const moved =
-        its?.person === userOf(spared) && its.user !== userOf(spared, this.cluster) && its.place[0] === `${history}`;
+        its?.person === userOf(spared) &&
+        its.user !== userOf(spared, this.cluster) &&
+        (its.place[0] === `${history}` || its.urls?.some((url) => this.#urls.includes(url)));
       if (moved || owner === ownerOf(spared)) await this.#erase(owner);
       else dated.push({ owner, at: its?.at ?? 0 });
     }
