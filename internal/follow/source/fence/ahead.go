@@ -1,11 +1,8 @@
 package fence
 
 import (
-	"context"
 	"reflect"
 	"slices"
-
-	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -51,15 +48,6 @@ func atMostWider(old, now *catalog.Rows) bool {
 	rest.Types, rest.Columns = old.Types, old.Columns
 	rest.Unique, rest.Earlier, rest.OwnNames, rest.Libraries = old.Unique, old.Earlier, old.OwnNames, old.Libraries
 	return reflect.DeepEqual(old, &rest)
-}
-
-// readOldLabels finds the enums of which an earlier edition may have kept a label through its rename.
-func (f *finding) readOldLabels(ctx context.Context, conn *pgx.Conn) (err error) {
-	if f.before.Stamp.Edition == 0 {
-		rows, _ := conn.Query(ctx, alteredEnumsSQL)
-		f.mislabelled, err = pgx.CollectRows(rows, pgx.RowTo[uint32])
-	}
-	return err
 }
 
 // distrusts reports whether a table's stored rows may rest on something that never came true.

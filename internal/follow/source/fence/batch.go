@@ -11,8 +11,27 @@ import (
 // They run in order, and the results are in place once send has succeeded.
 type batch struct{ pgx.Batch }
 
+// send leaves the batch empty.
 func (b *batch) send(ctx context.Context, conn *pgx.Conn) error {
-	return conn.SendBatch(ctx, &b.Batch).Close()
+	if b.Len() == 0 {
+		return nil
+	}
+	sent := b.Batch
+	*b = batch{}
+	return conn.SendBatch(ctx, &sent).Close()
+}
+
+// prepare has a session parse statements in one round trip, where each batch that is the first with one would take another.
+//
+// The driver prepares all of a batch before it encodes any arguments. This one lacks the first, so nothing runs.
+// Any other failure is left for the statement's own batch to report.
+func prepare(ctx context.Context, conn *pgx.Conn, statements ...string) {
+	var b batch
+	b.Queue("SELECT $1::int")
+	for _, sql := range statements {
+		b.Queue(sql)
+	}
+	_ = b.send(ctx, conn)
 }
 
 // exec takes statements with semicolons between them, and in none.
@@ -31,6 +50,14 @@ func scan(into ...any) func(pgx.Row) error {
 func collect[T any](into *[]T) func(pgx.Rows) error {
 	return func(rows pgx.Rows) (err error) {
 		*into, err = pgx.CollectRows(rows, pgx.RowToStructByPos[T])
+		return err
+	}
+}
+
+// list is the reader of rows that each have one value.
+func list[T any](into *[]T) func(pgx.Rows) error {
+	return func(rows pgx.Rows) (err error) {
+		*into, err = pgx.CollectRows(rows, pgx.RowTo[T])
 		return err
 	}
 }

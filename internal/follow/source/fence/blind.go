@@ -18,12 +18,14 @@ type moment struct {
 	running []uint32
 }
 
-func readMoment(ctx context.Context, db querier) (*moment, error) {
+const momentSQL = "SELECT pg_current_wal_insert_lsn() - '0/0', " + decode.EndedSQL +
+	", pg_snapshot_xmax(pg_current_snapshot())::xid, ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::xid)"
+
+// askMoment gives one that the batch fills.
+func askMoment(b *batch) *moment {
 	var m moment
-	err := db.QueryRow(ctx, "SELECT pg_current_wal_insert_lsn() - '0/0', "+decode.EndedSQL+
-		", pg_snapshot_xmax(pg_current_snapshot())::xid, ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::xid)",
-	).Scan((*uint64)(&m.position), &m.ended, &m.next, &m.running)
-	return &m, err
+	b.Queue(momentSQL).QueryRow(scan((*uint64)(&m.position), &m.ended, &m.next, &m.running))
+	return &m
 }
 
 func (m moment) sees(transaction uint32) bool {

@@ -1,12 +1,9 @@
 package fence
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/jackc/pgx/v5"
 )
 
 // The rows of settings have no OIDs, nor do memberships before version 16, so their dead rows can only be counted. So are those of
@@ -33,26 +30,29 @@ func floorAt(earlier uint32, running []uint32) uint32 {
 const slotsSQL = `SELECT int8in(xid8out(pg_snapshot_xmax(pg_current_snapshot()))), ARRAY(SELECT catalog_xmin FROM pg_replication_slots
 	WHERE slot_type = 'logical' AND catalog_xmin IS NOT NULL AND wal_status IS DISTINCT FROM 'lost')`
 
+// slots is the answer to slotsSQL.
+type slots struct {
+	next    int64
+	keeping []uint32
+}
+
+func (s *slots) ask(b *batch) { b.Queue(slotsSQL).QueryRow(scan(&s.next, &s.keeping)) }
+
 // burial is a new dead row. floor is not after the transaction that deleted it, or is zero if none such is known.
 type burial struct {
 	place string
 	floor uint32
 }
 
-// kept gives the dead rows that are surely still there, among them some new ones.
-func (b buried) kept(ctx context.Context, conn *pgx.Conn, added ...burial) (buried, error) {
+// kept gives the dead rows that were surely still there when the slots were asked, among them some new ones.
+func (b buried) kept(s slots, added ...burial) buried {
 	if len(b)+len(added) == 0 {
-		return nil, nil
+		return nil
 	}
-	var next int64
-	var slots []uint32
-	if err := conn.QueryRow(ctx, slotsSQL).Scan(&next, &slots); err != nil {
-		return nil, err
-	}
-	withEpoch := func(id uint32) int64 { return next + int64(int32(id-uint32(next))) }
+	withEpoch := func(id uint32) int64 { return s.next + int64(int32(id-uint32(s.next))) }
 	kept := buried{}
 	keep := func(place string, floor int64) {
-		if slices.ContainsFunc(slots, func(id uint32) bool { return withEpoch(id) <= floor }) {
+		if slices.ContainsFunc(s.keeping, func(id uint32) bool { return withEpoch(id) <= floor }) {
 			kept[place] = append(kept[place], floor)
 		}
 	}
@@ -66,7 +66,7 @@ func (b buried) kept(ctx context.Context, conn *pgx.Conn, added ...burial) (buri
 			keep(row.place, withEpoch(row.floor))
 		}
 	}
-	return kept, nil
+	return kept
 }
 
 // places has an item for each dead row.
@@ -78,20 +78,20 @@ func (b buried) places() (places []string) {
 }
 
 // bury gives the next stamp's dead rows.
-func (w *watch) bury(ctx context.Context, found *finding) (buried, error) {
+func (f *finding) bury() buried {
 	var added []burial
-	for _, row := range found.changes[kindRow] {
-		if _, stays := found.versions[kindRow+" "+row]; !stays {
+	for _, row := range f.changes[kindRow] {
+		if _, stays := f.versions[kindRow+" "+row]; !stays {
 			place, _, _ := strings.Cut(row, "/")
-			added = append(added, burial{place, found.floor})
+			added = append(added, burial{place, f.floor})
 		}
 	}
-	if found.earlier != nil {
-		for id, r := range found.earlier.Relations {
-			if own := (share{kindRelation, id}); found.earlier.Shares[own] != 0 && found.shares[own] == 0 {
-				added = append(added, burial{fmt.Sprint("relation ", r.SchemaID, " ", r.Name), found.floor})
+	if f.earlier != nil {
+		for id, r := range f.earlier.Relations {
+			if own := (share{kindRelation, id}); f.earlier.Shares[own] != 0 && f.shares[own] == 0 {
+				added = append(added, burial{fmt.Sprint("relation ", r.SchemaID, " ", r.Name), f.floor})
 			}
 		}
 	}
-	return buried(found.before.Stamp.Buried).kept(ctx, w.conn, added...)
+	return buried(f.before.Stamp.Buried).kept(f.slots, added...)
 }

@@ -16,11 +16,11 @@ import (
 const nameSearches = 3
 
 // askNames also leaves the inventory the former names that still have dead rows.
-func (f *finding) askNames(batch *pgx.Batch, h *tableHistory) {
+func (f *finding) askNames(b *batch, h *tableHistory) {
 	id, present := h.now.ID, liveNames(h.newColumns)
 	names := distinct(slices.Concat(h.formerNames, columnNames(h.oldColumns), columnNames(h.newColumns)))
-	batch.Queue(columnNamesSQL, id, names, len(h.newColumns)) // This clears the dead rows that nobody needs.
-	batch.Queue(columnNamesSQL, id, names, len(h.newColumns)).QueryRow(func(row pgx.Row) error {
+	b.Queue(columnNamesSQL, id, names, len(h.newColumns)) // This clears the dead rows that nobody needs.
+	b.Queue(columnNamesSQL, id, names, len(h.newColumns)).QueryRow(func(row pgx.Row) error {
 		var before, after int
 		var counts []int
 		err := row.Scan(&before, &counts, &after, &h.deadByColumn)
@@ -59,12 +59,13 @@ func (f *finding) searchNames(ctx context.Context, conn *pgx.Conn) error {
 		if err := conn.QueryRow(ctx, deadNamesSQL, unexplained[0].now.ID).Scan(&found); err != nil {
 			return err
 		}
-		var batch pgx.Batch
+		var b batch
 		for _, h := range unexplained { // Partitions have the same names.
 			h.formerNames = distinct(slices.Concat(h.formerNames, found))
-			f.askNames(&batch, h)
+			f.askNames(&b, h)
 		}
-		if err := conn.SendBatch(ctx, &batch).Close(); err != nil {
+		f.slots.ask(&b)
+		if err := b.send(ctx, conn); err != nil {
 			return err
 		}
 	}
@@ -85,9 +86,9 @@ func droppedNames(old, now []columnRow) map[int]string {
 	return names
 }
 
-// readLastNames comes after the dead rows have been counted, so that those which are kept now were among them.
-func (f *finding) readLastNames(ctx context.Context, conn *pgx.Conn) error {
-	kept, err := f.earlier.Replaced.kept(ctx, conn)
+// noteLastNames needs the slots from after the dead rows were counted, so that those which are kept were among them.
+func (f *finding) noteLastNames() {
+	kept := f.earlier.Replaced.kept(f.slots)
 	byPlace := map[string]string{}
 	for place := range kept {
 		if words := strings.SplitAfterN(place, " ", 3); len(words) == 3 {
@@ -102,7 +103,6 @@ func (f *finding) readLastNames(ctx context.Context, conn *pgx.Conn) error {
 			}
 		}
 	}
-	return err
 }
 
 // ownNames gives a catalog.Rows.OwnNames, for its Earlier. The history may be nil.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -35,30 +36,22 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 		if err != nil {
 			return err
 		}
-		if err = conn.QueryRow(ctx, "SELECT pg_conf_load_time()").Scan(&loaded); err != nil {
-			return err
-		}
-		if stamp.Server, err = readServer(ctx, conn); err != nil {
-			return err
-		}
-		var shares map[share]int64
-		if stamp.Versions, shares, err = readVersions(ctx, conn); err != nil {
-			return err
-		}
-		in, err := readInventory(ctx, conn, shares, nil)
-		if err != nil {
-			return err
-		}
-		stamp.Inventory = in.encode()
 		var b batch
-		stamp.Known, _ = askKnown(&b, releaseOf(conn), nil)
+		var shares map[share]int64
+		b.Queue("SELECT pg_conf_load_time()").QueryRow(scan(&loaded))
+		askServer(&b, &stamp.Server)
+		stamp.Versions, shares = askDigests(&b, versionsSQL)
 		if err = b.send(ctx, conn); err != nil {
 			return err
 		}
-		if settings, err = readFields(ctx, conn, settingsSQL); err != nil {
-			return err
+		in := askInventory(&b, shares, nil)
+		stamp.Known, _ = askKnown(&b, releaseOf(conn), nil)
+		b.Queue(fieldsOf(settingsSQL)).QueryRow(scan(&settings))
+		read = askDescription(&b, session, scope{all: true})
+		if err = b.send(ctx, conn); err == nil {
+			err = in.completeColumns(ctx, conn, nil)
 		}
-		read, err = readDescription(ctx, session, scope{all: true})
+		stamp.Inventory = in.encode()
 		return err
 	}
 	var failed failures
@@ -165,34 +158,38 @@ type coverage struct {
 	Refusal, Publication string
 }
 
-func readDescription(ctx context.Context, session toldSession, s scope) (d *description, err error) {
-	conn := session.conn
-	d = &description{scope: s}
-	var b batch
+// The statements of a description.
+var (
+	allRelationsSQL, someRelationsSQL = fieldsOf("SELECT fanlight.described_relations(NULL::text[])"), fieldsOf(relationsByIDSQL)
+	namesSQL                          = fieldsOf("SELECT fanlight.described_names()")
+	// coverageSQL reads that view once, for itself and for sql/rows.sql.
+	coverageSQL = `WITH covered AS MATERIALIZED (
+		SELECT id::int8, kind = 'p' AS partitioned, coalesce(refusal, '') AS refusal, coalesce(publication, '') AS publication FROM fanlight.coverage
+	), followed AS MATERIALIZED (SELECT array_agg(id::oid) FROM covered WHERE refusal = '' AND NOT partitioned)
+	SELECT (SELECT json_agg(covered) FROM covered), (` + strings.ReplaceAll(rowsSQL, "$1", "(TABLE followed)") + ")"
+)
+
+// askDescription gives one that the batch fills, in the transaction of a session that has been told.
+func askDescription(b *batch, _ toldSession, s scope) *description {
+	d := &description{scope: s}
 	if s.all {
-		b.Queue(fieldsOf("SELECT fanlight.described_relations(NULL::text[])")).QueryRow(scan(&d.fields))
+		b.Queue(allRelationsSQL).QueryRow(scan(&d.fields))
 	} else {
-		b.Queue(fieldsOf(relationsByIDSQL), s.ids).QueryRow(scan(&d.fields))
+		b.Queue(someRelationsSQL, s.ids).QueryRow(scan(&d.fields))
 	}
-	var names fields
 	if s.all || s.names {
-		b.Queue(fieldsOf("SELECT fanlight.described_names()")).QueryRow(scan(&names))
-		d.builtins = askBuiltins(&b, false)
+		b.Queue(namesSQL).QueryRow(func(row pgx.Row) error {
+			var names fields
+			err := row.Scan(&names)
+			maps.Copy(d.fields, names)
+			return err
+		})
+		d.builtins = askBuiltins(b, false)
 		b.Queue(supportsSQL).Query(collect(&d.supports))
 	}
-	b.Queue("SELECT id, kind = 'p', coalesce(refusal, ''), coalesce(publication, '') FROM fanlight.coverage").Query(collect(&d.coverage))
 	b.Queue(boundsSQL).Query(collect(&d.bounds))
-	if err = b.send(ctx, conn); err != nil {
-		return nil, err
-	}
-	maps.Copy(d.fields, names)
-	var ids []uint32
-	for _, c := range d.coverage {
-		if c.Refusal == "" && !c.Partitioned {
-			ids = append(ids, c.ID)
-		}
-	}
-	return d, conn.QueryRow(ctx, rowsSQL, ids).Scan(&d.rows)
+	b.Queue(coverageSQL).QueryRow(scan(&d.coverage, &d.rows))
+	return d
 }
 
 // assemble gives old with the described parts replaced, and completes stamp for it. It sets no marks.

@@ -59,19 +59,18 @@ type glances struct {
 
 	conn   *pgconn.PgConn
 	socket net.Conn
-	// request has the statements of every glance, and rolledBack is the name of the one that some add.
-	request    []byte
-	rolledBack string
-	asked      chan time.Time
-	reader     sync.WaitGroup
+	// request has the statements of every glance.
+	request []byte
+	asked   chan time.Time
+	reader  sync.WaitGroup
 }
 
 // startGlances reads answers until stop. If ctx ends while one is awaited, the session is closed.
 func startGlances(ctx context.Context, w *watch) *glances {
 	g := &glances{
 		answers: make(chan glanceAnswer, gate.MaxInFlight), asked: make(chan time.Time, gate.MaxInFlight),
-		conn: w.conn.PgConn(), socket: w.conn.PgConn().Conn(), rolledBack: w.rolledBack.Name,
-		request: appendExecute(appendExecute(nil, w.written.Name), w.snapshot.Name),
+		conn: w.conn.PgConn(), socket: w.conn.PgConn().Conn(),
+		request: appendExecute(appendExecute(nil, writtenName), snapshotName),
 	}
 	g.reader.Go(func() {
 		for askedAt := range g.asked {
@@ -102,7 +101,7 @@ func appendExecute(request []byte, statement string, args ...[]byte) []byte {
 func (g *glances) ask(ended []uint64) error {
 	request := slices.Clip(g.request)
 	if len(ended) > 0 {
-		request = appendExecute(request, g.rolledBack, arrayOf(ended))
+		request = appendExecute(request, rolledBackName, arrayOf(ended))
 	}
 	request, _ = new(pgproto3.Sync).Encode(request)
 	g.asked <- time.Now()

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/fence/gate"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -37,8 +38,7 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 	if first {
 		f.pool.Reset() // A session keeps the settings of its login.
 	}
-	if len(found.changes) > 0 || first && found.unwatched != nil || found.reloaded || len(found.before.Stamp.Unread) > 0 || found.zones != found.before.Zones ||
-		found.contradicted || first && (found.before.Doubt != nil || found.foreign) {
+	if found.hasNews(first) {
 		err = f.learn(ctx, found, first)
 	} else {
 		err = found.conclude(ctx, conn)
@@ -55,89 +55,124 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 	return nil
 }
 
+// hasNews reports whether the look has something to describe.
+func (f *finding) hasNews(first bool) bool {
+	return len(f.changes) > 0 || f.reloaded || len(f.before.Stamp.Unread) > 0 || f.zones != f.before.Zones || f.contradicted ||
+		first && (f.unwatched != nil || f.before.Doubt != nil || f.foreign)
+}
+
 // find begins a look's transaction, and compares the stamp with the database.
-func (f *Fence) find(ctx context.Context, a *alarm, first bool) (found *finding, err error) {
-	conn := f.watch.conn
-	if err := f.watch.touch(ctx, a); err != nil {
-		return nil, err
-	}
-	if err := f.watch.noteClasses(ctx, a); err != nil {
-		return nil, err
-	}
-	if _, err := conn.Exec(ctx, beginLook); err != nil {
-		return nil, err
-	}
-	found = &finding{before: new(*f.account.catalog), earlier: f.inventory, floor: f.floor, changes: changes{}, passing: changes{}, unticked: a.unticked}
+func (f *Fence) find(ctx context.Context, a *alarm, first bool) (*finding, error) {
+	found := &finding{before: new(*f.account.catalog), earlier: f.inventory, floor: f.floor, changes: changes{}, passing: changes{}, unticked: a.unticked}
 	found.words = f.words()
-	if found.session, err = awaitTold(ctx, conn); err != nil {
-		return nil, err
-	}
 	found.stamp, found.lost = found.before.Stamp.On(f.watch.server, f.config.Head)
 	found.before.Stamp = found.stamp
 	if found.earlier == nil {
 		found.earlier = inventoryIn(found.stamp, f.watch.server)
 	}
-	var snapshot []byte
+	// Each session has its own time for one reload. A new one has the server's, which is the earliest.
+	stamp := found.stamp
+	found.reloaded = f.watch.server.Restarted(stamp.Server) || f.watch.loadedMicros > stamp.LoadedMicros || a.reloaded && !first
+	found.foreign = f.watch.server != stamp.Server || stamp.Edition != edition || found.before.OrderSecret == ""
+	found.zones = f.surveyor.last.Load().patches
+	snapshot, err := f.findVersions(ctx, a, found)
+	if err != nil {
+		return nil, err
+	}
+
 	var b batch
-	b.Queue(versionedSQL).QueryRow(scan(&f.watch.versioned))
-	b.exec(anyPlan)
-	found.versions, found.shares = askDigests(&b, versionsSQL)
-	b.exec(indexPlans)
-	b.Queue(ownSnapshotSQL).QueryRow(scan(&snapshot))
-	if err = b.send(ctx, conn); err != nil {
-		return nil, err
-	}
-	found.changes.addVersions(found.before.Stamp.Versions, found.versions)
-	if found.before.Stamp.Edition < unclaimedEdition {
-		delete(found.changes, kindUnclaimed)
-	}
-	if a.loneAt, err = f.readLone(ctx, snapshot); err != nil {
-		return nil, err
-	}
-	found.lone = a.loneAt != nil
-	if err = f.findPassing(ctx, a, found); err != nil {
-		return nil, err
-	}
+	a.loneAt = nil
+	f.askLone(&b, snapshot, func(seen *gate.Activity) { a.loneAt, found.lone = seen, true })
 	// Without versions, only the probe shows that a role's attributes were switched and switched back.
 	if roles, watched := a.roles, !a.anyRole; !f.watch.versioned {
 		if first {
 			roles, watched = f.watch.rolesSince(f.config.Head)
 		}
-		found.changes.add(kindRole, roles...)
-		if !watched && !found.lone {
-			if found.unwatched, err = readMoment(ctx, conn); err != nil {
-				return nil, err
-			}
+		if found.changes.add(kindRole, roles...); !watched {
+			found.unwatched = askMoment(&b)
 		}
 	}
-	// Each session has its own time for one reload. A new one has the server's, which is the earliest.
-	stamp := found.before.Stamp
-	found.reloaded = f.watch.server.Restarted(stamp.Server) || f.watch.loadedMicros > stamp.LoadedMicros || a.reloaded && !first
-	found.foreign = f.watch.server != stamp.Server || stamp.Edition != edition || found.before.OrderSecret == ""
-	found.zones, found.contradicted = f.surveyor.last.Load().patches, a.audit.contradicts(found)
+	search := found.deadRowSearch(a)
+	search.ask(&b)
+	b.Queue(filesSQL).QueryRow(scan(&found.files))
+	if found.hasNews(first) {
+		found.askGrounds(&b, f.watch.conn)
+	}
+	if err = b.send(ctx, f.watch.conn); err != nil {
+		return nil, err
+	}
+	if found.lone {
+		found.unwatched = nil
+	}
+	if err = f.findPassing(ctx, search, found); err != nil {
+		return nil, err
+	}
+	found.contradicted = a.audit.contradicts(found)
 	return found, nil
 }
 
-// findPassing adds to a finding what dead rows show. It needs indexPlans.
-func (f *Fence) findPassing(ctx context.Context, a *alarm, found *finding) (err error) {
-	stirred := slices.DeleteFunc(slices.Clone(a.stirred), func(name string) bool { return name == pgOpclass && !a.classes })
-	// The probes may not have heard of a change that the versions show, and the next stamp will explain its dead rows.
-	if len(found.changes[kindName]) > 0 {
-		stirred = append(stirred, namesOf(catalogsWhere(func(c *systemCatalog) bool { return c.numbered != nil && c.numbered.mover == kindName }))...)
+// A session hears of others' changes when it locks a catalog, so a look lets go of the locks that it took before they had been told.
+const holdLocks, letGoOfLocks = "SAVEPOINT untold", "ROLLBACK TO untold"
+
+// findVersions takes the look's snapshot, and asks the probes that go with it. The versions rest on that snapshot alone.
+func (f *Fence) findVersions(ctx context.Context, a *alarm, found *finding) (_ gate.Snapshot, err error) {
+	w, touches := f.watch, slices.Contains(a.stirred, pgClass)
+	var snapshot []byte
+	var untold bool
+	var b batch
+	if b.exec("BEGIN"); touches {
+		w.askTouchedEarly(&b, a)
 	}
-	if len(found.changes[kindRelation]) > 0 {
-		if err = f.watch.touchLate(ctx, a); err != nil {
-			return err
+	w.askClasses(&b, a)
+	b.exec("COMMIT;" + beginLook + ";" + holdLocks)
+	b.Queue(versionedSQL).QueryRow(scan(&w.versioned))
+	b.exec(anyPlan)
+	found.versions, found.shares = askDigests(&b, versionsSQL)
+	b.Queue(ownSnapshotSQL).QueryRow(scan(&snapshot))
+	b.exec(letGoOfLocks)
+	b.Queue(untoldSQL).QueryRow(scan(&untold))
+	if found.slots.ask(&b); touches {
+		w.askTouchedLate(&b, a)
+	}
+	if err = b.send(ctx, w.conn); err != nil {
+		return gate.Snapshot{}, err
+	}
+	if found.session = (toldSession{w.conn}); untold {
+		if _, err = w.conn.Exec(ctx, letGoOfLocks); err == nil {
+			found.session, err = awaitTold(ctx, w.conn)
 		}
 	}
-	counted := *found.stamp
-	if counted.Buried, err = f.watch.bury(ctx, found); err != nil {
-		return err
+	found.changes.addVersions(found.stamp.Versions, found.versions)
+	if found.stamp.Edition < unclaimedEdition {
+		delete(found.changes, kindUnclaimed)
 	}
-	deadRows, err := f.watch.deadRows(ctx, &counted, found.changes, a.tables, stirred, found.words)
+	// The probes may not have heard of a change that the versions show, and the next stamp will explain its dead rows.
+	if err == nil && len(found.changes[kindRelation]) > 0 {
+		if untold || !touches {
+			w.askTouchedLate(&b, a)
+			err = b.send(ctx, w.conn)
+		}
+		a.tables = append(a.tables, w.late...)
+	}
 	if err != nil {
-		return err
+		return gate.Snapshot{}, err
 	}
+	return parseSnapshot(snapshot)
+}
+
+// deadRowSearch gives that for an alarm. It needs indexPlans.
+func (f *finding) deadRowSearch(a *alarm) *deadRowSearch {
+	stirred := slices.DeleteFunc(slices.Clone(a.stirred), func(name string) bool { return name == pgOpclass && !a.classes })
+	if len(f.changes[kindName]) > 0 { // As with tables, the probes may not have heard of that.
+		stirred = append(stirred, namesOf(catalogsWhere(func(c *systemCatalog) bool { return c.numbered != nil && c.numbered.mover == kindName }))...)
+	}
+	return &deadRowSearch{stamp: f.stamp, changed: f.changes, tables: a.tables, stirred: stirred, words: f.words, counted: f.bury()}
+}
+
+// findPassing adds to a finding what dead rows show.
+func (f *Fence) findPassing(ctx context.Context, search *deadRowSearch, found *finding) error {
+	deadRows, err := search.finish(ctx, f.watch.conn)
+	found.slots = search.slots
 	for in, things := range deadRows {
 		if !found.lone {
 			found.passing.join(things)
@@ -147,62 +182,70 @@ func (f *Fence) findPassing(ctx context.Context, a *alarm, found *finding) (err 
 			f.unexplained = append(f.unexplained, in)
 		}
 	}
-	return nil
-}
-
-// conclude ends the transaction of a look that has nothing to learn.
-func (f *finding) conclude(ctx context.Context, conn *pgx.Conn) (err error) {
-	var files string
-	if err = conn.QueryRow(ctx, filesSQL).Scan(&files); err != nil {
-		return err
-	}
-	if f.earlier == nil || f.earlier.Files != files {
-		if err = f.takeInventory(ctx, conn); err != nil {
-			return err
-		}
-	}
-	_, err = conn.Exec(ctx, "COMMIT")
 	return err
 }
 
-func (f *finding) takeInventory(ctx context.Context, conn *pgx.Conn) (err error) {
-	if f.inventory, err = readInventory(ctx, conn, f.shares, f.earlier); err != nil {
+// conclude ends the transaction of a look that has nothing to learn.
+func (f *finding) conclude(ctx context.Context, conn *pgx.Conn) error {
+	var b batch
+	if f.inventory == nil && (f.earlier == nil || f.earlier.Files != f.files) {
+		f.inventory = askInventory(&b, f.shares, f.earlier)
+	}
+	if err := f.completeInventory(ctx, conn, &b); err != nil {
 		return err
 	}
-	return f.noteReplaced(ctx, conn)
+	_, err := conn.Exec(ctx, "COMMIT")
+	return err
 }
 
-// describe ends the work of a look's transaction.
-func (f *finding) describe(ctx context.Context, conn *pgx.Conn) (_ *description, err error) {
-	if err = f.takeInventory(ctx, conn); err != nil {
-		return nil, err
-	}
-	if err = f.readHistories(ctx, conn); err != nil {
-		return nil, err
-	}
-	if err = f.readUnrenamed(ctx, conn); err != nil {
-		return nil, err
-	}
-	var b batch
-	f.known, f.dropped = askKnown(&b, releaseOf(conn), f.before.Stamp.Known)
-	b.Queue(relabelledSQL).Query(func(rows pgx.Rows) (err error) {
-		f.relabelled, err = pgx.CollectRows(rows, pgx.RowTo[string])
+// completeInventory first sends a batch. It does nothing more if none was asked for.
+func (f *finding) completeInventory(ctx context.Context, conn *pgx.Conn, b *batch) error {
+	if err := b.send(ctx, conn); err != nil || f.inventory == nil {
 		return err
-	})
+	}
+	err := f.inventory.completeColumns(ctx, conn, f.earlier)
+	f.noteReplaced()
+	return err
+}
+
+// askGrounds asks for all that describe needs, and that depends only on the versions. It needs indexPlans.
+func (f *finding) askGrounds(b *batch, conn *pgx.Conn) {
+	f.inventory = askInventory(b, f.shares, f.earlier)
+	b.Queue(mayCountSQL).QueryRow(scan(&f.mayCount))
+	f.known, f.dropped = askKnown(b, releaseOf(conn), f.before.Stamp.Known)
+	b.Queue(relabelledSQL).Query(list(&f.relabelled))
+	if f.before.Stamp.Edition == 0 { // It may have kept a label through its rename.
+		b.Queue(alteredEnumsSQL).Query(list(&f.mislabelled))
+	}
+}
+
+// describe ends a look's transaction, unless it fails.
+func (f *finding) describe(ctx context.Context, conn *pgx.Conn) (*description, error) {
+	var b batch
+	if f.inventory == nil {
+		f.askGrounds(&b, conn)
+	}
+	if err := f.completeInventory(ctx, conn, &b); err != nil {
+		return nil, err
+	}
+	if err := f.askHistories(ctx, conn, &b); err != nil {
+		return nil, err
+	}
+	f.askUnrenamed(&b)
 	b.exec(anyPlan)
-	if err = b.send(ctx, conn); err != nil {
+	f.askDependents(&b)
+	f.askNewcomers(&b)
+	b.exec(indexPlans)
+	if err := b.send(ctx, conn); err != nil {
 		return nil, err
 	}
-	if err = f.readDependents(ctx, conn); err != nil {
+	if err := f.completeHistories(ctx, conn); err != nil {
 		return nil, err
 	}
-	if err = f.readNewcomers(ctx, conn); err != nil {
-		return nil, err
-	}
-	if err = f.readOldLabels(ctx, conn); err != nil {
-		return nil, err
-	}
-	return readDescription(ctx, f.session, f.scope())
+	b.exec(anyPlan)
+	read := askDescription(&b, f.session, f.scope())
+	b.exec("ROLLBACK")
+	return read, b.send(ctx, conn)
 }
 
 // judgeTables first completes the histories with what only new partitions can tell, once the look's transaction has ended.
@@ -231,7 +274,10 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	askSettings := func() { settings, loaded, settingsErr = f.readSettings(ctx, found.reloaded, libraries) }
 	beside.Go(askSettings)
 	read, err := found.describe(ctx, conn)
-	_, endErr := conn.Exec(ctx, "ROLLBACK")
+	var endErr error
+	if conn.PgConn().TxStatus() != 'I' {
+		_, endErr = conn.Exec(ctx, "ROLLBACK")
+	}
 	beside.Wait()
 	if err == nil && found.changesLogin(conn.PgConn().ParameterStatus("session_authorization")) {
 		f.pool.Reset() // No open session will do, even if no other can log in.
@@ -259,9 +305,7 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	cat.Zones, cat.OrderSecret = found.zones, cmp.Or(cat.OrderSecret, catalog.NewOrderSecret())
 	cat.MixedZones = mixedZones(found.before, cat, f.account.survey)
 	noteLibraries(cat)
-	if stamp.Buried, err = f.watch.bury(ctx, found); err != nil {
-		return err
-	}
+	stamp.Buried = found.bury()
 	until, err := insertPosition(ctx, conn)
 	if err != nil {
 		return err

@@ -76,49 +76,58 @@ const databaseSQL = "SELECT ctid, pg_relation_filenode('pg_database'), int8in(xi
 const filesSQL = `SELECT concat(ARRAY(SELECT pg_relation_filenode(unnest(
 	'{pg_class,pg_attribute,pg_namespace,pg_proc,pg_database,pg_db_role_setting}'::regclass[]))))`
 
-// readInventory takes an earlier one, which may be nil, for what has not changed.
-func readInventory(ctx context.Context, conn *pgx.Conn, shares map[share]int64, earlier *inventory) (*inventory, error) {
-	in := &inventory{Shares: shares}
-	var relations []relation
-	var b batch
-	b.Queue(relationsSQL).Query(collect(&relations))
+// askInventory gives one that the batch fills, apart from what completeColumns does. It takes an earlier one, which may be nil.
+func askInventory(b *batch, shares map[share]int64, earlier *inventory) *inventory {
+	in := &inventory{Shares: shares, Relations: map[uint32]relation{}, Columns: map[uint32][]columnRow{}, FormerNames: map[uint32][]string{}}
+	b.Queue(relationsSQL).Query(func(rows pgx.Rows) error {
+		relations, err := pgx.CollectRows(rows, pgx.RowToStructByPos[relation])
+		for _, r := range relations {
+			in.Relations[r.ID] = r
+		}
+		return err
+	})
 	b.Queue(filesSQL).QueryRow(scan(&in.Files))
 	b.Queue(databaseSQL).QueryRow(scan(&in.Database.At, &in.Database.CatalogFile, &in.Database.Version))
 	b.Queue(namedSQL).Query(collect(&in.Named))
 	b.Queue(presetsSQL).Query(collect(&in.Presets))
-	if err := b.send(ctx, conn); err != nil {
-		return nil, err
-	}
-	in.Relations = make(map[uint32]relation, len(relations))
-	for _, r := range relations {
-		in.Relations[r.ID] = r
-	}
-	return in, in.readColumns(ctx, conn, cmp.Or(earlier, &inventory{}))
+	in.askColumns(b, in.changedSince(cmp.Or(earlier, &inventory{}), kindRelation))
+	return in
 }
 
-// readColumns reads only those of the tables that have changed.
-func (in *inventory) readColumns(ctx context.Context, conn *pgx.Conn, earlier *inventory) error {
-	in.Columns, in.FormerNames = make(map[uint32][]columnRow, len(in.Relations)), map[uint32][]string{}
+func (in *inventory) askColumns(b *batch, relations []uint32) {
+	if len(relations) == 0 {
+		return
+	}
+	b.Queue(columnsSQL, relations).Query(func(rows pgx.Rows) error {
+		columns, err := pgx.CollectRows(rows, pgx.RowToStructByPos[columnRow])
+		for _, c := range columns {
+			if in.Relations[c.Table].IsTable {
+				in.Columns[c.Table] = append(in.Columns[c.Table], c)
+			}
+		}
+		return err
+	})
+}
+
+// completeColumns adds those of the tables that have not changed. It reads them only if a catalog has been rewritten.
+func (in *inventory) completeColumns(ctx context.Context, conn *pgx.Conn, earlier *inventory) error {
+	earlier = cmp.Or(earlier, &inventory{})
 	var unread []uint32
 	for id, r := range in.Relations {
 		if names := earlier.FormerNames[id]; names != nil {
 			in.FormerNames[id] = names
 		}
-		if own := (share{kindRelation, id}); earlier.Shares[own] == in.Shares[own] && earlier.Files == in.Files {
+		switch own := (share{kindRelation, id}); {
+		case earlier.Shares[own] != in.Shares[own]:
+		case earlier.Files == in.Files:
 			in.Columns[id] = earlier.Columns[id]
-		} else if r.IsTable {
+		case r.IsTable:
 			unread = append(unread, id)
 		}
 	}
-	if len(unread) == 0 {
-		return nil
-	}
-	rows, _ := conn.Query(ctx, columnsSQL, unread)
-	columns, err := pgx.CollectRows(rows, pgx.RowToStructByPos[columnRow])
-	for _, c := range columns {
-		in.Columns[c.Table] = append(in.Columns[c.Table], c)
-	}
-	return err
+	var b batch
+	in.askColumns(&b, unread)
+	return b.send(ctx, conn)
 }
 
 // changedSince lists the relations that have come or gone, or whose rows of a kind have other versions.

@@ -2,11 +2,8 @@ package fence
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"time"
-
-	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
@@ -47,6 +44,12 @@ type finding struct {
 	// earlier is the inventory of the last look, if that still holds. This look takes one if it has anything to learn.
 	earlier, inventory *inventory
 	shares             map[share]int64
+	// files is an inventory's Files, and slots the latest answer about those.
+	files string
+	slots slots
+	// mayCount is set if the session may count the updates of rows, and named has those of schemas and functions.
+	mayCount bool
+	named    []*namedHistory
 	// tables and presets have the histories of changed tables, and of roles' changed settings, as far as those are known.
 	tables   map[catalog.TableID]*tableHistory
 	presets  map[string][]*presetHistory
@@ -97,21 +100,18 @@ func (f *finding) outdatesStamp(after *catalog.Catalog) bool {
 	return f.changesInventory()
 }
 
-// readDependents fills in what the database knows to depend on the changes.
-func (f *finding) readDependents(ctx context.Context, conn *pgx.Conn) error {
+// askDependents has a batch fill in what the database knows to depend on the changes.
+func (f *finding) askDependents(b *batch) {
 	var user uint32
 	var name string
 	ids, names := f.changed(kindRelation)
-	rows, _ := conn.Query(ctx, dependentsSQL, slices.Concat(names, f.changes[kindName]), append([]uint32{}, ids...))
-	_, err := pgx.ForEachRow(rows, []any{&user, &name}, func() error {
+	b.Queue(dependentsSQL, slices.Concat(names, f.changes[kindName]), append([]uint32{}, ids...)).Query(forEach([]any{&user, &name}, func() {
 		if user == 0 {
 			f.affected = append(f.affected, name)
 		} else {
 			f.users = append(f.users, user)
 		}
-		return nil
-	})
-	return err
+	}))
 }
 
 func (f *finding) describesAll() bool { return f.foreign || f.contradicted || !f.changes.scoped() }

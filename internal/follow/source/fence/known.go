@@ -2,7 +2,6 @@ package fence
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"strings"
 
@@ -49,11 +48,11 @@ func askKnown(b *batch, release int, before map[string]string) (known, dropped m
 	return known, dropped
 }
 
-// explains reports whether a stamp knows all the dead rows of a catalog. changed is how the versions differ from it.
-func explains(ctx context.Context, conn *pgx.Conn, stamp *catalog.Stamp, changed changes, name string) (bool, error) {
+// askExplained has a batch call explained if a stamp knows all the dead rows of a catalog. changed is how the versions differ from it.
+func askExplained(b *batch, stamp *catalog.Stamp, changed changes, name string, explained func()) {
 	i := slices.IndexFunc(numberedCatalogs, func(c *systemCatalog) bool { return c.name == name })
 	if i < 0 || stamp.Known[name] == "" {
-		return false, nil
+		return
 	}
 	n, mover := numberedCatalogs[i], numberedCatalogs[i].numbered.mover
 	known := stamp.Known[name]
@@ -61,12 +60,16 @@ func explains(ctx context.Context, conn *pgx.Conn, stamp *catalog.Stamp, changed
 		known = stamp.Dropped[name] // Any other may have moved.
 	}
 	if known == "" || mover == kindName && len(changed[kindEdited]) > 0 {
-		return false, nil
+		return
 	}
-	var unseenDeadRows bool
-	err := conn.QueryRow(ctx, n.statement(unseenSQL), known).Scan(&unseenDeadRows)
-	if err == nil && unseenDeadRows { // That has cleared the dead rows that nobody needs.
-		err = conn.QueryRow(ctx, n.statement(unseenSQL), known).Scan(&unseenDeadRows)
+	for range 2 { // The first clears the dead rows that nobody needs.
+		b.Queue(n.statement(unseenSQL), known).QueryRow(func(row pgx.Row) error {
+			var unseenDeadRows bool
+			err := row.Scan(&unseenDeadRows)
+			if err == nil && !unseenDeadRows {
+				explained()
+			}
+			return err
+		})
 	}
-	return !unseenDeadRows, err
 }

@@ -30,7 +30,9 @@ func TestAVisitToAnotherParentJustBeforeALookIsFound(t *testing.T) {
 func TestATableThatIsTouchedDuringALookIsSearchedByTheNext(t *testing.T) {
 	r := parallelRig(t)
 	r.exec("CREATE POLICY bar ON teams USING (true)", "DROP POLICY bar ON teams")
-	check(t, r.watch.touchLate(t.Context(), &alarm{}))
+	var b batch
+	r.watch.askTouchedLate(&b, &alarm{})
+	check(t, b.send(t.Context(), r.watch.conn))
 	if got := r.findings(); got != "teams" {
 		t.Errorf("found %q", got)
 	}

@@ -1,8 +1,9 @@
 package fence
 
 import (
-	"context"
 	"slices"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/fence/gate"
@@ -67,25 +68,23 @@ const committedSQL = "SELECT count(*) FROM unnest($1::xid8[]) id WHERE coalesce(
 // ownSnapshotSQL gives what parseSnapshot reads.
 const ownSnapshotSQL = "SELECT pg_snapshot_send(pg_current_snapshot())"
 
-// readLone takes the snapshot of the look's transaction. It gives that if the look is lone, and otherwise nil.
+// askLone takes the snapshot of the look's transaction, and has lone called with it if the look is lone, by the batch at the latest.
 // Subtransactions, other databases' commits and those that the stream has yet to bring all count against that.
-func (f *Fence) readLone(ctx context.Context, encoded []byte) (*gate.Activity, error) {
-	s, err := parseSnapshot(encoded)
-	if err != nil {
-		return nil, err
-	}
+func (f *Fence) askLone(b *batch, s gate.Snapshot, lone func(*gate.Activity)) {
 	f.noteHarmless(f.config.In.Peek())
 	seen := s.Activity(0)
-	ids, listed := f.interval.unexcused(seen)
-	if !listed {
-		return nil, nil
+	switch ids, listed := f.interval.unexcused(seen); {
+	case !listed:
+	case len(ids) <= 1:
+		lone(&seen)
+	default:
+		b.Queue(committedSQL, f.watch.withEpochs(ids)).QueryRow(func(row pgx.Row) error {
+			var committed int
+			err := row.Scan(&committed)
+			if err == nil && committed <= 1 {
+				lone(&seen)
+			}
+			return err
+		})
 	}
-	if len(ids) <= 1 {
-		return &seen, nil
-	}
-	var committed int
-	if err := f.watch.conn.QueryRow(ctx, committedSQL, f.watch.withEpochs(ids)).Scan(&committed); err != nil || committed > 1 {
-		return nil, err
-	}
-	return &seen, nil
 }

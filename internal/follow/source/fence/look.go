@@ -8,8 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-
-	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 // anyPlan undoes byIndex for one transaction, or until indexPlans.
@@ -58,18 +57,13 @@ func cameOrWent(before, after map[string]int64, kind, name string) bool {
 	return was != is
 }
 
-// readVersions gives a stamp's Versions, and each relation's shares of them.
-func readVersions(ctx context.Context, conn *pgx.Conn) (map[string]int64, map[share]int64, error) {
-	return readDigests(ctx, conn, versionsSQL)
-}
-
 func readDigests(ctx context.Context, conn *pgx.Conn, sql string, args ...any) (map[string]int64, map[share]int64, error) {
 	var b batch
 	versions, shares := askDigests(&b, sql, args...)
 	return versions, shares, b.send(ctx, conn)
 }
 
-// askDigests gives maps that the batch fills.
+// askDigests gives maps that the batch fills: for versionsSQL, a stamp's Versions and each relation's shares of them.
 func askDigests(b *batch, sql string, args ...any) (versions map[string]int64, shares map[share]int64) {
 	versions, shares = map[string]int64{}, map[share]int64{}
 	var s share
@@ -84,108 +78,70 @@ func askDigests(b *batch, sql string, args ...any) (versions map[string]int64, s
 	return versions, shares
 }
 
-// touch adds to an alarm the tables that may have changed since it was last called. That must be before the
-// snapshot of their versions is taken.
-func (w *watch) touch(ctx context.Context, a *alarm) error {
-	if !slices.Contains(a.stirred, pgClass) {
-		return nil
-	}
-	all := a.anyTable
-	a.anyTable = true // A failure may use up probes.
-	var tables, partitioned []uint32
-	if err := w.conn.QueryRow(ctx, touchedSQL, all).Scan(&tables, &partitioned); err != nil {
-		return err
-	}
+// askTouched has a batch find the tables that may have changed since the session last asked, and give them to found.
+// Until then the alarm says that the probes cannot tell, since a failure may use them up.
+func (w *watch) askTouched(b *batch, a *alarm, all bool, found func(tables []uint32)) {
 	// A prepared statement is planned again after a change to a relation whose OID is a constant in it.
-	var batch pgx.Batch
-	planned := make(map[uint32]time.Time, len(partitioned))
-	for _, id := range partitioned {
-		batch.Queue(fmt.Sprintf("SELECT fanlight.planned_at(), '%d'::oid", id)).QueryRow(func(row pgx.Row) error {
+	planned := make(map[uint32]time.Time, len(w.planned))
+	for id := range w.planned {
+		b.Queue(fmt.Sprintf("SELECT fanlight.planned_at(), '%d'::oid", id)).QueryRow(func(row pgx.Row) error {
 			var at time.Time
 			err := row.Scan(&at, nil)
 			planned[id] = at
-			if all || !at.Equal(w.planned[id]) {
-				tables = append(tables, id)
-			}
 			return err
 		})
 	}
-	if err := w.conn.SendBatch(ctx, &batch).Close(); err != nil {
-		return err
-	}
-	a.tables = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.tables, tables, w.late))))
-	w.planned, w.late, a.anyTable = planned, nil, false
-	return nil
+	b.Queue(touchedSQL, all).QueryRow(func(row pgx.Row) error {
+		var tables, partitioned []uint32
+		if err := row.Scan(&tables, &partitioned); err != nil {
+			return err
+		}
+		before := w.planned
+		w.planned, a.anyTable = make(map[uint32]time.Time, len(partitioned)), false
+		for _, id := range partitioned {
+			at := planned[id] // A new table has had no probe yet.
+			if w.planned[id] = at; all || at.IsZero() || !at.Equal(before[id]) {
+				tables = append(tables, id)
+			}
+		}
+		found(tables)
+		return nil
+	})
 }
 
-// touchLate is touch once the snapshot has been taken. That may lack what it finds, so the next look has those tables too.
-func (w *watch) touchLate(ctx context.Context, a *alarm) error {
-	late := alarm{stirred: []string{pgClass}}
-	if err := w.touch(ctx, &late); err != nil {
-		a.join(late)
-		return err
-	}
-	a.tables, w.late = append(a.tables, late.tables...), late.tables
-	return nil
+// askTouchedEarly adds those tables to an alarm. That must be before the snapshot of their versions is taken.
+func (w *watch) askTouchedEarly(b *batch, a *alarm) {
+	all := a.anyTable
+	a.anyTable = true
+	w.askTouched(b, a, all, func(tables []uint32) {
+		a.tables, w.late = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.tables, tables, w.late)))), nil
+	})
 }
 
-// noteClasses asks whether a change to an operator class may have been committed since it last did so, which has
+// askTouchedLate is for after that snapshot. It may lack what this finds, so the next look has those tables.
+func (w *watch) askTouchedLate(b *batch, a *alarm) {
+	b.Queue(reachedSQL).Exec(func(pgconn.CommandTag) error {
+		a.anyTable = true
+		a.note(pgClass, true)
+		return nil
+	})
+	w.askTouched(b, a, false, func(tables []uint32) { w.late = append(w.late, tables...) })
+}
+
+// reachedSQL only shows that no statement before it has failed.
+const reachedSQL, plannedSQL = "SELECT", "SELECT fanlight.planned_at()"
+
+// askClasses asks whether a change to an operator class may have been committed since it last did so, which has
 // every statement planned again. Until then a dead row of one is a row that is not yet committed, as of a new extension.
 // Other changes have that effect too, so each look asks. The answer is then used up, so this look must search.
-func (w *watch) noteClasses(ctx context.Context, a *alarm) error {
-	var at time.Time
-	if err := w.conn.QueryRow(ctx, "SELECT fanlight.planned_at()").Scan(&at); err != nil {
-		return err
-	}
-	a.classes, w.classesPlanned = a.classes || !at.Equal(w.classesPlanned), at
-	a.note(pgOpclass, a.classes)
-	return nil
-}
-
-// deadRows finds, by catalog, what may have come and gone since a stamp, given how the versions differ from it. It is called
-// inside the transaction that read those, so whatever that cannot see is a dead row.
-func (w *watch) deadRows(ctx context.Context, stamp *catalog.Stamp, changed changes, tables []uint32, stirred, words []string) (map[string]changes, error) {
-	// A known dead row counts only if it is still kept after the scan.
-	var byCatalog map[string]changes
-	for known, settled := buried(stamp.Buried), false; !settled; {
-		var err error
-		counted := known.places()
-		if byCatalog, err = w.scanDeadRows(ctx, tables, stirred, counted, words); err != nil {
-			return nil, err
+func (w *watch) askClasses(b *batch, a *alarm) {
+	b.Queue(plannedSQL).QueryRow(func(row pgx.Row) error {
+		var at time.Time
+		if err := row.Scan(&at); err != nil {
+			return err
 		}
-		if known, err = known.kept(ctx, w.conn); err != nil {
-			return nil, err
-		}
-		settled = len(known.places()) == len(counted)
-	}
-	for in := range byCatalog {
-		known, err := explains(ctx, w.conn, stamp, changed, in)
-		if err != nil {
-			return nil, err
-		}
-		if known {
-			delete(byCatalog, in)
-		}
-	}
-	return byCatalog, nil
-}
-
-// scanDeadRows runs sql/deadrows.sql. A scan also counts the dead rows that nobody needs, and clears them for the next.
-func (w *watch) scanDeadRows(ctx context.Context, tables []uint32, stirred, known, words []string) (byCatalog map[string]changes, err error) {
-	for range 2 {
-		byCatalog = map[string]changes{}
-		var in, kind, name string
-		rows, _ := w.conn.Query(ctx, deadRowsSQL, tables, stirred, append([]string{}, known...), words)
-		_, err := pgx.ForEachRow(rows, []any{&in, &kind, &name}, func() error {
-			if byCatalog[in] == nil {
-				byCatalog[in] = changes{}
-			}
-			byCatalog[in].add(kind, name)
-			return nil
-		})
-		if err != nil || len(byCatalog) == 0 {
-			return nil, err
-		}
-	}
-	return byCatalog, nil
+		a.classes, w.classesPlanned = a.classes || !at.Equal(w.classesPlanned), at
+		a.note(pgOpclass, a.classes)
+		return nil
+	})
 }

@@ -29,34 +29,34 @@ type namedHistory struct {
 	row      rowHistory
 }
 
-// readNamedHistories fills in the finding's steady names. It comes before any other history is read.
-func (f *finding) readNamedHistories(ctx context.Context, conn *pgx.Conn) error {
+// askNamedHistories comes before any other history is asked for.
+func (f *finding) askNamedHistories(b *batch) {
 	identity := func(r namedRow) namedRow { return namedRow{ID: r.ID, Name: r.Name, IsSchema: r.IsSchema, Rest: r.Rest} }
 	were := make(map[namedRow]namedRow, len(f.earlier.Named))
 	for _, old := range f.earlier.Named {
 		were[identity(old)] = old
 	}
-	var batch pgx.Batch
-	var histories []*namedHistory
 	for _, now := range f.inventory.Named {
 		if old, found := were[identity(now)]; found && old.Version != now.Version {
 			h, catalog := &namedHistory{old: old, now: now, row: rowHistory{lone: f.lone}}, "pg_proc"
 			if now.IsSchema {
 				catalog = "pg_namespace"
 			}
-			h.row.ask(&batch, catalog, old.RowVersion, now.RowVersion)
-			histories = append(histories, h)
+			h.row.ask(b, catalog, old.RowVersion, now.RowVersion)
+			f.named = append(f.named, h)
 		}
 	}
-	if err := conn.SendBatch(ctx, &batch).Close(); err != nil {
-		return err
-	}
-	histories = slices.DeleteFunc(histories, func(h *namedHistory) bool { return h.row.judge(0) != changed })
-	if err := f.spareContents(ctx, conn, histories); err != nil {
-		return err
-	}
+}
+
+// updatedOnce lists the named histories that went straight from one look's state to the next's.
+func (f *finding) updatedOnce() []*namedHistory {
+	return slices.DeleteFunc(slices.Clone(f.named), func(h *namedHistory) bool { return h.row.judge(0) != changed })
+}
+
+// noteSteadyNames fills in the finding's steady.
+func (f *finding) noteSteadyNames() {
 	explained := map[string]int64{}
-	for _, h := range histories {
+	for _, h := range f.updatedOnce() {
 		explained[h.now.Name] ^= h.old.Version ^ h.now.Version
 	}
 	f.steady = map[string]bool{}
@@ -64,7 +64,6 @@ func (f *finding) readNamedHistories(ctx context.Context, conn *pgx.Conn) error 
 		key := kindName + " " + name
 		f.steady[name] = f.before.Stamp.Versions[key]^difference == f.versions[key] && !slices.Contains(f.passing[kindName], name)
 	}
-	return nil
 }
 
 // contentsSQL gives how the versions of what is in the schemas $1 differ between the schemas' own xmin in $2 and in $3.
@@ -73,11 +72,17 @@ var contentsSQL = expandAll(`VERSIONED{xmin}
 	FROM unnest($1::oid[], $2::int8[], $3::int8[]) schemas (schema, was, now) JOIN ` + schemaContents + ` USING (schema) GROUP BY kind, name, relation`)
 
 // spareContents takes the update of a schema that has kept its name out of the changes of what is in it.
-// The look goes on as if the last one had seen those with the schema's new version.
-func (f *finding) spareContents(ctx context.Context, conn *pgx.Conn, histories []*namedHistory) error {
+// The look goes on as if the last one had seen those with the schema's new version. If a schema has changed, it sends the batch that has their histories.
+func (f *finding) spareContents(ctx context.Context, conn *pgx.Conn, b *batch) error {
+	if !slices.ContainsFunc(f.named, func(h *namedHistory) bool { return h.now.IsSchema }) {
+		return nil
+	}
+	if err := b.send(ctx, conn); err != nil {
+		return err
+	}
 	var ids []uint32
 	var were, are []int64
-	for _, h := range histories {
+	for _, h := range f.updatedOnce() {
 		if h.now.IsSchema {
 			ids, were, are = append(ids, h.now.ID), append(were, h.old.Xmin), append(are, h.now.Xmin)
 		}

@@ -2,10 +2,7 @@ package fence
 
 import (
 	"cmp"
-	"context"
 	"slices"
-
-	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
@@ -19,13 +16,13 @@ type newcomers struct {
 	routines map[string][]uint32
 }
 
-// readNewcomers needs a name's version to be the old one with just those rows added, and no dead row under that name.
-func (f *finding) readNewcomers(ctx context.Context, conn *pgx.Conn) error {
+// askNewcomers needs a name's version to be the old one with just those rows added, and no dead row under that name.
+func (f *finding) askNewcomers(b *batch) {
 	before := f.before.Stamp.Versions
 	changed := func(t *catalog.Type) bool { return t.Kind == "b" && slices.Contains(f.changes[kindName], t.Name) }
 	// A new name may be an old type's. A cast that came and went may have let any call reach a new type.
 	if len(f.changes[kindName]) == 0 || len(f.passing[kindCast]) > 0 || slices.ContainsFunc(f.before.Types, changed) {
-		return nil
+		return
 	}
 	n := newcomers{routines: map[string][]uint32{}}
 	for _, name := range f.changes[kindName] {
@@ -36,15 +33,12 @@ func (f *finding) readNewcomers(ctx context.Context, conn *pgx.Conn) error {
 	var name string
 	var ids []uint32
 	var digest int64
-	rows, _ := conn.Query(ctx, newcomersSQL, n.types, cmp.Or(f.before.Stamp.Known["pg_operator"], "{}"))
-	_, err := pgx.ForEachRow(rows, []any{&name, &ids, &digest}, func() error {
+	b.Queue(newcomersSQL, n.types, cmp.Or(f.before.Stamp.Known["pg_operator"], "{}")).Query(forEach([]any{&name, &ids, &digest}, func() {
 		if key := kindName + " " + name; before[key]^digest == f.versions[key] && !slices.Contains(f.passing[kindName], name) {
 			n.routines[name] = slices.Clone(ids)
 		}
-		return nil
-	})
+	}))
 	f.newcomers = n
-	return err
 }
 
 func (n newcomers) has(name string, id uint32) bool { return slices.Contains(n.routines[name], id) }

@@ -18,8 +18,8 @@ func (f *finding) changesInventory() bool {
 	return len(f.changes[kindRelation])+len(f.changes[kindName])+len(f.changes[kindSettings])+len(f.changes[kindOwner]) > 0
 }
 
-// readUnrenamed asks about the changed schemas that have changed relations. It needs indexPlans.
-func (f *finding) readUnrenamed(ctx context.Context, conn *pgx.Conn) error {
+// askUnrenamed asks about the changed schemas that have changed relations. It needs indexPlans.
+func (f *finding) askUnrenamed(b *batch) {
 	schemas := map[uint32]bool{}
 	ids, _ := f.changed(kindRelation)
 	for _, r := range f.states(ids) {
@@ -27,49 +27,49 @@ func (f *finding) readUnrenamed(ctx context.Context, conn *pgx.Conn) error {
 			schemas[r.SchemaID] = true
 		}
 	}
-	if len(schemas) == 0 || f.earlier == nil {
-		return nil
+	if len(schemas) > 0 && f.earlier != nil {
+		b.Queue(unrenamedSQL, slices.Collect(maps.Keys(schemas))).QueryRow(scan(&f.unrenamed))
 	}
-	return conn.QueryRow(ctx, unrenamedSQL, slices.Collect(maps.Keys(schemas))).Scan(&f.unrenamed)
 }
 
-// readHistories gathers what history.go judges. It needs indexPlans.
-func (f *finding) readHistories(ctx context.Context, conn *pgx.Conn) error {
-	if f.earlier == nil || !f.changesInventory() {
+// askHistories has a batch gather what history.go judges. It needs indexPlans, and sends the batch first if a schema has changed.
+func (f *finding) askHistories(ctx context.Context, conn *pgx.Conn, b *batch) error {
+	if f.earlier == nil || !f.mayCount || !f.changesInventory() {
 		return nil
 	}
-	var mayCount bool
-	if err := conn.QueryRow(ctx, mayCountSQL).Scan(&mayCount); err != nil || !mayCount {
+	f.askNamedHistories(b)
+	if err := f.spareContents(ctx, conn, b); err != nil {
 		return err
 	}
-	if err := f.readNamedHistories(ctx, conn); err != nil {
-		return err
-	}
-	var batch pgx.Batch
 	f.tables, f.presets = map[catalog.TableID]*tableHistory{}, map[string][]*presetHistory{}
 	for _, id := range f.inventory.changedSince(f.earlier, kindRelation) {
-		if h := f.askTable(&batch, id); h != nil {
+		if h := f.askTable(b, id); h != nil {
 			f.tables[catalog.TableID(id)] = h
 		}
 	}
 	for _, role := range f.changes[kindSettings] {
-		f.presets[role] = f.askPresets(&batch, role)
+		f.presets[role] = f.askPresets(b, role)
 	}
-	f.database.ask(&batch, "pg_database", f.earlier.Database, f.inventory.Database)
-	if err := conn.SendBatch(ctx, &batch).Close(); err != nil {
-		return err
+	f.database.ask(b, "pg_database", f.earlier.Database, f.inventory.Database)
+	f.slots.ask(b)
+	return nil
+}
+
+// completeHistories follows that batch, and needs indexPlans too.
+func (f *finding) completeHistories(ctx context.Context, conn *pgx.Conn) error {
+	if f.tables == nil {
+		return nil
 	}
+	f.noteSteadyNames()
 	if err := f.searchNames(ctx, conn); err != nil {
 		return err
 	}
-	if err := f.readLastNames(ctx, conn); err != nil {
-		return err
-	}
+	f.noteLastNames()
 	return f.countAcrossRewrite(ctx, conn)
 }
 
 // askTable gives a history that the batch completes, or nil if none can be had.
-func (f *finding) askTable(batch *pgx.Batch, id uint32) *tableHistory {
+func (f *finding) askTable(b *batch, id uint32) *tableHistory {
 	old, now, own := f.earlier.Relations[id], f.inventory.Relations[id], share{kindRelation, id}
 	h := &tableHistory{
 		old: old, now: now, oldColumns: f.earlier.Columns[id], newColumns: f.inventory.Columns[id], formerNames: f.earlier.FormerNames[id],
@@ -79,10 +79,10 @@ func (f *finding) askTable(batch *pgx.Batch, id uint32) *tableHistory {
 	if !now.IsTable && !now.IsView || old.IsTable != now.IsTable || old.place() != now.place() || len(h.oldColumns) > len(h.newColumns) {
 		return nil
 	}
-	h.row.ask(batch, "pg_class", old.RowVersion, now.RowVersion)
+	h.row.ask(b, "pg_class", old.RowVersion, now.RowVersion)
 	h.columns = make([]rowHistory, len(h.oldColumns))
 	for i, was := range h.oldColumns {
-		h.columns[i].ask(batch, "pg_attribute", was.RowVersion, h.newColumns[i].RowVersion)
+		h.columns[i].ask(b, "pg_attribute", was.RowVersion, h.newColumns[i].RowVersion)
 	}
 	var columns int64
 	for _, c := range slices.Concat(h.oldColumns, h.newColumns) {
@@ -90,7 +90,7 @@ func (f *finding) askTable(batch *pgx.Batch, id uint32) *tableHistory {
 	}
 	if columns != 0 {
 		h.rest ^= columns
-		f.askNames(batch, h)
+		f.askNames(b, h)
 	}
 	return h
 }
@@ -98,6 +98,7 @@ func (f *finding) askTable(batch *pgx.Batch, id uint32) *tableHistory {
 // readNewPartitions takes those that have never had a row out of their parents' histories. A link that has changed
 // since the look's snapshot has another version, and explains nothing.
 func (f *finding) readNewPartitions(ctx context.Context, conn *pgx.Conn, after *catalog.Catalog) error {
+	var b batch
 	for id, h := range f.tables {
 		if h.rest == 0 || !h.now.HasHeirs {
 			continue
@@ -108,16 +109,13 @@ func (f *finding) readNewPartitions(ctx context.Context, conn *pgx.Conn, after *
 		}
 		empty := slices.DeleteFunc(newChildren(old, now), func(id catalog.TableID) bool { return !f.unwritten[id] })
 		var links int64
-		if err := conn.QueryRow(ctx, childrenSQL, id, empty).Scan(&links); err != nil {
-			return err
-		}
-		h.rest ^= links
+		b.Queue(childrenSQL, id, empty).Query(forEach([]any{&links}, func() { h.rest ^= links }))
 	}
-	return nil
+	return b.send(ctx, conn)
 }
 
 // askPresets gives the histories of a role's rows of settings, which the batch completes.
-func (f *finding) askPresets(batch *pgx.Batch, role string) (histories []*presetHistory) {
+func (f *finding) askPresets(b *batch, role string) (histories []*presetHistory) {
 	others := func(p preset) bool { return p.RoleName != role }
 	left := slices.DeleteFunc(slices.Clone(f.earlier.Presets), others)
 	for _, now := range slices.DeleteFunc(slices.Clone(f.inventory.Presets), others) {
@@ -125,11 +123,11 @@ func (f *finding) askPresets(batch *pgx.Batch, role string) (histories []*preset
 		histories = append(histories, h)
 		i := slices.IndexFunc(left, func(p preset) bool { return p.Role == now.Role && p.Database == now.Database })
 		if i < 0 {
-			batch.Queue(firstPresetSQL, now.Role, now.Database, now.At).QueryRow(func(row pgx.Row) error { return row.Scan(&h.first) })
+			b.Queue(firstPresetSQL, now.Role, now.Database, now.At).QueryRow(func(row pgx.Row) error { return row.Scan(&h.first) })
 			continue
 		}
 		h.old = new(left[i])
-		h.row.ask(batch, "pg_db_role_setting", h.old.RowVersion, now.RowVersion)
+		h.row.ask(b, "pg_db_role_setting", h.old.RowVersion, now.RowVersion)
 		left = slices.Delete(left, i, i+1)
 	}
 	for _, old := range left {
@@ -139,9 +137,9 @@ func (f *finding) askPresets(batch *pgx.Batch, role string) (histories []*preset
 }
 
 // ask has a batch count the updates between two versions of a catalog's row.
-func (h *rowHistory) ask(batch *pgx.Batch, catalog string, old, now RowVersion) {
+func (h *rowHistory) ask(b *batch, catalog string, old, now RowVersion) {
 	h.old, h.now = old, now
 	if old.Version != now.Version && old.CatalogFile == now.CatalogFile {
-		batch.Queue(updatesSQL, catalog, old.At, now.At).QueryRow(func(row pgx.Row) error { return row.Scan(&h.updates) })
+		b.Queue(updatesSQL, catalog, old.At, now.At).QueryRow(func(row pgx.Row) error { return row.Scan(&h.updates) })
 	}
 }

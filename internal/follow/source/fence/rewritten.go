@@ -26,28 +26,28 @@ func (f *finding) countAcrossRewrite(ctx context.Context, conn *pgx.Conn) error 
 	if moved == nil {
 		return nil
 	}
-	rows, _ := conn.Query(ctx, rewrittenSQL, places)
-	versions, err := pgx.CollectRows(rows, pgx.RowTo[int])
-	if err != nil {
-		return err
-	}
+	var versions []int
 	var latest []bool // An update during the count would have taken some versions from it.
-	if err := conn.QueryRow(ctx, "SELECT ARRAY(SELECT currtid2('pg_class', at) = at FROM unnest($1::tid[]) at)", places).Scan(&latest); err != nil {
+	var b batch
+	b.Queue(rewrittenSQL, places).Query(list(&versions))
+	b.Queue("SELECT ARRAY(SELECT currtid2('pg_class', at) = at FROM unnest($1::tid[]) at)", places).QueryRow(scan(&latest))
+	f.slots.ask(&b)
+	if err := b.send(ctx, conn); err != nil {
 		return err
 	}
-	older, err := f.earlier.Replaced.kept(ctx, conn)
+	older := f.earlier.Replaced.kept(f.slots)
 	for i, h := range moved {
 		if latest[i] {
 			h.row.updates = versions[i] - 1 - len(older[replacedPlace(h.now.ID)])
 		}
 	}
-	return err
+	return nil
 }
 
 // noteReplaced completes the inventory's Replaced.
-func (f *finding) noteReplaced(ctx context.Context, conn *pgx.Conn) (err error) {
+func (f *finding) noteReplaced() {
 	if f.earlier == nil {
-		return nil
+		return
 	}
 	var added []burial
 	for id, now := range f.inventory.Relations {
@@ -58,6 +58,5 @@ func (f *finding) noteReplaced(ctx context.Context, conn *pgx.Conn) (err error) 
 			added = append(added, burial{droppedPlace(id, i) + name, f.floor})
 		}
 	}
-	f.inventory.Replaced, err = f.earlier.Replaced.kept(ctx, conn, added...)
-	return err
+	f.inventory.Replaced = f.earlier.Replaced.kept(f.slots, added...)
 }

@@ -10,12 +10,15 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
-func readServer(ctx context.Context, db querier) (s catalog.Server, err error) {
-	var started, reset time.Time
-	err = db.QueryRow(ctx, "SELECT pg_postmaster_start_time(), pg_stat_get_bgwriter_stat_reset_time(), left(pg_walfile_name(pg_current_wal_lsn()), 8)").
-		Scan(&started, &reset, &s.Timeline)
-	s.StartedMicros, s.ResetMicros = started.UnixMicro(), reset.UnixMicro()
-	return s, err
+const serverSQL = "SELECT pg_postmaster_start_time(), pg_stat_get_bgwriter_stat_reset_time(), left(pg_walfile_name(pg_current_wal_lsn()), 8)"
+
+func askServer(b *batch, s *catalog.Server) {
+	b.Queue(serverSQL).QueryRow(func(row pgx.Row) error {
+		var started, reset time.Time
+		err := row.Scan(&started, &reset, &s.Timeline)
+		s.StartedMicros, s.ResetMicros = started.UnixMicro(), reset.UnixMicro()
+		return err
+	})
 }
 
 const releaseSQL = "to_number(current_setting('server_version_num'), '999999')::int / 10000"

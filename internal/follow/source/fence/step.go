@@ -91,8 +91,10 @@ func (f *Fence) parcelFor(c *decode.Commit) *parcel {
 	return p
 }
 
+const insertPositionSQL = "SELECT pg_current_wal_insert_lsn() - '0/0'"
+
 // insertPosition is before the end of every later commit, and after that of every visible one.
 func insertPosition(ctx context.Context, db querier) (position lsn.Position, err error) {
-	err = db.QueryRow(ctx, "SELECT pg_current_wal_insert_lsn() - '0/0'").Scan((*uint64)(&position))
+	err = db.QueryRow(ctx, insertPositionSQL).Scan((*uint64)(&position))
 	return position, err
 }

@@ -50,8 +50,9 @@ func TestDescribingReadsNoInertCatalog(t *testing.T) {
 	check(t, err)
 	var scans [2]map[string]int
 	for i := range scans {
-		_, err = readDescription(ctx, toldSession{conn}, scope{all: true})
-		check(t, err)
+		var b batch
+		askDescription(&b, toldSession{conn}, scope{all: true})
+		check(t, b.send(ctx, conn))
 		_, err = readFields(ctx, conn, settingsSQL)
 		check(t, err)
 		rows, _ := conn.Query(ctx, "SELECT json_object_agg(relname, seq_scan + coalesce(idx_scan, 0)) FROM pg_stat_xact_sys_tables")

@@ -37,10 +37,8 @@ var ErrBlind = errors.New("changes to the schema cannot be noticed: the setting 
 
 // watch is a session that notices changes to the catalogs. It sees only what happens while it lasts.
 type watch struct {
-	conn                          *pgx.Conn
-	running, probes, roles        *pgconn.StatementDescription
-	written, snapshot, rolledBack *pgconn.StatementDescription
-	server                        catalog.Server
+	conn   *pgx.Conn
+	server catalog.Server
 	// next is that of the last snapshot.
 	next       uint64
 	migrations *gate.PossibleMigrations
@@ -51,7 +49,7 @@ type watch struct {
 	// since is a position after the last tick that could not tell which roles had changed, and stirredRoles has one after the last change to each role since.
 	since        lsn.Position
 	stirredRoles map[string]lsn.Position
-	// planned has when the probe of each partitioned table was last planned.
+	// planned has when the probe of each partitioned table was last planned. That is zero if it has not been yet.
 	planned map[uint32]time.Time
 	// parents lists the tables that have heirs, and are not partitioned.
 	parents []catalog.TableID
@@ -123,29 +121,54 @@ func (a *alarm) join(earlier alarm) {
 	a.classes, a.other, a.reloaded = a.classes || earlier.classes, a.other || earlier.other, a.reloaded || earlier.reloaded
 }
 
-func newWatch(ctx context.Context, conn *pgx.Conn) (w *watch, err error) {
-	w = &watch{conn: conn, read: make([]readCatalog, len(countedCatalogs)), stirredRoles: map[string]lsn.Position{}, migrations: gate.NewPossibleMigrations()}
-	if _, err = conn.Exec(ctx, byIndex+";"+patient); err != nil {
+// The names of the statements that go past the driver's cache.
+const runningName, probesName, rolesName, writtenName, snapshotName, rolledBackName = "running", "probes", "roles", "written", "snapshot", "rolled back"
+
+const watchedSQL = `SELECT int8in(textout(current_setting('wal_block_size'))), ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind = 'p')`
+
+func newWatch(ctx context.Context, conn *pgx.Conn) (*watch, error) {
+	w := &watch{
+		conn: conn, read: make([]readCatalog, len(countedCatalogs)), migrations: gate.NewPossibleMigrations(),
+		stirredRoles: map[string]lsn.Position{}, planned: map[uint32]time.Time{},
+	}
+	pipeline := conn.PgConn().StartPipeline(ctx)
+	for sql := range strings.SplitSeq(byIndex+";"+patient, ";") {
+		pipeline.SendQueryParams(sql, nil, nil, nil, nil)
+	}
+	for name, sql := range map[string]string{
+		runningName: runningSQL, probesName: probesSQL, rolesName: rolesSQL, writtenName: writtenSQL, snapshotName: snapshotSQL, rolledBackName: rolledBackSQL,
+	} {
+		pipeline.SendPrepare(name, sql, nil)
+	}
+	if err := errors.Join(pipeline.Sync(), pipeline.Close()); err != nil {
 		return nil, err
 	}
-	if err = conn.QueryRow(ctx, "SELECT int8in(textout(current_setting('wal_block_size')))").Scan((*uint64)(&w.pageBytes)); err != nil {
-		return nil, err
+	prepare(ctx, conn, everydayStatements(releaseOf(conn))...)
+	var partitioned []uint32
+	var b batch
+	b.Queue(watchedSQL).QueryRow(scan((*uint64)(&w.pageBytes), &partitioned))
+	askServer(&b, &w.server)
+	b.Queue(versionedSQL).QueryRow(scan(&w.versioned))
+	err := b.send(ctx, conn)
+	for _, id := range partitioned {
+		w.planned[id] = time.Time{}
 	}
-	prepare := func(name, sql string) (statement *pgconn.StatementDescription) {
-		if err == nil {
-			statement, err = conn.Prepare(ctx, name, sql)
+	return w, err
+}
+
+// everydayStatements lists those of the rounds after common migrations. One that is missing only costs a round trip, once.
+func everydayStatements(release int) []string {
+	statements := strings.Split("BEGIN;COMMIT;ROLLBACK;"+strings.Join([]string{beginLook, holdLocks, letGoOfLocks, anyPlan, indexPlans}, ";"), ";")
+	statements = append(statements, watchedSQL, serverSQL, versionedSQL, insertPositionSQL, horizonSQL, stillOpenSQL,
+		touchedSQL, reachedSQL, plannedSQL, versionsSQL, ownSnapshotSQL, untoldSQL, slotsSQL, committedSQL, momentSQL, deadRowsSQL, deadObjectsSQL,
+		filesSQL, relationsSQL, databaseSQL, namedSQL, presetsSQL, columnsSQL, mayCountSQL, relabelledSQL,
+		updatesSQL, columnNamesSQL, unrenamedSQL, dependentsSQL, newcomersSQL, someRelationsSQL, namesSQL, builtinsSQL, supportsSQL, boundsSQL, coverageSQL)
+	for _, c := range numberedCatalogs {
+		if release >= c.numbered.since {
+			statements = append(statements, c.statement(knownSQL), c.statement(unseenSQL))
 		}
-		return statement
 	}
-	w.running, w.probes, w.roles = prepare("running", runningSQL), prepare("probes", probesSQL), prepare("roles", rolesSQL)
-	w.written, w.snapshot, w.rolledBack = prepare("written", writtenSQL), prepare("snapshot", snapshotSQL), prepare("rolled back", rolledBackSQL)
-	if err != nil {
-		return nil, err
-	}
-	if w.server, err = readServer(ctx, conn); err != nil {
-		return nil, err
-	}
-	return w, conn.QueryRow(ctx, versionedSQL).Scan(&w.versioned)
+	return statements
 }
 
 const versionedSQL = "SELECT EXISTS (SELECT FROM fanlight.role_versions())"
@@ -180,13 +203,13 @@ func (w *watch) rolesSince(commit lsn.Position) (roles []string, known bool) {
 // last, when the locks that they need are held, so a tick that gives up on a lock has hardly ever used them up.
 func (w *watch) tick(ctx context.Context) (t tick, err error) {
 	pipeline := w.conn.PgConn().StartPipeline(ctx)
-	send := func(statement *pgconn.StatementDescription, args ...[]byte) {
-		pipeline.SendQueryPrepared(statement.Name, args, nil, []int16{pgx.BinaryFormatCode})
+	send := func(statement string, args ...[]byte) {
+		pipeline.SendQueryPrepared(statement, args, nil, []int16{pgx.BinaryFormatCode})
 	}
-	send(w.running)
+	send(runningName)
 	pipeline.SendPipelineSync()
-	send(w.probes, arrayOf(w.parents))
-	send(w.roles)
+	send(probesName, arrayOf(w.parents))
+	send(rolesName)
 	pipeline.SendPipelineSync()
 	var counts, droppedBefore, droppedAfter bool
 	var probed []bool

@@ -25,7 +25,7 @@ SELECT json_build_object(
         json_object_agg(attnum - 1, (SELECT oid::int8 FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum)) FILTER (WHERE attgenerated = 's') AS formulas
       FROM columns GROUP BY 1) a ON a.attrelid = c.oid
     LEFT JOIN (SELECT attrelid, array_agg(DISTINCT part::int8) AS parts FROM columns JOIN spelled ON whole = type GROUP BY 1) s ON s.attrelid = c.oid
-    WHERE c.oid = ANY ($1)),
+    WHERE c.oid = ANY ($1::oid[])),
   'spellings', (SELECT json_object_agg(part, ARRAY(
       SELECT concat(oid, ' ', xmin) FROM pg_enum WHERE enumtypid = part
       UNION ALL SELECT array_agg(atttypid ORDER BY attnum)::text FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 HAVING typrelid <> 0
