@@ -63,10 +63,8 @@ func (st *Stream) checkEarly(ctx context.Context, decoder *decode.Decoder, messa
 // checkArriving gives up on a transaction that the fence would refuse at its commit. PostgreSQL would
 // otherwise decode all of it twice.
 func (st *Stream) checkArriving(decoder *decode.Decoder) error {
-	if sentFrom, bytes := decoder.Arriving(); bytes > maxWastedBytes {
-		if cat, _ := st.fence.Catalog(); fence.OpenDuringChange(sentFrom, cat) {
-			return st.source.turnLate(fence.ErrOpenDuringChange)
-		}
+	if transaction, sentFrom, bytes := decoder.Arriving(); bytes > maxWastedBytes && st.fence.OpenDuringChange(transaction, sentFrom) {
+		return st.source.turnLate(fence.ErrOpenDuringChange)
 	}
 	return nil
 }

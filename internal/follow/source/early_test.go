@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -131,6 +132,37 @@ func TestAnEarlierMigrationLeavesALargeTransactionEarly(t *testing.T) {
 	m.exec(fill("notes", 100, 30_000))
 	if m.verify(); m.source.late.Load() && m.catalog().Stamp.Changed == changed {
 		t.Error("the stream has whole commits")
+	}
+}
+
+func TestABackfillKeepsItsStreamUnlessAnotherMigratesMeanwhile(t *testing.T) {
+	t.Parallel()
+	const backfill = "UPDATE notes SET c# = id"
+	m := follow(t, pgtest.Start(t).URL(), notes+"; CREATE TYPE mood AS ENUM ('sad'); ALTER TABLE notes ADD mood mood DEFAULT 'sad';"+fill("notes", 100, 20_000))
+	other := pgtest.Connect(t, m.ownerURL)
+	for i, c := range []struct {
+		steps []string
+		whole bool
+	}{
+		{[]string{"ALTER TABLE notes ADD c# int;" + backfill}, false},
+		{[]string{"ALTER TABLE notes ADD c# int", backfill}, false},
+		{[]string{"ALTER TABLE notes ADD c# int", "BEGIN;" + backfill, "beside", "COMMIT"}, true},
+		{[]string{"ALTER TABLE notes ADD c# int;" + backfill + "; ALTER TYPE mood RENAME VALUE 'sad' TO 'glum'"}, true},
+	} {
+		if m.verify(); m.source.late.Swap(false) {
+			m.stream.Close()
+			check(t, m.connect())
+		}
+		m.awaitWitness()
+		for _, sql := range c.steps {
+			if sql == "beside" {
+				m.exec("CREATE VIEW beside AS SELECT")
+			} else {
+				must(other.Exec(t.Context(), strings.ReplaceAll(sql, "#", fmt.Sprint(i))))(t)
+			}
+		}
+		m.verify()
+		wantEqual(t, fmt.Sprint("whole commits after ", c.steps), m.source.late.Load(), c.whole)
 	}
 }
 

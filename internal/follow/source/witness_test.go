@@ -165,3 +165,34 @@ func TestWithoutALimitOnTheLoginAWitnessTakesOneOfTheReadersPlaces(t *testing.T)
 	}
 	m.awaitWitness()
 }
+
+// The commits beside the migration write no published row, so only the witness shows that they changed no catalog.
+func TestAMigrationThatUndoesItselfResetsNobodyOnABusyServer(t *testing.T) {
+	t.Parallel()
+	m := followWith(t, present, notes+"; CREATE TABLE unpublished (n int); ALTER EXTENSION plpgsql ADD TABLE unpublished", "autovacuum=off")
+	m.verify()
+	m.awaitWitness()
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	writer := pgtest.Connect(t, m.ownerURL)
+	writing.Go(func() {
+		for ctx.Err() == nil {
+			_, _ = writer.Exec(ctx, "INSERT INTO unpublished VALUES (1)")
+		}
+	})
+	var doubted bool
+	m.observe = func(e *entry.Entry) { doubted = doubted || lastCatalog(m.catalog(), e).Doubt != nil }
+	// The witness is not waited for, so a starved one may miss a look.
+	for range 5 {
+		m.catchUp()
+		m.awaitWitness()
+		doubted = false
+		m.exec("ALTER TABLE notes ENABLE ROW LEVEL SECURITY; ALTER TABLE notes DISABLE ROW LEVEL SECURITY")
+		if m.catchUp(); !doubted {
+			return
+		}
+	}
+	t.Error("each was doubted")
+}

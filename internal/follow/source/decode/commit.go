@@ -20,6 +20,8 @@ type Commit struct {
 	Tally    Tally
 	// SentFrom is where the transaction's first change is, if it was sent before its commit.
 	SentFrom lsn.Position
+	// Open lists the transactions that were being sent early, and so commit after this one if at all. Commits share it.
+	Open []uint32
 	// Misfits lists the tables of PostgreSQL's that had changes which Ops lacks. They must be copied again.
 	Misfits []Misfit
 

@@ -53,6 +53,8 @@ type Decoder struct {
 	// one, block is that one.
 	early map[uint32]*earlyTransaction
 	block *earlyTransaction
+	// open lists the keys of early.
+	open []uint32
 	// earlyBytes is the memory that they take, and earlySent the size of their messages.
 	earlyBytes, earlySent int
 	// sentFrom is the position that Vet was last given.
@@ -183,6 +185,7 @@ func (d *Decoder) commit(tx *transaction, fields []byte) (*Commit, error) {
 	cat := d.catalog.Load()
 	c := tx.finish(cat)
 	d.committed.giveTo(c.Entry)
+	c.Open = d.open
 	c.RecordAt = lsn.Position(binary.BigEndian.Uint64(fields[1:]))
 	c.Position = lsn.Position(binary.BigEndian.Uint64(fields[9:]))
 	c.CommitMicros = int64(binary.BigEndian.Uint64(fields[17:])) + value.EpochSeconds*value.Second

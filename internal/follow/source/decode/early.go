@@ -64,13 +64,13 @@ func (d *Decoder) EarlyBytes() int { return d.earlyBytes }
 // OpenBytes is the size of all messages of the transactions that have not ended.
 func (d *Decoder) OpenBytes() int { return d.tx.bytes + d.earlySent }
 
-// Arriving gives the Commit.SentFrom of the transaction whose block is arriving, and its size so far.
+// Arriving gives the transaction whose block is arriving, with its Commit.SentFrom and its size so far.
 // The size is zero between blocks, and while it has no changes.
-func (d *Decoder) Arriving() (sentFrom lsn.Position, bytes int) {
+func (d *Decoder) Arriving() (transaction uint32, sentFrom lsn.Position, bytes int) {
 	if d.block == nil || d.block.size.changes == 0 {
-		return 0, 0
+		return 0, 0, 0
 	}
-	return d.block.sentFrom(), d.block.size.bytes
+	return d.block.id, d.block.sentFrom(), d.block.size.bytes
 }
 
 // These are about the memory for a receipt, a subtransaction's start, and a run on a shelf.
@@ -95,6 +95,7 @@ func (d *Decoder) feedStream(message []byte) (*Commit, error) {
 			transaction: transaction{id: id, offer: d.tx.offer, shelving: d.tx.shelving, relations: map[uint32]*relation{}},
 			began:       d.sentFrom, starts: map[uint32]extent{},
 		}
+		d.open = slices.Collect(maps.Keys(d.early))
 	}
 	tx := d.early[id]
 	switch {
@@ -115,6 +116,7 @@ func (d *Decoder) feedStream(message []byte) (*Commit, error) {
 		return nil, nil
 	}
 	delete(d.early, id)
+	d.open = slices.Collect(maps.Keys(d.early))
 	if message[0] == messageStreamCommit {
 		d.committed.take(&tx.receipts)
 	}

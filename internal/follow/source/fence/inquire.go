@@ -82,7 +82,7 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (*finding, error
 
 	var b batch
 	a.loneAt = nil
-	f.askLone(&b, snapshot, func(seen *gate.Activity) { a.loneAt, found.lone = seen, true })
+	f.askLone(&b, snapshot, func(seen *gate.Activity) { a.loneAt = seen })
 	// Without versions, only the probe shows that a role's attributes were switched and switched back.
 	if roles, watched := a.roles, !a.anyRole; !f.watch.versioned {
 		if first {
@@ -101,7 +101,10 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (*finding, error
 	if err = b.send(ctx, f.watch.conn); err != nil {
 		return nil, err
 	}
-	if found.lone {
+	if a.loneAt == nil {
+		a.loneAt = f.loneByWitness(snapshot, found.seenUpTo)
+	}
+	if found.lone = a.loneAt != nil; found.lone {
 		found.unwatched = nil
 	}
 	if err = f.findPassing(ctx, search, found); err != nil {
@@ -125,10 +128,10 @@ func (f *Fence) findVersions(ctx context.Context, a *alarm, found *finding) (_ g
 	}
 	w.askClasses(&b, a)
 	b.exec("COMMIT;" + beginLook + ";" + holdLocks)
+	b.Queue(ownSnapshotSQL).QueryRow(scan(&snapshot, (*uint64)(&found.seenUpTo)))
 	b.Queue(versionedSQL).QueryRow(scan(&w.versioned))
 	b.exec(anyPlan)
 	found.versions, found.shares = askDigests(&b, versionsSQL)
-	b.Queue(ownSnapshotSQL).QueryRow(scan(&snapshot))
 	b.exec(letGoOfLocks)
 	b.Queue(untoldSQL).QueryRow(scan(&untold))
 	if found.slots.ask(&b); touches {
@@ -320,6 +323,9 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	doubt := found.doubt(cat).Join(f.judgeAudit(found, cat))
 	if first {
 		doubt = doubt.Join(f.account.inherit(found.before))
+	}
+	if found.changesUnlocked() {
+		f.unlockedUntil = until
 	}
 	f.account.learn(cat, found.markTables, doubt, until)
 	if found.outdatesStamp(cat) || found.lost != nil || found.before.Stamp.Edition != edition {

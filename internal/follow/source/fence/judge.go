@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -17,8 +18,9 @@ type finding struct {
 	// foreign is set if the stamp is another server's or another edition's, and lost has what it may not hold for this server.
 	foreign bool
 	lost    *catalog.Ahead
-	// lone is explained in lone.go.
-	lone bool
+	// lone is explained in lone.go, and seenUpTo is after each commit that the look sees.
+	lone     bool
+	seenUpTo lsn.Position
 	// contradicted is set if an audit has found what no look has.
 	contradicted bool
 	// mislabelled lists the enums whose stored values are not to be trusted.

@@ -21,7 +21,8 @@ import (
 //   - or, after readLogAfter, the physical log has no commit record of it. Nothing else tells a long statement from a process
 //     that is stopped just after that record.
 //
-// Otherwise, and also if that log cannot be read or is too long, all that such rows bear on is in doubt.
+// Otherwise, and also if that log cannot be read or is too long, all that such rows bear on is in doubt. It is so at once if
+// that reaches no reader. The gate needs none of this for one that waits for a lock, or that the stream is sending early.
 const (
 	searchAfter  = 10 * time.Millisecond
 	readLogAfter = 500 * time.Millisecond
@@ -50,8 +51,8 @@ func (f *Fence) excuseLingering(ctx context.Context, t *tick) error {
 	}
 	all.MarkHarmless(t.Written, working...)
 	suspects = all.Before(needed, suspects)
-	if held, doubted := all.NoteHoldUp(needed, suspects, time.Now()); held >= searchAfter && !time.Now().Before(f.searchAt) {
-		return f.excuseByCatalogs(ctx, t, suspects, held, doubted)
+	if h := all.NoteHoldUp(needed, suspects, time.Now()); (h.Longest >= searchAfter || h.Searched) && !time.Now().Before(f.searchAt) {
+		return f.excuseByCatalogs(ctx, t, suspects, h.Longest, h.Doubted && reachesReaders(f.account.catalog.Doubt, f.account.catalog))
 	}
 	return nil
 }
@@ -61,13 +62,16 @@ func (w *watch) working(ctx context.Context, ids []uint32) (working []uint32, er
 	if len(ids) == 0 {
 		return nil, nil
 	}
-	err = w.conn.QueryRow(ctx, workingSQL, ids).Scan(&working)
-	if w.refused(err) {
+	var open []uint32
+	var b batch
+	b.Queue(workingSQL, ids).QueryRow(scan(&working))
+	b.Queue(stillOpenSQL, w.withEpochs(ids)).QueryRow(scan(&open))
+	if err = b.send(ctx, w.conn); w.refused(err) {
 		return nil, nil // In a hardened database, the catalogs must tell.
 	} else if err != nil {
 		return nil, err
 	}
-	return w.stillOpen(ctx, working)
+	return slices.DeleteFunc(working, func(id uint32) bool { return !slices.Contains(open, id) }), nil
 }
 
 // refused reports whether a statement failed and left the session open.
@@ -88,7 +92,7 @@ func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32
 	all := f.watch.migrations
 	doubt, err := f.uncommittedDoubt(ctx, t, suspects)
 	for _, tail := range searchedTails {
-		if err != nil || doubt == nil || doubted {
+		if err != nil || doubted || !reachesReaders(doubt, f.account.catalog) {
 			break
 		}
 		if held < f.readLogAfter {
@@ -106,7 +110,7 @@ func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32
 		all.MarkHarmless(f.gate.Needed(), unlogged...)
 		// A busy application always has one that is committing, so that counts only for one that has lingered.
 		suspects = all.Before(f.gate.Needed(), suspects)
-		if held, _ = all.NoteHoldUp(f.gate.Needed(), suspects, time.Now()); len(suspects) == 0 || held < f.readLogAfter {
+		if held = all.NoteHoldUp(f.gate.Needed(), suspects, time.Now()).Longest; len(suspects) == 0 || held < f.readLogAfter {
 			return nil
 		}
 		doubt, err = f.uncommittedDoubt(ctx, t, suspects) // The rows may have been the others'.
@@ -117,13 +121,31 @@ func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32
 	if suspects, err = f.watch.stillOpen(ctx, suspects); err != nil || len(suspects) == 0 {
 		return err
 	}
-	if doubt == nil {
-		all.MarkHarmless(t.Written, suspects...)
-	} else {
+	if doubt != nil {
 		f.account.prolong(f.account.catalog.WithAncestors(doubt, nil), t.Written)
-		all.MarkDoubted(t.Written, suspects...)
 	}
+	all.MarkSearched(t.Written, doubt != nil, suspects...)
 	return nil
+}
+
+// reachesReaders reports whether a doubt is worth a wait. One that has only tables which no query is served from is not,
+// as during the refresh of a materialized view. It can reset only a handler that catches their errors.
+func reachesReaders(doubt *catalog.Doubt, cat *catalog.Catalog) bool {
+	if doubt == nil {
+		return false
+	}
+	if doubt.Everyone || len(doubt.Roles) > 0 {
+		return true
+	}
+	served := map[string]bool{}
+	for _, t := range cat.Tables {
+		served[t.Name] = served[t.Name] || t.Unsupported == ""
+	}
+	return slices.ContainsFunc(doubt.Names, func(name string) bool {
+		_, other := cat.Stamp.Versions[kindName+" "+name]
+		serves, isTable := served[name]
+		return serves || other || !isTable || slices.ContainsFunc(cat.Views, func(v *catalog.View) bool { return v.Name == name })
+	})
 }
 
 func (f *Fence) uncommittedDoubt(ctx context.Context, t *tick, suspects []uint32) (*catalog.Doubt, error) {
@@ -179,30 +201,32 @@ func (f *Fence) searchLog(ctx context.Context, from, to lsn.Position, ids []uint
 
 // uncommitted finds what some of a tick's running transactions may have changed by then, if they are still open afterwards.
 func (w *watch) uncommitted(ctx context.Context, stamp *catalog.Stamp, words []string, t *tick, suspects []uint32) (changes, error) {
-	if _, err := w.conn.Exec(ctx, beginLook+";"+anyPlan); err != nil {
-		return nil, err
-	}
 	var tables []uint32
 	var types []string
 	var locksAny, locksRoles bool
-	if err := w.conn.QueryRow(ctx, lockedSQL, suspects).Scan(&locksAny, &locksRoles, &tables, &types); err != nil {
+	var b batch
+	b.exec(beginLook + ";" + anyPlan)
+	b.Queue(lockedSQL, suspects).QueryRow(scan(&locksAny, &locksRoles, &tables, &types))
+	if err := b.send(ctx, w.conn); err != nil {
 		return nil, err
 	}
 	others := slices.DeleteFunc(slices.Clone(t.Running), func(id uint32) bool { return slices.Contains(suspects, id) })
 	oldest := slices.Min(w.withEpochs(suspects))
 	var found changes
-	if err := w.conn.QueryRow(ctx, replacedSQL, int64(oldest), t.Next-uint32(oldest), others, locksAny).Scan(&found); err != nil {
+	b.Queue(replacedSQL, int64(oldest), t.Next-uint32(oldest), others, locksAny).QueryRow(scan(&found))
+	b.exec(indexPlans)
+	// A new row looks like one that came and went.
+	catalogs := namesOf(catalogsWhere(func(c *systemCatalog) bool { return c.stirs() && (locksAny || !c.locked) }))
+	search := &deadRowSearch{stamp: stamp, tables: tables, stirred: catalogs, words: words, counted: stamp.Buried}
+	search.ask(&b)
+	if err := b.send(ctx, w.conn); err != nil {
 		return nil, err
 	}
 	if found.add(kindName, types...); locksRoles {
 		found.add(kindAnyRole, "")
 	}
-	// A new row looks like one that came and went.
-	catalogs := namesOf(catalogsWhere(func(c *systemCatalog) bool { return c.stirs() && (locksAny || !c.locked) }))
-	if _, err := w.conn.Exec(ctx, indexPlans); err != nil {
-		return nil, err
-	}
-	added, err := w.deadRows(ctx, stamp, found, tables, catalogs, words)
+	search.changed = found
+	added, err := search.finish(ctx, w.conn)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -211,4 +212,44 @@ func TestAMigrationThatRunsItsDeferredTriggersDoubtsNobody(t *testing.T) {
 	if check(t, err); commit.Close() == nil {
 		t.Error("the commit was not held up")
 	}
+}
+
+// Only the log shows what a prepared transaction is at, and here nothing may wait for that.
+func TestAWriteWaitsOnlyForAMigrationThatReachesReaders(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off", "max_prepared_transactions=1"), true)
+	r.exec("CREATE MATERIALIZED VIEW totals AS SELECT 1 AS n")
+	r.settle()
+	r.readLogAfter = time.Hour
+	r.exec("BEGIN; REFRESH MATERIALIZED VIEW totals; ALTER TABLE private ADD n int; PREPARE TRANSACTION 'open'")
+	if got := r.passWrite(); got != "private totals" {
+		t.Errorf("%q is in doubt", got)
+	}
+	for _, name := range []string{"teams", "recent", "shown", "unknown"} {
+		if !reachesReaders(namesDoubt([]string{"totals", name}), r.account.catalog) {
+			t.Errorf("a doubt of %s is not waited for", name)
+		}
+	}
+	r.exec("ROLLBACK PREPARED 'open'")
+}
+
+func TestATickListsTheTransactionsThatWaitForALock(t *testing.T) {
+	r, ctx := parallelRig(t), t.Context()
+	r.exec("BEGIN; INSERT INTO teams VALUES (1)")
+	waiter := pgtest.Connect(t, r.url)
+	var id uint32
+	check(t, waiter.PgConn().Exec(ctx, "BEGIN").Close())
+	check(t, waiter.QueryRow(ctx, "SELECT pg_current_xact_id()::xid").Scan(&id))
+	waiting := func() []uint32 {
+		seen, err := r.watch.tick(ctx)
+		check(t, err)
+		return seen.Waiting
+	}
+	if got := waiting(); len(got) > 0 {
+		t.Errorf("%d are taken to wait", got)
+	}
+	insert := waiter.PgConn().Exec(ctx, "INSERT INTO teams VALUES (1)")
+	testkit.Eventually(t, "just the second writer to wait", func() bool { return slices.Equal(waiting(), []uint32{id}) })
+	r.exec("ROLLBACK")
+	check(t, insert.Close())
 }

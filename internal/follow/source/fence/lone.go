@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/fence/gate"
 )
@@ -42,13 +43,13 @@ func (i *interval) startAt(moment gate.Activity) {
 	i.harmless = slices.DeleteFunc(i.harmless, func(id uint32) bool { return !i.from.Runs(id) })
 }
 
-// unexcused lists the other transactions that have ended by a snapshot, and reports whether it could.
-func (i *interval) unexcused(at gate.Activity) ([]uint32, bool) {
+// unexcused lists the other transactions that have ended by a snapshot, and reports whether it could. Any history must reach past them.
+func (i *interval) unexcused(at gate.Activity, history *gate.History) ([]uint32, bool) {
 	if i.from.UnseenFrom == 0 || at.UnseenFrom-i.from.UnseenFrom > maxEnded {
 		return nil, false
 	}
 	harmless := setOf(i.harmless)
-	ids := slices.DeleteFunc(i.from.EndedBy(at), func(id uint32) bool { return harmless[id] })
+	ids := slices.DeleteFunc(i.from.EndedBy(at), func(id uint32) bool { return harmless[id] || history.Harmless(id) })
 	return ids, len(ids) <= maxUnexcused
 }
 
@@ -65,15 +66,15 @@ func (f *Fence) noteHarmless(commits []*decode.Commit) {
 
 const committedSQL = "SELECT count(*) FROM unnest($1::xid8[]) id WHERE coalesce(pg_xact_status(id), 'committed') = 'committed'"
 
-// ownSnapshotSQL gives what parseSnapshot reads.
-const ownSnapshotSQL = "SELECT pg_snapshot_send(pg_current_snapshot())"
+// ownSnapshotSQL gives what parseSnapshot reads, and a position after each commit that it sees.
+const ownSnapshotSQL = "SELECT pg_snapshot_send(pg_current_snapshot()), pg_current_wal_insert_lsn() - '0/0'"
 
 // askLone takes the snapshot of the look's transaction, and has lone called with it if the look is lone, by the batch at the latest.
 // Subtransactions, other databases' commits and those that the stream has yet to bring all count against that.
 func (f *Fence) askLone(b *batch, s gate.Snapshot, lone func(*gate.Activity)) {
 	f.noteHarmless(f.config.In.Peek())
 	seen := s.Activity(0)
-	switch ids, listed := f.interval.unexcused(seen); {
+	switch ids, listed := f.interval.unexcused(seen, nil); {
 	case !listed:
 	case len(ids) <= 1:
 		lone(&seen)
@@ -87,4 +88,16 @@ func (f *Fence) askLone(b *batch, s gate.Snapshot, lone func(*gate.Activity)) {
 			return err
 		})
 	}
+}
+
+// loneByWitness is for a snapshot that sees no commit past a position. On a busy server only the witness can tell, and it is not waited for.
+func (f *Fence) loneByWitness(s gate.Snapshot, inserted lsn.Position) *gate.Activity {
+	f.hearWitness()
+	seen := s.Activity(0)
+	if history, to := f.gate.History(); to >= inserted {
+		if ids, listed := f.interval.unexcused(seen, history); listed && len(ids) <= 1 {
+			return &seen
+		}
+	}
+	return nil
 }

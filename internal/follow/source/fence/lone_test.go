@@ -82,7 +82,7 @@ func TestAnIntervalLastsWhileATransactionIsEnding(t *testing.T) {
 	var i interval
 	i.restart(&tick{Tick: gate.Tick{Snapshot: gate.Snapshot{Next: 7}}})
 	i.restart(&tick{Tick: gate.Tick{Snapshot: gate.Snapshot{Next: 9}, Activity: gate.Activity{Running: []uint32{7}}}})
-	if ids, _ := i.unexcused(gate.Activity{UnseenFrom: 9}); len(ids) != 2 {
+	if ids, _ := i.unexcused(gate.Activity{UnseenFrom: 9}, nil); len(ids) != 2 {
 		t.Errorf("the interval has the transactions %d", ids)
 	}
 }

@@ -43,7 +43,7 @@ func (f *Fence) doubtBuiltNames(ctx context.Context, t *tick, looked bool) error
 		return nil
 	}
 	if !looked { // The probes miss it only while old dead rows are being cleared.
-		ids, listed := f.interval.unexcused(t.Snapshot.Activity(0))
+		ids, listed := f.interval.unexcused(t.Snapshot.Activity(0), nil)
 		if listed && len(ids) <= 1 || !slices.ContainsFunc(f.watch.read, func(c readCatalog) bool { return c.release != nil }) {
 			return nil
 		}

@@ -37,7 +37,7 @@ func readUnseenDeadRows(ctx context.Context, conn *pgx.Conn, known map[string]st
 	if len(s.ids) == 0 {
 		return nil, nil
 	}
-	return s, conn.QueryRow(ctx, runningSQL).Scan(nil, &s.writers, nil, nil)
+	return s, conn.QueryRow(ctx, runningSQL).Scan(nil, &s.writers, nil, nil, nil)
 }
 
 // recordUnseenDeadRows ends a round, given the transactions that were running at its tick.

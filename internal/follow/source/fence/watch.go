@@ -159,7 +159,7 @@ func newWatch(ctx context.Context, conn *pgx.Conn) (*watch, error) {
 // everydayStatements lists those of the rounds after common migrations. One that is missing only costs a round trip, once.
 func everydayStatements(release int) []string {
 	statements := strings.Split("BEGIN;COMMIT;ROLLBACK;"+strings.Join([]string{beginLook, holdLocks, letGoOfLocks, anyPlan, indexPlans}, ";"), ";")
-	statements = append(statements, watchedSQL, serverSQL, versionedSQL, insertPositionSQL, horizonSQL, stillOpenSQL,
+	statements = append(statements, watchedSQL, serverSQL, versionedSQL, insertPositionSQL, horizonSQL, stillOpenSQL, workingSQL,
 		touchedSQL, reachedSQL, plannedSQL, versionsSQL, ownSnapshotSQL, untoldSQL, slotsSQL, committedSQL, momentSQL, deadRowsSQL, deadObjectsSQL,
 		filesSQL, relationsSQL, databaseSQL, namedSQL, presetsSQL, columnsSQL, mayCountSQL, relabelledSQL,
 		updatesSQL, columnNamesSQL, unrenamedSQL, dependentsSQL, newcomersSQL, someRelationsSQL, namesSQL, builtinsSQL, supportsSQL, boundsSQL, coverageSQL)
@@ -276,7 +276,7 @@ func arrayOf[T ~uint32 | ~uint64](numbers []T) []byte {
 func (w *watch) scanEndings(pipeline *pgconn.Pipeline, t *tick) (err error) {
 	var encoded pgtype.UndecodedBytes
 	var age int32
-	if err = w.scan(pipeline, (*uint64)(&t.Written), &t.Running, &age, &encoded); err != nil {
+	if err = w.scan(pipeline, (*uint64)(&t.Written), &t.Running, &t.Waiting, &age, &encoded); err != nil {
 		return err
 	}
 	if t.Snapshot, err = parseSnapshot(encoded); err == nil {

@@ -50,8 +50,6 @@ type Activity struct {
 	// Next is the first ID that had not been given out by then.
 	Next uint32
 
-	// previous is Written of the tick or glance before.
-	previous lsn.Position
 	// complete is a position before which none of those transactions has logged a change, unless that is in doubt.
 	complete lsn.Position
 }

@@ -79,7 +79,7 @@ func TestACensusOutlastsALullOnlyWhileABusyStreamsWritersWait(t *testing.T) {
 		}
 		s := Snapshot{Next: 100, Running: running}
 		g := &Gate{counting: counting{busyAt: c.busyAt}, schedule: schedule{arrivedAt: earlier, roundAt: now}}
-		g.beginCensus(&Tick{Activity{Running: running}, s}, now)
+		g.beginCensus(&Tick{Activity: Activity{Running: running}, Snapshot: s}, now)
 		if begun := g.counting.census != nil; begun != c.lasts {
 			t.Errorf("%s: a census has begun: %v", c.name, begun)
 		}

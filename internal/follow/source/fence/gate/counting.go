@@ -53,7 +53,7 @@ func (c *counting) dammed(running []uint32, now time.Time) bool {
 
 // mayCount is false while a round has something to ask that a short commit in the stream could change.
 func (g *Gate) mayCount() bool {
-	return !g.chores.AfterEachCommit && !g.chores.AfterEachEnding && !g.lingers && !g.witnessServes()
+	return !g.chores.AfterEachCommit && !g.chores.AfterEachEnding && !g.chores.CountsEndings && !g.lingers && !g.witnessServes()
 }
 
 // beginCensus follows a calm round.
@@ -95,6 +95,17 @@ func (g *Gate) enrol(commits []*decode.Commit) {
 		}
 	}
 	census.settle()
+}
+
+// excuseInCensus takes up what the stream has shown of open transactions since the census's snapshot was taken.
+func (g *Gate) excuseInCensus() {
+	waiting, census := g.waiting(), g.counting.census
+	if len(waiting) == 0 || census == nil {
+		return
+	}
+	if a, first := &census.counted, waiting[0].Position; a.complete < first && first <= a.Written {
+		a.complete = max(a.complete, g.migrations.completeUpTo(a))
+	}
 }
 
 // tendCensus ends one that is stuck, or no longer worth its glances.

@@ -38,6 +38,8 @@ type Config struct {
 type Tick struct {
 	Activity
 	Snapshot Snapshot
+	// Waiting lists the running transactions that waited for a lock, and so had logged no commit.
+	Waiting []uint32
 }
 
 // Glance is the part of a tick that nothing else can stand in for. It reads no catalog.
@@ -54,10 +56,13 @@ type Glance struct {
 
 // Chores is what rounds have left to ask about, apart from changes to the catalog.
 type Chores struct {
-	// AfterEachCommit is set while any commit may write a table that is not yet published, which only a round can tell.
+	// AfterEachCommit is set while any commit may write a table that is not yet published, or needs a round's probes for another reason.
 	AfterEachCommit bool
 	// AfterEachEnding is set while a round waits for some transactions to end, and Soon while it waits for anything else.
 	AfterEachEnding, Soon bool
+	// Counts is set while rounds follow the number of some catalogs' dead rows, and CountsEndings while that takes one after
+	// each ending. Both only keep ticks from raising needless alarms, so they can wait while the witness clears the writes.
+	Counts, CountsEndings bool
 }
 
 // Gate holds commits until they are cleared. It is for one goroutine.
@@ -73,10 +78,12 @@ type Gate struct {
 
 	// answered is the tick of the last round that succeeded. calm is too, if that was the last round and needed no look.
 	answered, calm *Tick
+	// unanswered is set from the start of a round until one has succeeded.
+	unanswered bool
 	// blocked counts the rounds since the last that cleared a commit, and awaited all answers that one must wait for a transaction.
 	blocked int
 	awaited uint64
-	// lingers is set while a transaction outlasts ticks, and suspects lists those that the database was last asked about.
+	// lingers is set while a transaction outlasts ticks, and suspects lists those that last did.
 	lingers  bool
 	suspects []uint32
 
@@ -102,6 +109,9 @@ func (g *Gate) Hold(commits []*decode.Commit, now time.Time) {
 	for _, c := range commits {
 		g.held, g.heldBytes = append(g.held, c), g.heldBytes+c.Bytes()
 		g.migrations.MarkHarmless(math.MaxUint64, c.Transaction) // It holds up the commits after it in its turn.
+		for _, id := range c.Open {
+			g.migrations.extend(c.Position, id)
+		}
 		if c.Writes() {
 			g.writtenAt = now
 		}
@@ -139,6 +149,7 @@ func (g *Gate) Cleared(now time.Time) int {
 	if waiting := g.waiting(); len(waiting) > 0 && g.calm != nil && waiting[0].Position <= g.calm.Written {
 		g.applyTestimony(g.calm)
 	}
+	g.excuseInCensus()
 	for _, c := range g.waiting() {
 		if g.witnessClears(c) {
 			g.witness.cleared, g.witness.proven = g.witness.cleared+1, true
@@ -203,32 +214,37 @@ func (g *Gate) Glanced(glance *Glance) {
 // A round that fails ends with no call.
 func (g *Gate) BeginRound(now time.Time) {
 	g.endCensus(now)
-	g.calm, g.roundOwed, g.roundAt = nil, false, now
+	g.calm, g.unanswered, g.roundOwed, g.roundAt = nil, true, false, now
 	g.witness.seen, g.witness.settled, g.witness.unsettled = nil, nil, nil
 }
 
-// Suspects lists the transactions that hold up commits at a round's tick, if some have outlasted the tick before and
-// the witness cannot speak for them. The round then tries to mark them as harmless or doubted.
+// Suspects lists the transactions that hold up commits at a round's tick, if one of them has outlasted some ticks and
+// neither its wait nor the witness speaks for it. The round then tries to mark them as harmless or doubted.
 func (g *Gate) Suspects(t *Tick) []uint32 {
 	if len(g.held) == 0 {
 		return nil
 	}
 	g.applyTestimony(t)
 	suspects := slices.DeleteFunc(g.migrations.Before(g.Needed(), t.Running), g.witnessWillTell)
-	g.lingers = len(g.migrations.Before(t.previous, suspects)) > 0 || slices.ContainsFunc(g.suspects, t.Runs)
-	if !g.lingers {
+	g.lingers = slices.ContainsFunc(suspects, g.migrations.lingers) || slices.ContainsFunc(g.suspects, t.Runs)
+	if g.lingers {
+		g.suspects = slices.DeleteFunc(slices.Clone(suspects), func(id uint32) bool { return !g.migrations.lingers(id) })
+	}
+	for _, id := range t.Waiting {
+		g.migrations.extend(t.Written, id)
+	}
+	if suspects = g.migrations.Before(g.Needed(), suspects); !slices.ContainsFunc(suspects, g.migrations.lingers) {
 		return nil
 	}
-	g.suspects = suspects
 	return suspects
 }
 
 // EndRound takes the tick of a round that has answered for all that it found. That is calm if it needed no look.
-// Otherwise it clears only the commits that are held now, since a doubt may end with the last of those.
+// Otherwise the tick clears only the commits that are held now, since a doubt may end with the last of those.
 //
 // It reports whether the log should be moved on, because the first commit may be waiting at its end.
 func (g *Gate) EndRound(t *Tick, calm bool, now time.Time) (moveLog bool) {
-	g.answered, g.roundAt = t, now
+	g.answered, g.unanswered, g.roundTook, g.roundAt = t, false, now.Sub(g.roundAt), now
 	g.witness.forgetAnswered(t)
 	g.witness.forgetElders(t)
 	g.applyTestimony(t)

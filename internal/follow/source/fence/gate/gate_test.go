@@ -11,7 +11,7 @@ import (
 // Transaction 7 may have begun after the tick, and logged a change before the witness's start.
 func TestAWitnessThatStartsAfterTheLastTickClearsNothing(t *testing.T) {
 	for from, want := range map[int]int{0: 1, recordRoom: 0} {
-		migrations, tick := NewPossibleMigrations(), &Tick{Activity{Written: firstPosition, Next: 7}, Snapshot{Next: 7}}
+		migrations, tick := NewPossibleMigrations(), &Tick{Activity: Activity{Written: firstPosition, Next: 7}, Snapshot: Snapshot{Next: 7}}
 		g := New(Config{PageBytes: physical.PageBytes, Witness: true}, migrations)
 		g.BeginRound(start)
 		migrations.NoteTick(&tick.Activity)

@@ -21,7 +21,13 @@ type possibleMigration struct {
 	heldUp lsn.Position
 	// doubted is set if it was last excused with a doubt. Otherwise it has no commit record before harmless, or none that matters until it ends.
 	doubted bool
+	// ticks counts those that have listed it, and searched is set once the catalogs have had to excuse it.
+	ticks    int
+	searched bool
 }
+
+// lingerTicks is more than an ordinary transaction outlasts, unless the primary is short of cores.
+const lingerTicks = 3
 
 // PossibleMigrations has those that one session has seen. It is told of each of that session's ticks, also between two gates.
 type PossibleMigrations struct {
@@ -58,9 +64,10 @@ func (p *PossibleMigrations) NoteTick(a *Activity) {
 		default: // It had its ID, and not yet its lock.
 			m.harmless = p.listed
 		}
+		m.ticks++
 		running[id] = m
 	}
-	p.byID, p.listed, a.previous = running, a.Written, p.last.Written
+	p.byID, p.listed = running, a.Written
 	a.complete, p.last = p.completeUpTo(a), *a
 }
 
@@ -73,21 +80,24 @@ func (p *PossibleMigrations) completeUpTo(a *Activity) lsn.Position {
 	return complete
 }
 
+func (p *PossibleMigrations) lingers(id uint32) bool { return p.byID[id].ticks >= lingerTicks }
+
 // MarkHarmless takes transactions that hold up no commit up to a position.
 func (p *PossibleMigrations) MarkHarmless(upTo lsn.Position, ids ...uint32) {
 	for _, id := range ids {
-		p.byID[id] = possibleMigration{harmless: upTo}
+		was := p.byID[id]
+		p.byID[id] = possibleMigration{harmless: upTo, ticks: was.ticks, searched: was.searched}
 	}
 }
 
-// MarkDoubted is MarkHarmless for those whose changes are in doubt.
-func (p *PossibleMigrations) MarkDoubted(upTo lsn.Position, ids ...uint32) {
+// MarkSearched is MarkHarmless for those that the catalogs have excused. If they are doubted, their changes are in doubt.
+func (p *PossibleMigrations) MarkSearched(upTo lsn.Position, doubted bool, ids ...uint32) {
 	for _, id := range ids {
-		p.byID[id] = possibleMigration{harmless: upTo, doubted: true}
+		p.byID[id] = possibleMigration{harmless: upTo, doubted: doubted, ticks: p.byID[id].ticks, searched: true}
 	}
 }
 
-// extend is MarkHarmless for what a witness says, which may be old news, or too little for the commits that wait.
+// extend is MarkHarmless for what a witness, the stream or a tick says, which may be old news, or too little for the commits that wait.
 func (p *PossibleMigrations) extend(upTo lsn.Position, id uint32) {
 	switch m := p.byID[id]; {
 	case upTo <= m.harmless:
@@ -122,14 +132,22 @@ func (p *PossibleMigrations) Before(position lsn.Position, ids []uint32) []uint3
 	return slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool { return p.byID[id].harmless >= position })
 }
 
-// NoteHoldUp takes transactions that hold up the commit at a position. It gives the longest that one has, and whether any is doubted.
-func (p *PossibleMigrations) NoteHoldUp(position lsn.Position, ids []uint32, now time.Time) (longest time.Duration, doubted bool) {
+// HoldUp is what is known of some transactions that hold up commits.
+type HoldUp struct {
+	// Longest is the most time that one has done so.
+	Longest time.Duration
+	// These are set if any has been excused before with a doubt, or by a search of the catalogs.
+	Doubted, Searched bool
+}
+
+// NoteHoldUp takes transactions that hold up the commit at a position.
+func (p *PossibleMigrations) NoteHoldUp(position lsn.Position, ids []uint32, now time.Time) (h HoldUp) {
 	for _, id := range ids {
 		m := p.byID[id]
 		if m.heldAt.IsZero() {
 			m.heldAt, m.heldUp = now, position
 		}
-		p.byID[id], longest, doubted = m, max(longest, now.Sub(m.heldAt)), doubted || m.doubted
+		p.byID[id], h = m, HoldUp{max(h.Longest, now.Sub(m.heldAt)), h.Doubted || m.doubted, h.Searched || m.searched}
 	}
-	return longest, doubted
+	return h
 }

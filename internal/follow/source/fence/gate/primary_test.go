@@ -27,6 +27,9 @@ type transaction struct {
 	inert bool
 	// newName is set for a migration that no answer depends on yet. That counts only from its end.
 	newName bool
+	// It waits for a lock from its start until waitsUntil. If early is set, the stream sends it before its end.
+	waitsUntil time.Duration
+	early      bool
 	// position is the end of its last record. That is written at flushed, which is after it is visible if it is asynchronous.
 	position lsn.Position
 	flushed  time.Duration
@@ -38,6 +41,7 @@ func (t *transaction) changes() bool { return t.migration && !t.rolledBack }
 type primary struct {
 	// byID and byPosition have the same transactions.
 	byID, byPosition []*transaction
+	early            []*transaction
 	reloads          []time.Duration
 }
 
@@ -46,6 +50,8 @@ type traffic struct {
 	every, lasts                                                   time.Duration
 	migrations, unstreamed, lingering, heldUp, rollbacks, unsynced float64
 	reloads                                                        int
+	// explained is the share of those that linger which wait for a lock, or are sent early.
+	explained float64
 }
 
 const (
@@ -79,6 +85,13 @@ func newPrimary(random *rand.Rand, mix traffic) *primary {
 			tell = 20 * time.Millisecond
 		}
 		t.logged = t.locked + 1 + upTo(random, work)
+		if work > time.Millisecond && mix.explained > 0 && has(mix.explained) {
+			if t.early = has(0.5); !t.early {
+				t.waitsUntil = t.logged - upTo(random, time.Millisecond)
+			} else {
+				p.early = append(p.early, t)
+			}
+		}
 		if has(mix.migrations) || t.migration && has(0.5) {
 			t.inert, t.longRecord = true, true
 		}
@@ -174,4 +187,14 @@ func (t *transaction) commit() *decode.Commit {
 		c.RecordAt = t.position - 2*LeastChangingRecord
 	}
 	return c
+}
+
+// sentEarlyAt lists the transactions that the stream has begun to send, and has not ended, when it sends a commit.
+func (p *primary) sentEarlyAt(commit *transaction) (ids []uint32) {
+	for _, t := range p.early {
+		if t.locked < commit.logged && commit.position < t.position {
+			ids = append(ids, t.id)
+		}
+	}
+	return ids
 }

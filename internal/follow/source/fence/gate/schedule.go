@@ -16,6 +16,8 @@ const (
 	// While the witness clears the application's writes, a tick can only repeat what it says, and commits would wait for
 	// that. So there is one in routineEvery, until no write has come for activeFor.
 	routineEvery, activeFor = 10 * time.Second, time.Second
+	// After a slow round the next comes later, up to longestRoutine, so that they take one part in routineShare of the time.
+	longestRoutine, routineShare = time.Minute, 500
 
 	// After a burst there is one tick in tickEvery, which bounds what a busy stream costs the primary. See journal/fence-pace.md.
 	tickEvery, tickBurst = 2 * time.Millisecond, 4
@@ -67,6 +69,7 @@ type schedule struct {
 
 	// roundAt is when the last round began or ended. roundOwed is set if nothing else will do now.
 	roundAt   time.Time
+	roundTook time.Duration
 	roundOwed bool
 	tickPace  *rate.Limiter
 
@@ -139,8 +142,8 @@ func (g *Gate) roundDue(now time.Time) time.Time {
 		pause = min(time.Duration(g.blocked*g.blocked)*20*time.Microsecond, maxPause)
 	case len(g.witness.changes) > 0, g.stirredAt.After(g.roundAt) && (!witnessed || chores && !active):
 		pause = stirredEvery
-	case witnessed && !chores && active:
-		pause = routineEvery
+	case witnessed && active && !g.chores.AfterEachEnding && !g.chores.Soon:
+		pause = min(max(routineEvery, routineShare*g.roundTook), longestRoutine)
 	}
 	return g.roundAt.Add(pause)
 }

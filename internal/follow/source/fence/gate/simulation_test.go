@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -55,7 +56,9 @@ type world struct {
 	knownReloads, tickedReloads int
 	// unanswered lists the other migrations, and doubted has how far some of those are in doubt.
 	unanswered []*transaction
-	doubted    map[uint32]lsn.Position
+	// changing lists all migrations.
+	changing []*transaction
+	doubted  map[uint32]lsn.Position
 
 	// delays are from a commit's arrival, or from when the news that it is visible could have come.
 	delays                      []time.Duration
@@ -82,6 +85,7 @@ func newWorld(random *rand.Rand, mix traffic, c conditions) *world {
 			w.unanswered = append(w.unanswered, t)
 		}
 	}
+	w.changing = slices.Clone(w.unanswered)
 	w.migrations.NoteTick(&w.tick().Activity)
 	w.takeOver()
 	return w
@@ -181,7 +185,9 @@ func (w *world) loseWitness() {
 func (w *world) tellNews() {
 	var commits []*decode.Commit
 	for ; w.arrived < len(w.stream) && w.arrivals[w.arrived] <= w.now; w.arrived++ {
-		commits = append(commits, w.stream[w.arrived].commit())
+		c := w.stream[w.arrived].commit()
+		c.Open = w.sentEarlyAt(w.stream[w.arrived])
+		commits = append(commits, c)
 	}
 	w.gate.Hold(commits, w.clock())
 	for ; len(w.glances) > 0 && w.glances[0].at <= w.now; w.glances = w.glances[1:] {
@@ -235,6 +241,7 @@ func (w *world) tick() *Tick {
 	t := &Tick{Snapshot: w.snapshot(w.advance())}
 	t.Written = w.written(w.advance())
 	t.Running = w.locks(w.advance())
+	t.Waiting = slices.DeleteFunc(slices.Clone(t.Running), func(id uint32) bool { return w.transaction(id).waitsUntil <= w.now })
 	t.Next = w.next(w.advance())
 	return t
 }
@@ -265,17 +272,16 @@ func (w *world) round() {
 
 // excuse stands for the searches of the sessions, the catalogs and the log.
 func (w *world) excuse(t *Tick, suspects []uint32) {
-	held, _ := w.migrations.NoteHoldUp(w.gate.Needed(), suspects, w.clock())
-	if len(suspects) == 0 || held < 10*time.Millisecond {
+	if h := w.migrations.NoteHoldUp(w.gate.Needed(), suspects, w.clock()); h.Longest < 10*time.Millisecond && !h.Searched {
 		return
 	}
 	w.searches++
 	w.now += 2 * w.oneWay
 	for _, id := range suspects {
 		if suspect := w.transaction(id); !suspect.changes() || suspect.newName && suspect.visible > w.now || suspect.logged > w.now && !w.strikes(w.failures) {
-			w.migrations.MarkHarmless(t.Written, id)
+			w.migrations.MarkSearched(t.Written, false, id)
 		} else {
-			w.migrations.MarkDoubted(t.Written, id)
+			w.migrations.MarkSearched(t.Written, true, id)
 			w.doubted[id] = t.Written
 		}
 	}
@@ -292,11 +298,28 @@ func (w *world) pass() error {
 		w.delays, w.passed = append(w.delays, w.now-max(w.arrivals[w.passed], t.visible+w.oneWay)), w.passed+1
 	}
 	w.gate.Release(n)
+	if err := w.judgeHistory(); err != nil {
+		return err
+	}
 	if s := w.gate.TakeSettled(); s != nil {
 		seen := s.Activity(0)
 		if i := slices.IndexFunc(w.unanswered, func(t *transaction) bool { return !seen.Runs(t.id) }); i >= 0 {
 			return fmt.Errorf("a settled snapshot sees the migration at %s", w.unanswered[i].position)
 		}
+	}
+	return nil
+}
+
+// judgeHistory asks about a recent migration, if the witness has read past it.
+func (w *world) judgeHistory() error {
+	history, to := w.gate.History()
+	read, _ := slices.BinarySearchFunc(w.changing, to+1, func(t *transaction, at lsn.Position) int { return cmp.Compare(t.position, at) })
+	if read == 0 {
+		return nil
+	}
+	m := w.changing[read-1-int(w.now)%min(read, 4)]
+	if history.Harmless(m.id) || history.OnlyChangeAfter(m.position-1, m.position, 0) {
+		return fmt.Errorf("the history lacks the migration at %s", m.position)
 	}
 	return nil
 }
@@ -336,7 +359,7 @@ func TestNoCommitPassesAChangeThatIsNeitherKnownNorInDoubt(t *testing.T) {
 		w := newWorld(r, traffic{
 			every: every, lasts: min(2500*every, 4*time.Second), reloads: oneOf(r, 0, 0, 10),
 			migrations: oneOf(r, 0.002, 0.01, 0.05), unstreamed: oneOf(r, 0, 0, 0.2), lingering: oneOf(r, 0, 0.002, 0.02),
-			heldUp: oneOf(r, 0, 0.005), rollbacks: oneOf(r, 0, 0.05), unsynced: oneOf(r, 0, 0.5, 1),
+			heldUp: oneOf(r, 0, 0.005), rollbacks: oneOf(r, 0, 0.05), unsynced: oneOf(r, 0, 0.5, 1), explained: float64(seed%3) / 2,
 		}, conditions{
 			oneWay: oneOf(r, 20*us, 20*us, 500*us, 4*ms), jitter: oneOf(r, 10*us, 300*us), senderLag: oneOf(r, 100*us, 2*ms, 30*ms),
 			witness: seed%4 != 0, losses: oneOf(r, 0, 0.002), stalls: oneOf(r, 0, 0.01), longestStall: oneOf(r, 5*ms, 50*ms, 5*time.Second),
@@ -379,5 +402,17 @@ func TestAWitnessThatFallsSilentCostsOneShortWait(t *testing.T) {
 	}
 	if w.quantile(0.99) > 2*tickEvery || w.quantile(1) > lateAfter+2*tickEvery || w.witnessed < 100 {
 		t.Errorf("commits wait for %v, or %v at worst, and the next witness clears %d", w.quantile(0.99), w.quantile(1), w.witnessed)
+	}
+}
+
+func TestWithoutAWitnessNothingIsSearchedForThoseThatWaitOrAreSentEarly(t *testing.T) {
+	t.Parallel()
+	mix := traffic{every: 100 * time.Microsecond, lasts: time.Second, lingering: 0.005, explained: 1}
+	w := newWorld(rand.New(rand.NewPCG(1, 0)), mix, conditions{oneWay: 50 * time.Microsecond, jitter: 10 * time.Microsecond})
+	if err := w.run(); err != nil {
+		t.Fatal(err)
+	}
+	if delay := w.quantile(0.99); delay > 3*tickEvery || w.searches > 0 {
+		t.Errorf("commits wait for up to %v, with %d searches", delay, w.searches)
 	}
 }

@@ -32,6 +32,7 @@ type witness struct {
 	// changes lists those that end after from and by to, and that no round has answered for. from is zero until the first testimony.
 	from, to lsn.Position
 	changes  []physical.Change
+	history  *History
 	// joined is set once rounds have answered for all changes up to from, apart from those that the stream has.
 	// proven is set once it has cleared a commit, which comes after those.
 	joined, proven bool
@@ -58,7 +59,7 @@ type witness struct {
 // Testify takes the next testimony of the witness that the gate has asked for.
 func (g *Gate) Testify(t physical.Testimony) {
 	w := &g.witness
-	w.from, w.to = t.From, t.To
+	w.from, w.to, w.history = t.From, t.To, w.history.after(t)
 	for _, c := range t.Changes {
 		if !c.Inert || !w.joined || slices.Contains(w.elder, c.Transaction) {
 			w.changes = append(w.changes, c)
@@ -194,6 +195,7 @@ func (g *Gate) applyTestimony(t *Tick) {
 			g.migrations.extend(w.to, id)
 		}
 	}
+	w.history = w.history.seeing(t)
 	if !w.joined && all && w.from != 0 && w.from <= t.Written {
 		w.joined, w.elder = true, slices.Clone(t.Running)
 		w.forgetElders(t)
@@ -203,7 +205,7 @@ func (g *Gate) applyTestimony(t *Tick) {
 
 // witnessVouches reports whether the catalog is as the last round found it, up to the witness's first change.
 func (g *Gate) witnessVouches() bool {
-	return g.witness.joined && g.calm != nil && !g.witness.elderEnding && !g.chores.AfterEachCommit
+	return g.witness.joined && !g.unanswered && !g.witness.elderEnding && !g.chores.AfterEachCommit
 }
 
 // witnessServes reports whether it is also worth waiting for.
