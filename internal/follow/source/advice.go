@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 )
 
@@ -75,5 +76,14 @@ func (s *Source) noteOutcome(err error) error {
 	return err
 }
 
-// Notes says what a failover would cost and how to avoid that, while this node reads the log.
-func (s *Source) Notes() []string { return s.notes.read() }
+// unwitnessedAfter is longer than a new witness takes, unless it keeps failing.
+const unwitnessedAfter = 3 * time.Second
+
+// Notes says what a failover or the lack of a witness costs and how to avoid that, while this node reads the log.
+func (s *Source) Notes() []string {
+	notes := s.notes.read()
+	if reason := s.conns.Lookout.Unwitnessed(unwitnessedAfter); reason != nil {
+		notes = append(notes, "The reader does not follow the physical log ("+reason.Error()+"), so "+setup.WithoutPhysicalLog+".")
+	}
+	return notes
+}

@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -115,6 +116,17 @@ func TestAWriteAfterAMigrationThatWaitsForItsStandbyIsInDoubt(t *testing.T) {
 			m.verify()
 		})
 	}
+}
+
+func TestTheStatusSaysWhyThereIsNoWitness(t *testing.T) {
+	t.Parallel()
+	m := followWith(t, absent, notes)
+	eventually(t, "a note", func() bool {
+		m.beatAndApply()
+		return strings.Contains(fmt.Sprint(m.source.Notes()), "too few senders")
+	})
+	m.stream.Close()
+	wantEqual(t, "the notes without a stream", len(m.source.Notes()), 0)
 }
 
 func TestAWitnessLeavesTwoSendersForABackup(t *testing.T) {

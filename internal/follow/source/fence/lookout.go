@@ -25,6 +25,8 @@ type Lookout struct {
 	Missed, Witnessed prometheus.Counter
 
 	pool *pgxpool.Pool
+	// unwitnessed is set from a fence's loss of its witness until the next clears a commit, or that fence ends.
+	unwitnessed atomic.Pointer[witnessLoss]
 
 	// mu is held for as long as a fence runs.
 	mu      sync.Mutex

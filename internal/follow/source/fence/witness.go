@@ -119,9 +119,9 @@ func (f *Fence) noteWitnessed() {
 	}
 	if n := f.gate.TakeWitnessed(); n > 0 {
 		f.config.Lookout.Witnessed.Add(float64(n))
-		if f.witnessLost {
+		if lost := &f.config.Lookout.unwitnessed; lost.Load() != nil {
 			slog.Info("following the database's physical log again")
-			f.witnessLost = false
+			lost.Store(nil)
 		}
 	}
 }
@@ -129,10 +129,30 @@ func (f *Fence) noteWitnessed() {
 // loseWitness logs the first failure of a series.
 func (f *Fence) loseWitness(reason error) {
 	f.dismissWitness()
-	if !f.witnessLost && !errors.Is(reason, context.Canceled) {
-		slog.Warn("cannot follow the database's physical log, so commits wait longer beside open transactions", "error", reason)
-		f.witnessLost = true
+	if errors.Is(reason, context.Canceled) {
+		return
 	}
+	lost, since := &f.config.Lookout.unwitnessed, time.Now()
+	if before := lost.Load(); before != nil {
+		since = before.since
+	} else {
+		slog.Warn("cannot follow the database's physical log, so commits wait longer beside open transactions", "error", reason)
+	}
+	lost.Store(&witnessLoss{reason, since})
+}
+
+// witnessLoss is the last of a series of failures, and the time of the first.
+type witnessLoss struct {
+	reason error
+	since  time.Time
+}
+
+// Unwitnessed says why the node's fence has had no witness for at least some time. It is nil otherwise.
+func (l *Lookout) Unwitnessed(least time.Duration) error {
+	if lost := l.unwitnessed.Load(); lost != nil && time.Since(lost.since) >= least {
+		return lost.reason
+	}
+	return nil
 }
 
 // dismissWitness returns when there is none.

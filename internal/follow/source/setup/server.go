@@ -119,9 +119,7 @@ func checkSuitable(ctx context.Context, conn *pgx.Conn) error {
 
 // checkReplication tries a login, because managed services allow replication in ways of their own.
 func checkReplication(ctx context.Context, conn *pgx.Conn) error {
-	config := &conn.Config().Config
-	config.RuntimeParams["replication"], config.AfterConnect = "database", nil
-	sender, err := pgconn.ConnectConfig(ctx, config)
+	sender, err := replicate(ctx, conn)
 	switch {
 	case err == nil:
 		return sender.Close(ctx)
@@ -129,6 +127,13 @@ func checkReplication(ctx context.Context, conn *pgx.Conn) error {
 		return fmt.Errorf("the login may not replicate: give it REPLICATION, or your service's role for that: %w", err)
 	}
 	return nil // The requirements name the settings that would refuse it too.
+}
+
+// replicate logs in as a session did, for replication.
+func replicate(ctx context.Context, conn *pgx.Conn) (*pgconn.PgConn, error) {
+	config := &conn.Config().Config
+	config.RuntimeParams["replication"], config.AfterConnect = "database", nil
+	return pgconn.ConnectConfig(ctx, config)
 }
 
 func sqlState(err error) string {

@@ -84,6 +84,9 @@ func Install(ctx context.Context, ownerURL string, options Options) (engineURL s
 	if err := reportFailover(ctx, conn); err != nil {
 		return "", fmt.Errorf("looking for standbys: %w", err)
 	}
+	if err := reportPhysicalLog(ctx, conn); err != nil {
+		return "", fmt.Errorf("asking about the physical log: %w", err)
+	}
 	var role *string
 	var old bool
 	if err := conn.QueryRow(ctx, "SELECT e[1], (e[1] = ANY ($1)) IS TRUE FROM fanlight.option('engine'::text) e", earlierRoles).Scan(&role, &old); err != nil {

@@ -1,0 +1,4 @@
+BEGIN;
+INSERT INTO batch_runs DEFAULT VALUES;
+SELECT compute_for('4 s');
+COMMIT;

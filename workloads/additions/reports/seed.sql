@@ -1,0 +1,1 @@
+INSERT INTO batch_runs DEFAULT VALUES;
