@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/source/fence/gate"
 	"github.com/fanlight/fanlight/internal/follow/source/physical"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
@@ -52,7 +53,7 @@ func (f *Fence) excuseLingering(ctx context.Context, t *tick) error {
 	all.MarkHarmless(t.Written, working...)
 	suspects = all.Before(needed, suspects)
 	if h := all.NoteHoldUp(needed, suspects, time.Now()); (h.Longest >= searchAfter || h.Searched) && !time.Now().Before(f.searchAt) {
-		return f.excuseByCatalogs(ctx, t, suspects, h.Longest, h.Doubted && reachesReaders(f.account.catalog.Doubt, f.account.catalog))
+		return f.excuseByCatalogs(ctx, t, suspects, h.Longest, h.GivenUp)
 	}
 	return nil
 }
@@ -87,12 +88,12 @@ func (w *watch) stillOpen(ctx context.Context, ids []uint32) (open []uint32, err
 	return open, err
 }
 
-// excuseByCatalogs excuses the suspects if they have changed nothing, or have held commits for long enough, or if one is doubted already.
-func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32, held time.Duration, doubted bool) error {
+// excuseByCatalogs excuses the suspects if they have changed nothing, or have held commits for long enough, or if one has been given up on.
+func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32, held time.Duration, givenUp bool) error {
 	all := f.watch.migrations
 	doubt, err := f.uncommittedDoubt(ctx, t, suspects)
 	for _, tail := range searchedTails {
-		if err != nil || doubted || !reachesReaders(doubt, f.account.catalog) {
+		if err != nil || givenUp || !reachesReaders(doubt, f.account.catalog) {
 			break
 		}
 		if held < f.readLogAfter {
@@ -121,10 +122,14 @@ func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32
 	if suspects, err = f.watch.stillOpen(ctx, suspects); err != nil || len(suspects) == 0 {
 		return err
 	}
+	excuse := gate.Unchanged
 	if doubt != nil {
 		f.account.prolong(f.account.catalog.WithAncestors(doubt, nil), t.Written)
+		if excuse = gate.Unreached; reachesReaders(doubt, f.account.catalog) {
+			excuse = gate.GivenUp
+		}
 	}
-	all.MarkSearched(t.Written, doubt != nil, suspects...)
+	all.MarkSearched(t.Written, excuse, suspects...)
 	return nil
 }
 
@@ -134,7 +139,7 @@ func reachesReaders(doubt *catalog.Doubt, cat *catalog.Catalog) bool {
 	if doubt == nil {
 		return false
 	}
-	if doubt.Everyone || len(doubt.Roles) > 0 {
+	if doubt = cat.WithAncestors(doubt, nil); doubt.Everyone || len(doubt.Roles) > 0 {
 		return true
 	}
 	served := map[string]bool{}
@@ -163,21 +168,14 @@ func (f *Fence) unlogged(ctx context.Context, suspects []uint32, tail lsn.Positi
 	if suspects = slices.DeleteFunc(slices.Clone(suspects), f.gate.Logged); len(suspects) == 0 {
 		return nil, nil
 	}
-	knownUpTo := func(ids ...uint32) lsn.Position {
-		known := f.watch.migrations.Earliest(ids)
-		if f.config.Catalog.Doubt == nil { // So no migration was in the log there without having ended.
-			known = max(known, f.config.Head)
-		}
-		return known
-	}
 	to := f.gate.Needed()
-	from := max(knownUpTo(suspects...), to-min(to, tail))
+	from := max(f.gate.UncommittedUpTo(suspects...), to-min(to, tail))
 	signs, err := f.searchLog(ctx, from, to, suspects)
 	if err != nil {
 		return nil, err
 	}
 	return slices.DeleteFunc(slices.Clone(suspects), func(id uint32) bool {
-		return signs[id] == physical.Committed || signs[id] == physical.Absent && knownUpTo(id) < from
+		return signs[id] == physical.Committed || signs[id] == physical.Absent && f.gate.UncommittedUpTo(id) < from
 	}), nil
 }
 

@@ -21,6 +21,8 @@ type possibleMigration struct {
 	heldUp lsn.Position
 	// doubted is set if it was last excused with a doubt. Otherwise it has no commit record before harmless, or none that matters until it ends.
 	doubted bool
+	// givenUp is set if that doubt was worth a wait, so that nothing is gained by waiting again.
+	givenUp bool
 	// ticks counts those that have listed it, and searched is set once the catalogs have had to excuse it.
 	ticks    int
 	searched bool
@@ -73,7 +75,7 @@ func (p *PossibleMigrations) NoteTick(a *Activity) {
 
 // completeUpTo gives an activity's complete.
 func (p *PossibleMigrations) completeUpTo(a *Activity) lsn.Position {
-	complete := min(a.Written, p.Earliest(a.Running))
+	complete := min(a.Written, p.earliest(a.Running))
 	for id := a.UnseenFrom; a.UnseenFrom != 0 && int32(id-a.Next) < 0; id++ {
 		complete = min(complete, p.byID[id].harmless)
 	}
@@ -90,10 +92,21 @@ func (p *PossibleMigrations) MarkHarmless(upTo lsn.Position, ids ...uint32) {
 	}
 }
 
-// MarkSearched is MarkHarmless for those that the catalogs have excused. If they are doubted, their changes are in doubt.
-func (p *PossibleMigrations) MarkSearched(upTo lsn.Position, doubted bool, ids ...uint32) {
+// Excuse is what a search of the catalogs has come to.
+type Excuse uint8
+
+const (
+	// Unchanged is for transactions that have changed nothing on which an answer could depend.
+	Unchanged Excuse = iota
+	// Unreached is for those whose changes are in doubt and reach no reader, and GivenUp for those whose changes do.
+	Unreached
+	GivenUp
+)
+
+// MarkSearched is MarkHarmless for those that the catalogs have excused.
+func (p *PossibleMigrations) MarkSearched(upTo lsn.Position, excuse Excuse, ids ...uint32) {
 	for _, id := range ids {
-		p.byID[id] = possibleMigration{harmless: upTo, doubted: doubted, ticks: p.byID[id].ticks, searched: true}
+		p.byID[id] = possibleMigration{harmless: upTo, doubted: excuse != Unchanged, givenUp: excuse == GivenUp, ticks: p.byID[id].ticks, searched: true}
 	}
 }
 
@@ -102,7 +115,7 @@ func (p *PossibleMigrations) extend(upTo lsn.Position, id uint32) {
 	switch m := p.byID[id]; {
 	case upTo <= m.harmless:
 	case upTo < m.heldUp:
-		m.harmless, m.doubted = upTo, false
+		m.harmless, m.doubted, m.givenUp = upTo, false, false
 		p.byID[id] = m
 	default:
 		p.MarkHarmless(upTo, id)
@@ -118,8 +131,8 @@ func (p *PossibleMigrations) forgetDoubts() {
 	}
 }
 
-// Earliest is the least position up to which all of some transactions are harmless.
-func (p *PossibleMigrations) Earliest(ids []uint32) lsn.Position {
+// earliest is the least position up to which all of some transactions are harmless.
+func (p *PossibleMigrations) earliest(ids []uint32) lsn.Position {
 	least := lsn.Position(math.MaxUint64)
 	for _, id := range ids {
 		least = min(least, p.byID[id].harmless)
@@ -136,8 +149,8 @@ func (p *PossibleMigrations) Before(position lsn.Position, ids []uint32) []uint3
 type HoldUp struct {
 	// Longest is the most time that one has done so.
 	Longest time.Duration
-	// These are set if any has been excused before with a doubt, or by a search of the catalogs.
-	Doubted, Searched bool
+	// These are set if any has been excused before by a search of the catalogs, and if that has given up on it.
+	GivenUp, Searched bool
 }
 
 // NoteHoldUp takes transactions that hold up the commit at a position.
@@ -147,7 +160,7 @@ func (p *PossibleMigrations) NoteHoldUp(position lsn.Position, ids []uint32, now
 		if m.heldAt.IsZero() {
 			m.heldAt, m.heldUp = now, position
 		}
-		p.byID[id], h = m, HoldUp{max(h.Longest, now.Sub(m.heldAt)), h.Doubted || m.doubted, h.Searched || m.searched}
+		p.byID[id], h = m, HoldUp{max(h.Longest, now.Sub(m.heldAt)), h.GivenUp || m.givenUp, h.Searched || m.searched}
 	}
 	return h
 }

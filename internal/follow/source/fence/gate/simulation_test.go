@@ -279,9 +279,9 @@ func (w *world) excuse(t *Tick, suspects []uint32) {
 	w.now += 2 * w.oneWay
 	for _, id := range suspects {
 		if suspect := w.transaction(id); !suspect.changes() || suspect.newName && suspect.visible > w.now || suspect.logged > w.now && !w.strikes(w.failures) {
-			w.migrations.MarkSearched(t.Written, false, id)
+			w.migrations.MarkSearched(t.Written, Unchanged, id)
 		} else {
-			w.migrations.MarkSearched(t.Written, true, id)
+			w.migrations.MarkSearched(t.Written, GivenUp, id)
 			w.doubted[id] = t.Written
 		}
 	}

@@ -161,10 +161,10 @@ func (w *witness) settle() {
 	}
 }
 
-// uncommittedUpTo is a position up to which a running transaction is known to have logged no commit that matters.
-func (g *Gate) uncommittedUpTo(transaction uint32) (known lsn.Position) {
-	if m := g.migrations.byID[transaction]; !m.doubted {
-		known = m.harmless
+// UncommittedUpTo is a position up to which some running transactions are known to have logged no commit that matters.
+func (g *Gate) UncommittedUpTo(transactions ...uint32) (known lsn.Position) {
+	if !slices.ContainsFunc(transactions, func(id uint32) bool { return g.migrations.byID[id].doubted }) {
+		known = g.migrations.earliest(transactions)
 	}
 	if !g.config.HeadInDoubt {
 		known = max(known, g.config.Head)
@@ -175,7 +175,7 @@ func (g *Gate) uncommittedUpTo(transaction uint32) (known lsn.Position) {
 // witnessCovers reports whether a running transaction's commit, if that matters and is logged, lies where the witness would see it.
 func (g *Gate) witnessCovers(transaction uint32) bool {
 	w := &g.witness
-	return w.joined || w.from != 0 && g.uncommittedUpTo(transaction) >= w.from
+	return w.joined || w.from != 0 && g.UncommittedUpTo(transaction) >= w.from
 }
 
 // witnessWillTell reports whether a running transaction holds up commits only until the next testimony.
@@ -256,7 +256,7 @@ func (g *Gate) witnessStart() lsn.Position {
 	t := g.answered
 	start := t.Written
 	for _, id := range t.Running {
-		if known := g.uncommittedUpTo(id); known != 0 && known < start && t.Written-known <= farthestBack {
+		if known := g.UncommittedUpTo(id); known != 0 && known < start && t.Written-known <= farthestBack {
 			start = known
 		}
 	}
