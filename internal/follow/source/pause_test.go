@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -113,30 +114,13 @@ func measurePauses(b *testing.B, roundTrip time.Duration, tables int) {
 	defer running.Wait()
 	defer stop()
 	var longest, lateAt atomic.Int64
-	running.Go(func() { // A backfill may have the stream opened again.
-		head, cat := copied.Head(), copied.PinHead().Snapshot().Catalog()
-		for ctx.Err() == nil {
-			entries, err := stream.Next(ctx)
-			if err != nil && ctx.Err() == nil {
-				b.Log(err)
-				stream.Close()
-				stream, err = s.Stream(ctx, 1, head, cat, func(*entry.Part) {})
-				check(b, err)
-				b.Cleanup(stream.Close)
+	running.Go(func() {
+		noteDelays(ctx, b, s, stream, copied, func(delay time.Duration) {
+			longest.Store(max(longest.Load(), int64(delay)))
+			if delay > 3*roundTrip+10*time.Millisecond {
+				lateAt.Store(time.Now().UnixNano())
 			}
-			for _, e := range entries {
-				if e.Position <= head {
-					continue
-				}
-				if delay := time.Since(time.UnixMicro(e.CommitMicros)); len(e.Ops) > 0 {
-					if longest.Store(max(longest.Load(), int64(delay))); delay > 3*roundTrip+10*time.Millisecond {
-						lateAt.Store(time.Now().UnixNano())
-					}
-				}
-				head, cat = e.Position, lastCatalog(cat, e)
-				stream.Confirm(head)
-			}
-		}
+		})
 	})
 	writer, migrator := pgtest.Connect(b, ownerURL), pgtest.Connect(b, ownerURL)
 	running.Go(func() {
@@ -171,5 +155,28 @@ func measurePauses(b *testing.B, roundTrip time.Duration, tables int) {
 			b.ReportMetric(float64(sum)/float64(unit)/float64(b.N), name)
 			b.ReportMetric(0, "ns/op")
 		})
+	}
+}
+
+// noteDelays reads a stream until ctx ends, and opens it again if it asks for that.
+func noteDelays(ctx context.Context, b *testing.B, s *Source, stream *Stream, copied *store.Store, note func(time.Duration)) {
+	head, cat := copied.Head(), copied.PinHead().Snapshot().Catalog()
+	for ctx.Err() == nil {
+		entries, err := stream.Next(ctx)
+		if errors.Is(err, ErrReopen) {
+			stream.Close()
+			stream, err = s.Stream(ctx, 1, head, cat, func(*entry.Part) {})
+			check(b, err)
+			b.Cleanup(stream.Close)
+		} else if ctx.Err() == nil {
+			check(b, err)
+		}
+		for _, e := range entries {
+			if e.Position > head && len(e.Ops) > 0 {
+				note(time.Since(time.UnixMicro(e.CommitMicros)))
+			}
+			head, cat = max(head, e.Position), lastCatalog(cat, e)
+			stream.Confirm(head)
+		}
 	}
 }

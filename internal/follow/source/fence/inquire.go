@@ -140,7 +140,8 @@ func (f *Fence) findVersions(ctx context.Context, a *alarm, found *finding) (_ g
 	if err = b.send(ctx, w.conn); err != nil {
 		return gate.Snapshot{}, err
 	}
-	if found.session = (toldSession{w.conn}); untold {
+	found.session = toldSession{w.conn}
+	if untold {
 		if _, err = w.conn.Exec(ctx, letGoOfLocks); err == nil {
 			found.session, err = awaitTold(ctx, w.conn)
 		}

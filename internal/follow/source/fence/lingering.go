@@ -37,6 +37,9 @@ const (
 // in the short one, and its commit would come after that.
 var searchedTails = []lsn.Position{1 << 20, 16 << 20}
 
+// searchedBefore is for the start of the record that a search's first position lies in.
+const searchedBefore = 64 << 10
+
 var errLogUnsearchable = errors.New("the log has pages of another size")
 
 // stillOpenSQL comes after whatever excuses the transactions in $1. One that has committed since the tick may have been
@@ -125,7 +128,8 @@ func (f *Fence) excuseByCatalogs(ctx context.Context, t *tick, suspects []uint32
 	excuse := gate.Unchanged
 	if doubt != nil {
 		f.account.prolong(f.account.catalog.WithAncestors(doubt, nil), t.Written)
-		if excuse = gate.Unreached; reachesReaders(doubt, f.account.catalog) {
+		excuse = gate.Unreached
+		if reachesReaders(doubt, f.account.catalog) {
 			excuse = gate.GivenUp
 		}
 	}
@@ -169,29 +173,29 @@ func (f *Fence) unlogged(ctx context.Context, suspects []uint32, tail lsn.Positi
 		return nil, nil
 	}
 	to := f.gate.Needed()
-	from := max(f.gate.UncommittedUpTo(suspects...), to-min(to, tail))
-	signs, err := f.searchLog(ctx, from, to, suspects)
+	known := f.gate.UncommittedUpTo(suspects...)
+	if known >= to {
+		return suspects, nil
+	}
+	signs, began, err := f.searchLog(ctx, max(known-min(known, searchedBefore), to-min(to, tail)), to, suspects)
 	if err != nil {
 		return nil, err
 	}
 	return slices.DeleteFunc(slices.Clone(suspects), func(id uint32) bool {
-		return signs[id] == physical.Committed || signs[id] == physical.Absent && f.gate.UncommittedUpTo(id) < from
+		return signs[id] == physical.Committed || signs[id] == physical.Absent && f.gate.UncommittedUpTo(id) < began
 	}), nil
 }
 
-func (f *Fence) searchLog(ctx context.Context, from, to lsn.Position, ids []uint32) (map[uint32]physical.Sign, error) {
-	if from >= to {
-		return nil, nil
-	}
+func (f *Fence) searchLog(ctx context.Context, from, to lsn.Position, ids []uint32) (map[uint32]physical.Sign, lsn.Position, error) {
 	if f.watch.pageBytes != physical.PageBytes {
-		return nil, errLogUnsearchable
+		return nil, 0, errLogUnsearchable
 	}
 	f.dismissWitness() // It has the search's seat.
 	ctx, cancel := context.WithTimeout(ctx, readLogLimit)
 	defer cancel()
 	conn, err := f.config.Replicate(ctx)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer conn.Close(ctx)
 	return physical.Search(ctx, conn, from, to, ids)

@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -252,4 +254,26 @@ func TestATickListsTheTransactionsThatWaitForALock(t *testing.T) {
 	testkit.Eventually(t, "just the second writer to wait", func() bool { return slices.Equal(waiting(), []uint32{id}) })
 	r.exec("ROLLBACK")
 	check(t, insert.Close())
+}
+
+// A witness that has seen the commit leaves its transaction harmless up to the last byte of that record, and may then be lost.
+func TestASearchFindsACommitThatBeginsOnAnEarlierPage(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, startUnconfirming(t), true)
+	r.readLogAfter = 0
+	migrator := pgtest.Connect(t, r.url)
+	for _, sequences := range []int{100, 1000} { // The second record is too long to be read from its start.
+		var id uint32
+		var before uint64
+		check(t, migrator.PgConn().Exec(t.Context(), fmt.Sprintf(`BEGIN; ALTER POLICY seen ON notes USING (false);
+			DO 'BEGIN FOR i IN 1..%d LOOP CREATE SEQUENCE passing; DROP SEQUENCE passing; END LOOP; END'`, sequences)).Close())
+		check(t, migrator.QueryRow(t.Context(), "SELECT pg_current_xact_id()::xid, pg_current_wal_insert_lsn() - '0/0'").Scan(&id, &before))
+		end := r.logOnly(migrator, "COMMIT")
+		r.watch.migrations.MarkHarmless(lsn.Position(before)+lsn.Position(100*sequences), id)
+		if got := r.passWrite(); got != "notes" {
+			t.Errorf("after %d sequences, a write passes with %q in doubt", sequences, got)
+		}
+		end()
+		r.settle()
+	}
 }

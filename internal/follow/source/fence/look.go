@@ -100,7 +100,8 @@ func (w *watch) askTouched(b *batch, a *alarm, all bool, found func(tables []uin
 		w.planned, a.anyTable = make(map[uint32]time.Time, len(partitioned)), false
 		for _, id := range partitioned {
 			at := planned[id] // A new table has had no probe yet.
-			if w.planned[id] = at; all || at.IsZero() || !at.Equal(before[id]) {
+			w.planned[id] = at
+			if all || at.IsZero() || !at.Equal(before[id]) {
 				tables = append(tables, id)
 			}
 		}

@@ -1,6 +1,7 @@
 package physical
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -22,8 +23,10 @@ const (
 )
 
 // Search finds the signs of some transactions between two positions. It uses the connection up.
-func Search(ctx context.Context, conn *pgconn.PgConn, from, to lsn.Position, ids []uint32) (map[uint32]Sign, error) {
-	signs := map[uint32]Sign{}
+//
+// It cannot read a record that begins on a page before the first position's. So it has seen only those that end after began.
+func Search(ctx context.Context, conn *pgconn.PgConn, from, to lsn.Position, ids []uint32) (signs map[uint32]Sign, began lsn.Position, err error) {
+	signs = map[uint32]Sign{}
 	s := &scanner{at: from - from%PageBytes}
 	s.visit = func(r record, _ lsn.Position) error {
 		id, sign := r.transaction(), Working
@@ -47,8 +50,8 @@ func Search(ctx context.Context, conn *pgconn.PgConn, from, to lsn.Position, ids
 			err = s.scan(data[:min(lsn.Position(len(data)), to-s.at)])
 		}
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
-	return signs, nil
+	return signs, cmp.Or(s.from, to), nil
 }

@@ -45,7 +45,7 @@ func TestJustTheCommitsInAStretchOfTheLogAreFound(t *testing.T) {
 	ask("SELECT pg_current_wal_flush_lsn() - '0/0'", (*uint64)(&end))
 
 	find := func(from, to lsn.Position) []uint32 {
-		signs, err := Search(ctx, replicate(t, conn), from, to, ids)
+		signs, _, err := Search(ctx, replicate(t, conn), from, to, ids)
 		testkit.Check(t, err)
 		return slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool { return signs[id] != Committed })
 	}

@@ -54,7 +54,8 @@ func (h *History) after(t physical.Testimony) *History {
 		}
 		h = &History{h.from, append(slices.Clip(h.changes), c), h.young}
 		if oldest := h.changes[0]; len(h.changes) > maxHistory {
-			if h.from, h.changes = oldest.End, h.changes[1:]; h.sawWhole(oldest.Transaction) {
+			h.from, h.changes = oldest.End, h.changes[1:]
+			if h.sawWhole(oldest.Transaction) {
 				h.young = oldest.Transaction + 1
 			}
 		}

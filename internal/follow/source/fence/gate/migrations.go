@@ -98,8 +98,9 @@ type Excuse uint8
 const (
 	// Unchanged is for transactions that have changed nothing on which an answer could depend.
 	Unchanged Excuse = iota
-	// Unreached is for those whose changes are in doubt and reach no reader, and GivenUp for those whose changes do.
+	// Unreached is for those whose changes are in doubt, and reach no reader.
 	Unreached
+	// GivenUp is for those whose changes are in doubt although they do.
 	GivenUp
 )
 
