@@ -54,8 +54,8 @@ func NewLookout(pool *pgxpool.Pool) *Lookout {
 	return l
 }
 
-// Keep keeps the session for a while longer, and once prepares the statements that a first look or the caller
-// will run on it. It gives way to a running fence.
+// Keep keeps the session for a while longer, and once prepares the statements that the caller will run on it.
+// It gives way to a running fence.
 func (l *Lookout) Keep(ctx context.Context, statements ...string) {
 	if !l.mu.TryLock() {
 		return
@@ -65,7 +65,9 @@ func (l *Lookout) Keep(ctx context.Context, statements ...string) {
 		_ = l.open(ctx) // A fence will report whatever went wrong.
 	} else if !l.rehearsed {
 		l.rehearsed = true
-		l.watch.rehearse(ctx, statements)
+		for _, sql := range statements {
+			_, _ = l.watch.conn.Prepare(ctx, sql, sql) // Its use reports a failure.
+		}
 	}
 	l.rest()
 }
