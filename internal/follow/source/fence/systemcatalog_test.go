@@ -102,7 +102,7 @@ func TestNoRowOfACatalogChangesUnseen(t *testing.T) {
 func TestTheWitnessIgnoresOnlyInertCatalogs(t *testing.T) {
 	r := parallelRig(t)
 	var files []uint32
-	check(t, r.watch.conn.QueryRow(t.Context(), interestSQL, namesOf(inertCatalogs)).Scan(nil, &files))
+	check(t, r.watch.conn.QueryRow(t.Context(), interestSQL, namesOf(inertCatalogs), []uint32{}).Scan(nil, &files, nil))
 	var names []string
 	check(t, r.owner.QueryRow(t.Context(), `SELECT array_agg(DISTINCT relname::text) FROM pg_class
 		WHERE relkind = 'r' AND (pg_relation_filenode(oid) = ANY ($1) OR pg_relation_filenode(reltoastrelid) = ANY ($1))`, files).Scan(&names))

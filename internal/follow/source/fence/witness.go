@@ -25,8 +25,10 @@ const (
 )
 
 // interestSQL gives a physical.Interest for the inert catalogs in $1. Each has the file of its OID until it is rewritten, and then counts again.
+// $2 has the physical.TemporaryCatalogs.
 const interestSQL = `SELECT oid, ARRAY(SELECT file FROM pg_class, unnest(ARRAY[pg_class.oid, reltoastrelid]) file
-	WHERE relnamespace = 11 AND relname = ANY ($1) AND file BETWEEN 1 AND 9999) FROM pg_database WHERE datname = current_database()`
+	WHERE relnamespace = 11 AND relname = ANY ($1) AND file BETWEEN 1 AND 9999),
+	(SELECT json_object_agg(pg_relation_filenode(id), id::int8) FROM unnest($2::oid[]) id) FROM pg_database WHERE datname = current_database()`
 
 var (
 	errFewSenders    = errors.New("max_wal_senders leaves too few senders free")
@@ -59,7 +61,8 @@ func (f *Fence) followLog(ctx context.Context, w *physical.Witness, from lsn.Pos
 	}
 	var interest physical.Interest
 	err := WithSpare(ctx, f.pool, func(conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, interestSQL, namesOf(inertCatalogs)).Scan(&interest.Database, &interest.InertFiles)
+		return conn.QueryRow(ctx, interestSQL, namesOf(inertCatalogs), physical.TemporaryCatalogs).
+			Scan(&interest.Database, &interest.InertFiles, &interest.CatalogsByFile)
 	})
 	if err != nil {
 		return err

@@ -27,7 +27,8 @@ type Change struct {
 	// End is that of its record, which is the commit's position.
 	End         lsn.Position
 	Transaction uint32
-	// Inert is set if it was seen to write only to catalogs that are of no interest. It may have written to others before the witness began.
+	// Inert is set if it was seen to leave the catalogs of interest as they were, apart from temporary relations. It may have
+	// written to them before the witness began.
 	Inert bool
 }
 
@@ -36,10 +37,12 @@ type Interest struct {
 	Database uint32
 	// InertFiles has the numbers of their files. These must be fixed in PostgreSQL's source, so that no other catalog can get one.
 	InertFiles []uint32
+	// CatalogsByFile has the OIDs of the TemporaryCatalogs.
+	CatalogsByFile map[uint32]uint32
 }
 
-func (i Interest) covers(w catalogWrite) bool {
-	return (w.database == 0 || w.database == i.Database) && !slices.Contains(i.InertFiles, w.file)
+func (i Interest) covers(w CatalogWrite) bool {
+	return (w.Database == 0 || w.Database == i.Database) && !slices.Contains(i.InertFiles, w.File)
 }
 
 // Testimony is what a witness has seen. All its testimonies together list the changes that end after From, and by To.
@@ -114,7 +117,7 @@ func (w *Witness) Follow(ctx context.Context, conn *pgconn.PgConn, from lsn.Posi
 func (w *Witness) testify(finder *changeFinder) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.testimony.Changes) > maxChanges || len(finder.writers) > maxChanges {
+	if len(w.testimony.Changes) > maxChanges || len(finder.writers.open) > maxChanges {
 		return errTooManyChanges
 	}
 	w.testimony = Testimony{finder.from, finder.to, append(w.testimony.Changes, finder.changes...)}
@@ -130,31 +133,34 @@ func (w *Witness) testify(finder *changeFinder) error {
 type changeFinder struct {
 	scanner
 	interest Interest
-	// writers has the open transactions that have written to a catalog, and whether one was of interest.
-	// That shows even a direct edit of a catalog that no session caches.
-	writers map[uint32]bool
+	// writers shows even a direct edit of a catalog that no session caches.
+	writers catalogWriters
 	changes []Change
 }
 
 func newChangeFinder(page lsn.Position, interest Interest) *changeFinder {
-	f := &changeFinder{interest: interest, writers: map[uint32]bool{}}
-	f.scanner = scanner{at: page, visit: f.take}
+	f := &changeFinder{interest: interest, writers: newCatalogWriters(interest)}
+	f.scanner = scanner{at: page, visit: f.take, awaits: f.writers.awaits}
 	return f
 }
 
 func (f *changeFinder) take(r record, end lsn.Position) error {
+	if f.writers.awaits(r) {
+		f.writers.read(r, f.version)
+	}
 	switch {
 	case r.writesCatalog():
 		write, err := r.catalogWrite()
-		f.writers[write.transaction] = f.writers[write.transaction] || f.interest.covers(write)
+		f.writers.note(write, r.transaction())
 		return err
 	case r.endsTransaction():
-		o, err := r.outcome(f.version)
-		if matters, wrote := f.writers[o.transaction]; o.committed && (o.invalidates || wrote) {
-			f.changes = append(f.changes, Change{end, o.transaction, wrote && !matters && len(r) < floodBytes})
+		e, err := r.ending(f.version)
+		if err != nil {
+			return err
 		}
-		delete(f.writers, o.transaction)
-		return err
+		if wrote, matters := f.writers.end(&e); e.Committed && (e.invalidates || wrote) {
+			f.changes = append(f.changes, Change{end, e.Transaction, !matters && len(r) < floodBytes})
+		}
 	}
 	return nil
 }
