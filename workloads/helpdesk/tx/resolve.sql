@@ -1,0 +1,4 @@
+-- A conversation is done.
+\set team least(random(0, :users / 10 - 1), random(0, :users / 10 - 1))
+\set conversation (:team * 2 + random(0, 1)) * 1000 + random_zipfian(0, 9, 1.1)
+UPDATE conversations SET status = 'resolved', waiting_since = NULL WHERE id = :conversation;
