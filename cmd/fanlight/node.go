@@ -48,6 +48,7 @@ type nodeCommand struct {
 	JWTIssuer         string   `group:"Tokens" name:"jwt-issuer" placeholder:"ISS" help:"What a token's iss claim must be, or any."`
 	JWTAudience       []string `group:"Tokens" name:"jwt-audience" placeholder:"AUD" help:"A token's aud claim must hold one of these. Without that claim, its client_id or azp must."`
 	JWTDefaultRole    string   `group:"Tokens" name:"jwt-default-role" placeholder:"ROLE" help:"The role of a token that has a sub claim and no role claim, if not anon. It must be among --roles."`
+	TenantClaim       string   `group:"Tokens" placeholder:"CLAIM" help:"The claim that names a user's tenant, such as org or app_metadata.org_id. Tenants then take turns at costly work."`
 	Roles             []string `group:"Tokens" default:"anon,authenticated" placeholder:"ROLE" help:"The database roles that a token may claim (${default})."`
 
 	Peer                   string   `group:"Cluster" default:"127.0.0.1:7402" placeholder:"HOST:PORT" help:"The address for other nodes (${default})."`
@@ -76,7 +77,7 @@ type nodeCommand struct {
 	MaxResultRows        int           `group:"Limits" default:"10000" help:"The rows of a result."`
 	MaxResultMiB         int           `group:"Limits" name:"max-result-mib" default:"16" help:"The size of a result."`
 	MaxUserMiB           int           `group:"Limits" name:"max-user-mib" default:"${max_user_mib}" help:"The size of the rows that one user's queries read and keep. The default is 256, or an eighth of the node's memory if that is less."`
-	MaxWindowsMiB        int           `group:"Limits" name:"max-windows-mib" default:"${max_windows_mib}" help:"What all users' queries may keep together, past which new ones must wait. It is raised to twice --max-user-mib. The default is 2048, or a quarter of the node's memory if that is less."`
+	MaxWindowsMiB        int           `group:"Limits" name:"max-windows-mib" default:"${max_windows_mib}" help:"What all users' queries may keep together, past which new ones must wait. It is raised to twice --max-user-mib. The default is a quarter to a third of the node's memory."`
 	MaxExaminedRows      int           `group:"Limits" default:"20000000" help:"The rows that a query may look at, to start or for one commit."`
 	MaxQueryTime         time.Duration `group:"Limits" default:"5s" help:"How long a query may compute, to start or for one commit. Waiting for its turn does not count."`
 	Inherit              bool          `group:"Limits" default:"true" negatable:"" help:"Let a user's narrower windows take their rows from wider ones."`
@@ -184,7 +185,7 @@ func (c *nodeCommand) config() node.Config {
 			DB: c.DB, Fenced: c.DBFenced, AlternateDBPassword: c.AlternateDBPassword, Roles: c.Roles, Dir: c.Dir, PeerListen: c.Peer, Advertise: c.Advertise, Join: c.Join, Zone: c.Zone, MaxLogBytes: c.MaxLogMiB << 20,
 			Secret: c.ClusterSecret, AlternateSecret: c.AlternateClusterSecret,
 		},
-		Auth: auth.Config{JWKSURL: c.JWKSURL, Issuer: c.JWTIssuer, Audiences: c.JWTAudience, DefaultRole: c.JWTDefaultRole, Roles: c.Roles},
+		Auth: auth.Config{JWKSURL: c.JWKSURL, Issuer: c.JWTIssuer, Audiences: c.JWTAudience, DefaultRole: c.JWTDefaultRole, TenantClaim: c.TenantClaim, Roles: c.Roles},
 		WindowLimits: window.Limits{
 			ResultRows: c.MaxResultRows, ResultBytes: c.MaxResultMiB << 20, HeldBytes: c.MaxUserMiB << 20, ExaminedRows: c.MaxExaminedRows,
 			Time: c.MaxQueryTime, NodeBytes: max(c.MaxWindowsMiB, 2*c.MaxUserMiB) << 20,
@@ -211,5 +212,5 @@ func (c *nodeCommand) config() node.Config {
 // memoryDefaults gives the defaults that must fit in a node's memory, beside its tables and their history.
 func memoryDefaults(limitBytes int64) kong.Vars {
 	mib := limitBytes >> 20
-	return kong.Vars{"max_user_mib": fmt.Sprint(min(max(mib/8, 1), 256)), "max_windows_mib": fmt.Sprint(min(max(mib/4, 1), 2048))}
+	return kong.Vars{"max_user_mib": fmt.Sprint(min(max(mib/8, 1), 256)), "max_windows_mib": fmt.Sprint(max(mib/4, (mib-1024)/3, 1))}
 }

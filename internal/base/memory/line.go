@@ -15,12 +15,29 @@ const (
 	tailShare = 4
 )
 
-// line is costly work in progress, the oldest first.
+// line is costly work in progress, the oldest first, but for the work that came alone of its kind.
 type line struct {
 	mu          sync.Mutex
 	works       list.List
 	room, place int
 	payers      map[Payer]bool // scratch
+}
+
+// enter keeps the first place for the oldest, so that all work ends. What is passed keeps its memory, so a line may hold twice its room.
+func (l *line) enter(w *Work) *list.Element {
+	last := l.works.Front()
+	w.alone = w.kind != 0
+	for e := last; e != nil && w.alone; e = e.Next() {
+		other := e.Value.(*Work)
+		w.alone = other.kind != w.kind
+		if other.alone || other.payer == w.payer && w.payer != 0 {
+			last = e
+		}
+	}
+	if !w.alone || last == nil {
+		return l.works.PushBack(w)
+	}
+	return l.works.InsertAfter(w, last)
 }
 
 // change also admits those who then have room.

@@ -111,3 +111,16 @@ func TestModestWorkPassesAHundredPiecesThatAreLarge(t *testing.T) {
 		t.Errorf("the work had to wait at %d KiB", made>>10)
 	}
 }
+
+func TestWorkThatIsAloneOfItsKindPassesAFullLine(t *testing.T) {
+	var n Node
+	grows := func(payer Payer, kind uint64) bool {
+		return new(n.Begin(Queue{RoomBytes: 128 << 20, Kind: kind}, payer)).Grow(1<<20, giveUp) == nil
+	}
+	for payer := range Payer(200) {
+		grows(1+payer, 1)
+	}
+	if grows(300, 1) || !grows(301, 2) || grows(302, 2) || grows(1, 3) {
+		t.Error("only the first of another kind may pass, and not its own user's work")
+	}
+}

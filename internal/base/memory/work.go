@@ -24,6 +24,8 @@ type Queue struct {
 	Starts, Visitors bool
 	// RoomBytes is about what all of the line's work may have made. Zero is no bound.
 	RoomBytes int
+	// Kind, if not zero, is equal for work of one tenant or one query. The only work of its kind need not wait behind many of another.
+	Kind uint64
 }
 
 // Work is a place among the costly work. It must not be copied once it has grown.
@@ -32,10 +34,13 @@ type Work struct {
 	entry     *list.Element
 	payer     Payer
 	roomBytes int
+	kind      uint64
 
 	// The line's mu guards these, once it is in line. Only the work's own goroutine changes reserved.
 	counted  int
 	reserved bool
+	// alone is set if there was no other of its kind when it came.
+	alone bool
 	// admitted is closed when it may go on.
 	admitted chan struct{}
 }
@@ -49,7 +54,7 @@ func (n *Node) Begin(queue Queue, payer Payer) Work {
 	if queue.Visitors {
 		i += 2
 	}
-	return Work{line: &n.lines[i], payer: payer, roomBytes: queue.RoomBytes}
+	return Work{line: &n.lines[i], payer: payer, roomBytes: queue.RoomBytes, kind: queue.Kind}
 }
 
 // Grow returns once work that has made so many bytes may go on, or with the error of await. The oldest never waits.
@@ -69,7 +74,7 @@ func (w *Work) Grow(madeBytes int, await wait.Func) error {
 		}
 		l.room = max(w.roomBytes, 2)
 		l.place = max(l.room/2/max(minPlaces, runtime.GOMAXPROCS(0)), 1)
-		w.entry, w.reserved = l.works.PushBack(w), true
+		w.entry, w.reserved = l.enter(w), true
 	})
 	select {
 	case <-admitted:

@@ -27,6 +27,8 @@ type Identity struct {
 	AllClaims string
 	// Subject stands for the claims iss and sub. It is empty without a sub.
 	Subject string
+	// Tenant, if set, is equal for users who share their turns at the cores.
+	Tenant string
 	// Visitor is set for a connection whose context strangers may have too. The gateway sets it.
 	Visitor bool
 }

@@ -22,6 +22,7 @@ func (s *session) enqueue(p priority, c command) {
 
 // unlockAndWake has the scope's runner look at the session, if it has something to run.
 func (s *session) unlockAndWake(p priority) {
+	s.scope.tenant.Store(s.tenant)
 	sc, wake := s.scope, !s.listed && len(s.commands)+s.released > 0
 	s.listed = s.listed || wake
 	s.mu.Unlock()
@@ -70,6 +71,7 @@ func (s *session) moveTo(sc *scope, arrive command) {
 	s.mu.Lock()
 	s.scope, s.commands, s.listed = sc, slices.Insert(s.commands, 0, arrive), true
 	s.mu.Unlock()
+	sc.tenant.Store(s.tenant)
 	sc.wake(priorityResume, s)
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/live/window"
@@ -93,7 +94,7 @@ func (sc *scope) advanceForVisitors(p *window.Pass, job window.Job) []window.Out
 		sc.scatter(worker.Pause)
 		return nil
 	}
-	sc.busyUntil = max(sc.busyUntil, start) + sharedTimeShare*(clock()-start)
+	sc.noteBusy(start)
 	if clock()-start > maxSharedCommit || g.err != nil {
 		for _, s := range sc.sessions {
 			s.stepAside()
@@ -102,14 +103,18 @@ func (sc *scope) advanceForVisitors(p *window.Pass, job window.Job) []window.Out
 	return outcomes
 }
 
+func (sc *scope) noteBusy(since time.Duration) {
+	sc.busyUntil = max(sc.busyUntil, since) + sharedTimeShare*(clock()-since)
+}
+
 // partIfBusy follows a commit's steps. Strangers part once commits together have kept them waiting too long. A command
-// would come too late for that, since it waits for the log's head.
+// would come too late for that, since it waits for the log's head. So does a newcomer, who is not yet among the sessions.
 func (sc *scope) partIfBusy(pause func()) {
 	if sc.busyUntil == 0 || sc.busyUntil-clock() <= maxSharedCommit || slices.ContainsFunc(sc.sessions, sc.isAmidCommand) {
 		return
 	}
 	sc.busyUntil = 0
-	if len(sc.sessions) > 1 && sc.hasStrangers() {
+	if len(sc.sessions) > 1 && sc.hasStrangers() || sc.welcomesStrangers() && sc.hasArrivals() {
 		sc.scatter(pause)
 	}
 }

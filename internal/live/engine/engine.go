@@ -131,6 +131,7 @@ func (e *Engine) Open(who delivery.Identity, options delivery.Options, sink deli
 		return nil, refusal("this node is not up to date with the database")
 	}
 	s := &session{sink: sink, who: who, merge: options.Merge, congested: options.Congested, makeRoom: options.MakeRoom, subscriptions: map[uint32]*subscription{}}
+	s.tenant = uint64(memory.PayerOf(who.Tenant))
 	s.ctx, s.cancel = context.WithCancel(ep.ctx)
 	if resume := options.Resume; resume != nil {
 		s.scope = ep.newScope(who.Context)

@@ -3,6 +3,7 @@ package engine
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -39,6 +40,9 @@ type scope struct {
 	stray bool
 	// busyUntil is when the time that its visitors' commits have taken is made up.
 	busyUntil time.Duration
+
+	// tenant is a hash of its latest session's, or zero.
+	tenant atomic.Uint64
 
 	scopeKey
 	members int // guarded by epoch.mu

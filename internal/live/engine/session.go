@@ -48,6 +48,8 @@ type session struct {
 	leaving   bool
 	moves     int
 
+	// tenant is a hash of the one that it signed in with, or zero.
+	tenant uint64
 	// ctx ends when the connection or the epoch does.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -70,10 +72,10 @@ type session struct {
 	closed bool // written only by whoever drives the scope
 }
 
-// Unsubscribe implements delivery.Session.
+// Unsubscribe implements delivery.Session. Subscribes mostly follow, and would inherit a higher priority.
 func (s *session) Unsubscribe(id uint32) {
 	if !s.withdraw(id) {
-		s.enqueue(priorityLive, func(r *runner) { r.scope.unsubscribe(s, id) })
+		s.enqueue(priorityNew, func(r *runner) { r.scope.unsubscribe(s, id) })
 	}
 }
 

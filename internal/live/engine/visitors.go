@@ -82,3 +82,15 @@ func (sc *scope) hasStrangers() bool {
 	first := sc.sessions[0].ownGroup()
 	return slices.ContainsFunc(sc.sessions, func(s *session) bool { return s.ownGroup() != first })
 }
+
+// welcomesStrangers reports whether it is a scope that visitors start in.
+func (sc *scope) welcomesStrangers() bool {
+	return sc.group == 0 && len(sc.sessions) > 0 && sc.sessions[0].isGuest()
+}
+
+// hasArrivals reports whether a session has a place in the scope, and waits to be admitted.
+func (sc *scope) hasArrivals() bool {
+	sc.epoch.mu.Lock()
+	defer sc.epoch.mu.Unlock()
+	return sc.members > len(sc.sessions)
+}

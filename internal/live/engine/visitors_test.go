@@ -93,6 +93,26 @@ func TestVisitorsPartAfterACostlyCommit(t *testing.T) {
 	costly.want(1, "initial 0", "update 1001")
 }
 
+func TestANewVisitorDoesNotWaitForTheBacklogOfOneWhoIsAlone(t *testing.T) {
+	h := newNotes(t, time.Hour)
+	costly := h.connect(visitor())
+	costly.hold(1, `SELECT count(*) FROM numbers WHERE md5(repeat(n::text, 500000)) <> ''`)
+	shared, newcomer := costly.scope(), h.newClient(visitor())
+	ran := make(chan struct{})
+	costly.onRunner(func(*runner, *session) {
+		defer close(ran)
+		for n := 1000; n < 1200; n++ {
+			h.commit(fmt.Sprintf(`INSERT INTO numbers VALUES (%d)`, n))
+		}
+		newcomer.open(nil)
+	})
+	<-ran
+	newcomer.subscribe(myNotes)
+	if costly.scope() == shared {
+		t.Error("the newcomer had its result only after all the other's commits")
+	}
+}
+
 func TestAVisitorsFirstCostlyCommitHoldsUpNoStranger(t *testing.T) {
 	const (
 		costly  = `SELECT count(*) + (SELECT count(*) FROM notes) FROM numbers WHERE md5(repeat(n::text, 1000000)) <> ''`

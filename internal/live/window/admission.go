@@ -5,8 +5,8 @@ import (
 )
 
 const (
-	// The costly work of one memory.Queue may have made a workShare of the node's bound.
-	workShare = 8
+	// The costly work of one memory.Queue may have made a workShare of the node's bound, up to roomyBytes or a user's limit.
+	workShare, roomyBytes = 8, 256 << 20
 	// After reservedPauses of about a millisecond, work has only what it has made, so that mere computing holds up nobody.
 	reservedPauses = 50
 	// A node is crowded while it is past its bound, and has a crowdedShare of that in progress.
@@ -77,7 +77,8 @@ func (t *ticket) proceed(job *Job) error {
 	}
 	if t.work == nil {
 		config := t.set.config
-		queue := memory.Queue{Starts: job.Kind.IsNew(), Visitors: t.set.User == "", RoomBytes: (config.bound() + workShare - 1) / workShare}
+		room := min((config.bound()+workShare-1)/workShare, max(roomyBytes, config.HeldBytes))
+		queue := memory.Queue{Starts: job.Kind.IsNew(), Visitors: t.set.User == "", RoomBytes: room, Kind: job.Line}
 		t.work = new(config.Memory.Begin(queue, memory.PayerOf(t.set.User)))
 	}
 	if t.work.Grow(t.made, job.Worker.Wait) != nil {

@@ -49,16 +49,19 @@ type Config struct {
 	Audiences []string
 	// DefaultRole is the role of a token that has a sub claim and names no role. Empty means AnonymousRole.
 	DefaultRole string
+	// TenantClaim, if set, names the claim that gives Identity.Tenant. Dots lead into objects, unless a claim has that very name.
+	TenantClaim string
 	// Roles may be claimed. Empty means DefaultRoles.
 	Roles []string
 }
 
 // Verifier checks tokens. It may be used from any goroutine.
 type Verifier struct {
-	keys    *keys
-	parser  *jwt.Parser
-	parties parties
-	roles   []string
+	keys        *keys
+	parser      *jwt.Parser
+	parties     parties
+	roles       []string
+	tenantClaim string
 	// defaultRole is that of a token that names a user and no role.
 	defaultRole string
 }
@@ -89,7 +92,7 @@ func NewVerifier(ctx context.Context, config Config) (*Verifier, error) {
 		return nil, err
 	}
 	parser := jwt.NewParser(jwt.WithJSONNumber(), jwt.WithLeeway(clockSkew))
-	return &Verifier{keys: keys, parser: parser, parties: parties, roles: config.Roles, defaultRole: cmp.Or(config.DefaultRole, AnonymousRole)}, nil
+	return &Verifier{keys: keys, parser: parser, parties: parties, roles: config.Roles, tenantClaim: config.TenantClaim, defaultRole: cmp.Or(config.DefaultRole, AnonymousRole)}, nil
 }
 
 // KeySetFailing reports whether the last fetch of the JWKS failed.
@@ -166,8 +169,20 @@ func (v *Verifier) grant(claims jwt.MapClaims) (Grant, error) {
 	if namesUser(claims) {
 		grant.Subject = fmt.Sprintf("%#v %#v", claims["iss"], claims["sub"])
 	}
-	grant.User = userOf(grant.Identity, claims)
+	grant.User, grant.Tenant = userOf(grant.Identity, claims), tenantOf(claims, v.tenantClaim)
 	return grant, err
+}
+
+func tenantOf(claims map[string]any, name string) string {
+	if name == "" {
+		return ""
+	}
+	if tenant, found := claims[name]; found {
+		return fmt.Sprint(tenant)
+	}
+	outer, inner, _ := strings.Cut(name, ".")
+	object, _ := claims[outer].(map[string]any)
+	return tenantOf(object, inner)
 }
 
 func namesUser(claims jwt.MapClaims) bool { return claims["sub"] != nil && claims["sub"] != "" }

@@ -81,3 +81,14 @@ func TestAFirstStartWaitsForASlowKeyServer(t *testing.T) {
 		t.Error("it started without keys")
 	}
 }
+
+func TestTheTenantClaimMayBeNestedOrHaveDotsInItsName(t *testing.T) {
+	v := verifier(t, Config{Secrets: []string{"s"}, TenantClaim: "app.org"})
+	for claims, tenant := range map[string]string{
+		`{"app":{"org":7}}`: "7", `{"app.org":"acme","app":{"org":7}}`: "acme", `{"app":"org"}`: "", `{"org":7}`: "",
+	} {
+		if grant, err := v.Verify(t.Context(), hs256(t, "s", claims)); err != nil || grant.Tenant != tenant {
+			t.Errorf("%s: %+v, %v", claims, grant, err)
+		}
+	}
+}
