@@ -64,6 +64,22 @@ func TestTheHoldGrowsWithTheSendersLateness(t *testing.T) {
 	}
 }
 
+func TestAStreamThatNobodyWaitsForIsHeldButForMoments(t *testing.T) {
+	l := calmStream(t, ms, 2000)
+	l.Unhurried = true
+	free := 0
+	for range compareEvery / ms {
+		if pause, pressed := l.read(100, 0, ms); !pressed {
+			free++
+		} else if pause != longestHold {
+			t.Fatalf("got a pause of %v", pause)
+		}
+	}
+	if free == 0 || time.Duration(free)*ms > compareFor {
+		t.Errorf("%d reads were not held", free)
+	}
+}
+
 func TestASlowDiskIsNotAPressedSender(t *testing.T) { calmStream(t, 10*ms, 10_000) }
 
 func TestHoldingSurvivesTimeAndJumpsOfTheClock(t *testing.T) {

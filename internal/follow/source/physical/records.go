@@ -53,6 +53,8 @@ func headerBytes(page []byte) int {
 type scanner struct {
 	// visit is given each record, which is valid during the call, and its end.
 	visit func(r record, end lsn.Position) error
+	// keepsRows is set if the records that a Scribe reads are to be whole too.
+	keepsRows bool
 	// awaits, if set, asks for other records to be whole.
 	awaits func(record) bool
 	// at is the position of the next byte.
@@ -72,7 +74,7 @@ type scanner struct {
 }
 
 func (s *scanner) keepsWhole(r record) bool {
-	return r.endsTransaction() || r.writesCatalog() || s.awaits != nil && s.awaits(r) && order.Uint32(r) <= maxRowRecord
+	return r.endsTransaction() || r.writesCatalog() || (s.keepsRows && r.isPublishable() || s.awaits != nil && s.awaits(r)) && order.Uint32(r) <= maxRowRecord
 }
 
 // scan takes the next bytes.

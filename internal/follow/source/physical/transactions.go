@@ -26,16 +26,6 @@ const (
 	wideStatisticsSince = 0xD117
 )
 
-const (
-	heapManager = 10
-	// Some kinds of the first heap manager, and one of the second's.
-	insertKind, updateKind, updateInPageKind, insertManyKind = 0x00, 0x20, 0x40, 0x50
-	// rowHeader is the length of a logged row's header.
-	rowHeader = 5
-	// maxRowRecord bounds the records with rows that are read.
-	maxRowRecord = 16 << 20
-)
-
 // checkedVersions are those of PostgreSQL 15 to 18.
 var checkedVersions = []uint16{0xD110, 0xD113, 0xD116, 0xD118}
 

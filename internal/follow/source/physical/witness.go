@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -39,6 +40,8 @@ type Interest struct {
 	InertFiles []uint32
 	// CatalogsByFile has the OIDs of the TemporaryCatalogs.
 	CatalogsByFile map[uint32]uint32
+	// Scribe, if set, is also told of that database's rows.
+	Scribe Scribe
 }
 
 func (i Interest) covers(w CatalogWrite) bool {
@@ -99,6 +102,7 @@ func (w *Witness) Follow(ctx context.Context, conn *pgconn.PgConn, from lsn.Posi
 	finder := newChangeFinder(from-from%PageBytes, interest)
 	for log := open(ctx, conn, finder.at, 0); ; {
 		data, err := log.take()
+		readAt := time.Now()
 		if err == nil {
 			err = finder.scan(data)
 		}
@@ -110,6 +114,9 @@ func (w *Witness) Follow(ctx context.Context, conn *pgconn.PgConn, from lsn.Posi
 		}
 		if err != nil {
 			return err
+		}
+		if interest.Scribe != nil && finder.to != 0 {
+			interest.Scribe.Pause(finder.to, Arrival{log.sentAt, readAt})
 		}
 	}
 }
@@ -136,15 +143,19 @@ type changeFinder struct {
 	// writers shows even a direct edit of a catalog that no session caches.
 	writers catalogWriters
 	changes []Change
+	// write and ending are lent to the scribe.
+	write  Write
+	ending Ending
 }
 
 func newChangeFinder(page lsn.Position, interest Interest) *changeFinder {
 	f := &changeFinder{interest: interest, writers: newCatalogWriters(interest)}
-	f.scanner = scanner{at: page, visit: f.take, awaits: f.writers.awaits}
+	f.scanner = scanner{at: page, visit: f.take, awaits: f.writers.awaits, keepsRows: interest.Scribe != nil}
 	return f
 }
 
-func (f *changeFinder) take(r record, end lsn.Position) error {
+func (f *changeFinder) take(r record, end lsn.Position) (err error) {
+	scribe := f.interest.Scribe
 	if f.writers.awaits(r) {
 		f.writers.read(r, f.version)
 	}
@@ -152,15 +163,24 @@ func (f *changeFinder) take(r record, end lsn.Position) error {
 	case r.writesCatalog():
 		write, err := r.catalogWrite()
 		f.writers.note(write, r.transaction())
+		if scribe != nil && err == nil && write.Database != 0 && f.interest.covers(write) {
+			scribe.WroteCatalog(write)
+		}
 		return err
 	case r.endsTransaction():
-		e, err := r.ending(f.version)
-		if err != nil {
+		e := &f.ending
+		if *e, err = r.ending(f.version); err != nil {
 			return err
 		}
-		if wrote, matters := f.writers.end(&e); e.Committed && (e.invalidates || wrote) {
+		if wrote, matters := f.writers.end(e); e.Committed && (e.invalidates || wrote) {
 			f.changes = append(f.changes, Change{end, e.Transaction, !matters && len(r) < floodBytes})
 		}
+		if scribe != nil {
+			e.Start, e.End, e.Foreign = f.start, end, e.database != 0 && e.database != f.interest.Database
+			scribe.End(e)
+		}
+	case scribe != nil && r.isPublishable():
+		f.dictate(r, end)
 	}
 	return nil
 }
