@@ -33,6 +33,8 @@ not needed adds about 150 ms to a stall that had already lasted 300. Long work k
 **Skipping.** The stream starts after a commit just before the node's last, which must still be repeated. A fixed distance from the last
 would have been simpler, but a commit's record has no bound on its length, and missing it would copy every table again.
 
+[A warm standby](warm-standby.md) later cut the round trips.
+
 ## Not built
 
 | option | why not |

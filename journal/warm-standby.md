@@ -1,0 +1,54 @@
+# A warm standby within eight connections
+
+Topic: The cluster
+
+## Problem
+
+A takeover was about 100 round trips to the database in a row. A proxy with a round trip of 40 ms printed each request with its time, in round trips. The aim was 10.
+
+| step | before | after | by |
+|---|--:|--:|---|
+| notice, read the row and seize it | 12 | 3 | A closed port needs no wait for the heartbeat to stand still. The statements are prepared. |
+| evict, and check the release and the term | 15 | 2 | `SET LOCAL ROLE NONE` travels with its statement, and the session remembers its release. The socket opens meanwhile. |
+| get a seat | 15 | 4 | The session that the node has is renamed, in place of a login behind another login. Both counts go together. |
+| log in to replicate, mark the slot, start and read it | 14 | 6 | The identity goes with the settings, and three commands go with each other. |
+| log in for the fence, and prepare its tick | 26 | 0 | The standby keeps a lookout under any login. Before, it opened one and closed it again if it could read the roles' versions. |
+| the first look and its ticks | 20 | 13 | Its statements are prepared. |
+| all | 102 | 28 | |
+
+The rows are from one trace each, with no TLS and no password. SCRAM adds two.
+
+## Not built: a replication connection on the standby
+
+The prototype had one, and it would save about 8 more. But PostgreSQL's limit on the role does not count such connections, so the bound of 8 is 6 ordinary ones and 2 seats, and the witness has the second seat.
+
+| option | why not |
+|---|---|
+| Three seats, and a limit of 5 | The reader's 4 and the standby's 1 fill it. No node could start while the reader is busy, and if both fall silent the second cannot log in to evict them. It also needs a new setup, and nodes of 0.3.0 count two seats. |
+| Three seats, and a standby that closes its own while another node calls | The bound would rest on what nodes believe. A paused one closes nothing. |
+| The witness gives its seat up | That costs every commit, to shorten a rare event. |
+
+So **the aim of 10 is missed.** What is left to gain without a connection: the first look could run during the login (about 10), its statements could go together, and the term and the role's limit could be asked with the eviction (2).
+
+## The borrowed seat
+
+A seat's session cannot be evicted, and outlasts the login that it stands for. A renamed session has both properties. But other logins go on beside it, so it is used only if the role has its limit. A stalled seat is now told by its last statement, since such a session may be old.
+A reader of 0.3.0 still goes by the session's start. It could end a borrowed seat early, if three nodes race for seats while nobody streams.
+
+## The second
+
+It has no connection. It stands by once the reader and the standby are both gone or silent. In the simulation the lease then moves after 0.25 s for kills and 0.5 to 0.6 s for power cuts. A real cluster of 50 took 1.2 s before.
+It is named even if it is unready or has a backlog, since any node is better than the wait.
+
+## Taken from 1015f4a9
+
+- **A reader that has hung up on the log and is silent since gets no allowance for long work.** Behind a proxy that is the only sign of a kill. That commit's simulation left the lease alone for 7.9 s without it, and its test now passes within 0.5 s. Its spare link to the standby was left out: a handshake is now short beside the opening of the log.
+- **The warning before the slot is lost.** PostgreSQL keeps a slot's log from the start of the oldest open transaction that has written, so the slot can end while every node is current. From half of the cap, `status` and an alert name that transaction. `safe_wal_size` moves by whole segments, so it is not used.
+
+## Wrong guesses
+
+- **That warming up in small steps is kinder to a takeover.** One statement after each poll, and only while no call was out, prepared two statements in 5 s at 40 ms, where a poll is always due. It now prepares all at once.
+- **That a slow call shows an unfit standby.** At 40 ms its own lookout kept a call waiting for over a second, so the role went round the nodes. The limit now grows with the distance.
+- **That the trace's first build measured the distance wrongly.** The harness had added the delay after the nodes' first visits, so each follower seemed nearer than the standby until it had had its turn.
+
+**Tests.** `TestAStandbyTakesOverOnTheSessionThatItHasPrepared`, `TestTheSecondTakesOverFromTheReaderAndItsStandby`, `simulation/longwork_test.go`, and a planted second that never steps up, found at seed 6.
