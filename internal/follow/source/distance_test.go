@@ -69,8 +69,8 @@ func TestAStandbyTakesOverOnTheSessionThatItHasPrepared(t *testing.T) {
 		defer mu.Unlock()
 		return bytes.Count(text, []byte(part))
 	}
-	eventually(t, "the standby to prepare", func() bool { standby.StandBy(ctx); return heard(askSlot) > 0 })
 	m.stream.Close()
+	eventually(t, "the standby to prepare", func() bool { standby.StandBy(ctx); return heard(askSlot) > 0 })
 	m.source = standby
 	m.beat = must(standby.Seize(ctx, must(standby.Control(ctx))(t), m.beat.Term+1, "standby"))(t).Beat
 	m.stream = must(standby.Lead(ctx, Start{Generation: m.generation, Head: m.tables.Head(), Catalog: m.catalog()}))(t)
