@@ -12,6 +12,8 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [merge](merge.md): Every commit as a step, or merged steps
 - [named-queries](named-queries.md): Named queries, roles and types
 - [offline](offline.md): Opening offline, and catching up cheaply
+- [outbox](outbox.md): The outbox: writes that wait for a signal
+- [poor-link](poor-link.md): Results on a link that keeps breaking, and queries for a day
 - [receipts](receipts.md): Receipts: whether the database still has a write
 - [typescript-client](typescript-client.md): The TypeScript client
 - [writes-servers-workers](writes-servers-workers.md): Optimistic writes, server rendering and workers
@@ -24,6 +26,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [doubts](doubts.md): Holding back only what a change of the catalog touches
 - [failover-slots](failover-slots.md): A failover that copies nothing
 - [fence-pace](fence-pace.md): Fewer and cheaper ticks
+- [first-copy](first-copy.md): A first copy that always ends
 - [following-from-outside](following-from-outside.md): Following PostgreSQL's catalog from outside
 - [harmless-migrations](harmless-migrations.md): Telling a harmless migration from one that was undone
 - [huge-transactions](huge-transactions.md): A transaction of any size
@@ -43,6 +46,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [splitting-source](splitting-source.md): Taking the connections out of `source`
 - [the-gate](the-gate.md): The gate as a state machine
 - [the-witness](the-witness.md): A witness of the physical log
+- [transcribing-the-log](transcribing-the-log.md): Decoding rows from the physical log
 - [waiting-tables](waiting-tables.md): Tables that wait to be published
 
 ## Foundations
@@ -61,6 +65,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [cost-of-following](cost-of-following.md): What a node's CPU goes on
 - [costly-input](costly-input.md): Bounding what a query costs
 - [drafting-ahead](drafting-ahead.md): Drafting a large commit while it is open
+- [fair-shares](fair-shares.md): Fair shares of the cores, and work that has begun
 - [forecast](forecast.md): Grouping a large transaction for routing while it is open
 - [inboxes](inboxes.md): Routing fills inboxes, and one pool drains them
 - [lanes](lanes.md): Rear lanes: a wide commit or a hot row holds up only those whom it reaches
@@ -138,6 +143,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [peak-on-many-machines](peak-on-many-machines.md): The peak and its faults on many machines
 - [peers](peers.md): Comparing with Zero and with polling
 - [plan-audit](plan-audit.md): A check of each finished plan
+- [where-the-time-goes](where-the-time-goes.md): Where the time goes at the peak
 
 ## The cluster
 

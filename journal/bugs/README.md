@@ -185,6 +185,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [extras-key](extras-key.md): Two hooks got the keys of one `findMany`
 - [failed-sync](failed-sync.md): After a failed sync, the stand-in confirmed commits that a power cut lost
 - [fence-first-copy-stale-function](fence-first-copy-stale-function.md): A function that was replaced during the first copy kept its old body
+- [fence-search-skips-split-commit](fence-search-skips-split-commit.md): A search of the log missed a commit that began on an earlier page
 - [fence-stale-function-body](fence-stale-function-body.md): A replaced function kept its old body
 - [fence-write-passes-ending-policy](fence-write-passes-ending-policy.md): A write passed a migration that was logged and had not ended
 - [final-sigma](final-sigma.md): A sigma was taken for final where PostgreSQL does not
