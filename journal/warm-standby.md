@@ -18,6 +18,21 @@ A takeover was about 100 round trips to the database in a row. A proxy with a ro
 
 The rows are from one trace each, with no TLS and no password. SCRAM adds two.
 
+## Measured
+
+The longest delay of a user on another node, in ms, with four nodes behind the proxy. Two or three such clusters shared three cores of a busy machine. The build after also has the fence's looks that are sent together, which took the 28 to about 22.
+
+| | before | after |
+|---|---|---|
+| `checks/fault-distant-database`: a kill at 20 ms | 1,951 | 485; 679 without the fence's change |
+| the same check: the median beside the database, while the first reader is 80 ms away | 60 | 2 |
+| a kill at 40 ms | 4,095 | 926, 800, 1,048 |
+| a kill with no delay | 716, 601, 610 | 384, 337, 385; 151 at 1 ms with the cores to itself |
+| the reader and the standby are killed, with no delay | 1,441, 1,447, 1,445 | 643, 331, 315 |
+
+That check still fails, for a new column's 308 ms against 300. `checks/fault-lost-node` needs six cores, and was not run.
+A cluster of four went from 0.3.0 to this build one node at a time, with two kills on the way. Nobody was reset, and samples showed at most 7 connections.
+
 ## Not built: a replication connection on the standby
 
 The prototype had one, and it would save about 8 more. But PostgreSQL's limit on the role does not count such connections, so the bound of 8 is 6 ordinary ones and 2 seats, and the witness has the second seat.
@@ -28,7 +43,7 @@ The prototype had one, and it would save about 8 more. But PostgreSQL's limit on
 | Three seats, and a standby that closes its own while another node calls | The bound would rest on what nodes believe. A paused one closes nothing. |
 | The witness gives its seat up | That costs every commit, to shorten a rare event. |
 
-So **the aim of 10 is missed.** What is left to gain without a connection: the first look could run during the login (about 10), its statements could go together, and the term and the role's limit could be asked with the eviction (2).
+So **the aim of 10 is missed.** What is left to gain without a connection: the first look could run during the login (about 7), and the term and the role's limit could be asked with the eviction (2).
 
 ## The borrowed seat
 
