@@ -217,6 +217,44 @@ func TestWhatIsLeftToTheLogicalStreamComesInItsTurn(t *testing.T) {
 	}
 }
 
+// Only the TOAST table gets a new file, and is named as stale.
+func TestLargeValuesAreTranscribedAfterARewriteOfTheirOwnTable(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t, "autovacuum=off").URL(), notes+"; ALTER TABLE notes ALTER body SET STORAGE EXTERNAL")
+	m.lead()
+	m.exec("VACUUM FULL " + m.ask("SELECT reltoastrelid::regclass::text FROM pg_class WHERE relname = 'notes'"))
+	m.awaitSender()
+	m.lead()
+	m.exec("UPDATE notes SET body = repeat('long', 5000)")
+	wantEqual(t, "whether it came", m.beatsWithin(5*time.Second), true)
+	m.awaitSender()
+	m.verify()
+}
+
+// Two sessions that try the same key at once make one of them withdraw its row.
+func TestRacingUpsertsAreTranscribed(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t, "autovacuum=off").URL(), `CREATE TABLE notes (id int PRIMARY KEY, body text, n int);
+		CREATE FUNCTION slow(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(.002); RETURN n; END';
+		CREATE INDEX ON notes (slow(id)); ALTER TABLE notes DROP CONSTRAINT notes_pkey, ADD PRIMARY KEY (id)`)
+	m.lead()
+	var racing sync.WaitGroup
+	for range 3 {
+		conn := pgtest.Connect(t, m.ownerURL)
+		racing.Go(func() {
+			for id := range 20 {
+				if _, err := conn.Exec(t.Context(), "INSERT INTO notes VALUES ($1, random(), 1) ON CONFLICT (id) DO UPDATE SET n = notes.n + 1", id); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	racing.Wait()
+	wantEqual(t, "whether they came", m.beatsWithin(5*time.Second), true)
+	m.awaitSender()
+	m.verify()
+}
+
 // A sender with other settings than a node's stands in for a scribe's mistake.
 func TestAMistakenTranscriptHasTheTablesCopiedAgain(t *testing.T) {
 	t.Parallel()

@@ -35,7 +35,7 @@ const askTables = `WITH RECURSIVE publications AS (
 		'tables', (SELECT json_agg(json_build_object(
 				'id', c.oid::int8, 'plain', plain, 'sendsOldRows', c.relreplident = 'f',
 				'tablespace', coalesce(nullif(c.reltablespace, 0), dattablespace)::int8, 'file', c.relfilenode::int8,
-				'toastTablespace', coalesce(nullif(toast.reltablespace, 0), dattablespace)::int8, 'toastFile', toast.relfilenode::int8,
+				'toast', toast.oid::int8, 'toastTablespace', coalesce(nullif(toast.reltablespace, 0), dattablespace)::int8, 'toastFile', toast.relfilenode::int8,
 				'columns', (SELECT json_agg(json_build_object(
 						'name', attname, 'type', atttypid::int8, 'length', attlen, 'alignment', attalign, 'hasMissing', atthasmissing,
 						'sent', NOT attisdropped AND (attgenerated = '' OR attgenerated = 's' AND sends_generated),
@@ -78,9 +78,9 @@ func (s storage) with(printer tuple.Printer) tuple.Type {
 }
 
 type describedTable struct {
-	ID, Tablespace, File, ToastTablespace, ToastFile uint32
-	Plain, SendsOldRows                              bool
-	Columns                                          []struct {
+	ID, Tablespace, File, Toast, ToastTablespace, ToastFile uint32
+	Plain, SendsOldRows                                     bool
+	Columns                                                 []struct {
 		storage
 		Name                    string
 		Type                    uint32
@@ -117,7 +117,8 @@ type table struct {
 type tables struct {
 	*description
 	byFile map[physical.File]*table
-	ids    map[uint32]bool
+	// ids has those of the tables and their TOAST tables, either of which can be rewritten alone.
+	ids map[uint32]bool
 }
 
 func newTables(d *description) *tables {
@@ -133,7 +134,7 @@ func newTables(d *description) *tables {
 				t.described.AddColumn(c.Name, c.Type, c.InKey)
 			}
 		}
-		all.ids[each.ID] = true
+		all.ids[each.ID], all.ids[each.Toast] = true, true
 		all.byFile[physical.File{Tablespace: each.Tablespace, Number: each.File}] = t
 		all.byFile[physical.File{Tablespace: each.ToastTablespace, Number: each.ToastFile}] = &table{plain: each.Plain, toast: true}
 	}
