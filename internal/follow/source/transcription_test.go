@@ -335,14 +335,16 @@ func transcribeHistory(t *testing.T, random *rand.Rand) {
 			}
 		}
 		m.beatsWithin(100 * time.Millisecond)
-		early += m.transcribed() - before
 		for _, w := range writers { // A new witness, and a copy, would wait for them.
 			run(w.conn, "COMMIT")
 			w.open = false
 		}
 		m.awaitSender()
+		early += m.transcribed() - before
 	}
-	if m.verify(); early < 15 {
+	m.verify()
+	t.Logf("%d commits were transcribed", early)
+	if early < 15 {
 		t.Errorf("only %d commits were transcribed", early)
 	}
 }
