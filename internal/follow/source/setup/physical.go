@@ -27,7 +27,9 @@ const (
 func reportPhysicalLog(ctx context.Context, conn *pgx.Conn) error {
 	var flushed lsn.Position
 	var free int
-	if err := conn.QueryRow(ctx, physicalSQL).Scan((*uint64)(&flushed), &free); err != nil {
+	if err := conn.QueryRow(ctx, physicalSQL).Scan((*uint64)(&flushed), &free); sqlState(err) == stateNoPrivilege {
+		return nil // In a hardened database, the status tells.
+	} else if err != nil {
 		return err
 	}
 	if free < wantedSenders {
