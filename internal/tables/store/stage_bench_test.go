@@ -10,9 +10,35 @@ import (
 	"github.com/fanlight/fanlight/internal/format/entry"
 )
 
-// BenchmarkStagedBulk times what is left of a large update at its commit, when the caches have long lost it.
+// BenchmarkStagedBulk times what is left of a large transaction at its commit, when the caches have long lost it.
 func BenchmarkStagedBulk(b *testing.B) {
-	const rows, changed = 1_000_000, 40_000
+	const rows = 1_000_000
+	changed := func(n int) entry.Op { return update(job(n, statuses[min(n%83, 3)], 1+rand.Int64N(1e9))) }
+	added := rows
+	inserted := func(int) entry.Op {
+		added++
+		return insert(job(added, "open", 0))
+	}
+	for _, kind := range []struct {
+		name string
+		op   func(n int) entry.Op
+	}{
+		{"update", changed},
+		{"indexed", func(n int) entry.Op { return update(job(n, statuses[rand.IntN(3)], 1+rand.Int64N(1e9))) }},
+		{"insert", inserted},
+		{"mixed", func(n int) entry.Op {
+			if n%100 == 0 {
+				return inserted(n)
+			}
+			return changed(n)
+		}},
+	} {
+		b.Run(kind.name, func(b *testing.B) { benchmarkStaged(b, rows, kind.op) })
+	}
+}
+
+func benchmarkStaged(b *testing.B, rows int, op func(n int) entry.Op) {
+	const changed = 40_000
 	s := New(Options{Retain: time.Minute})
 	if _, err := s.Apply(seedJobs(rows)); err != nil {
 		b.Fatal(err)
@@ -24,7 +50,7 @@ func BenchmarkStagedBulk(b *testing.B) {
 		b.StopTimer()
 		ops := make([]entry.Op, changed)
 		for i, n := range rand.Perm(rows)[:changed] {
-			ops[i] = update(job(n, statuses[min(n%83, 3)], 1+rand.Int64N(1e9)))
+			ops[i] = op(n)
 		}
 		e := &entry.Entry{Position: s.Head() + 1, CommitMicros: s.NowMicros() + 50, Parts: entry.Split(ops), Unjoined: true}
 		s.history.owedOps = 0 // Other commits would have seen to that.
