@@ -150,6 +150,10 @@ type editing struct {
 
 func (e editing) add(b *batch, i int) {
 	ix, v, c, at := e.index, e.view, &e.changes[i], e.at
+	if i+lookAhead < len(e.changes) && !ix.ignores(&e.changes[i+lookAhead]) {
+		prefetchRow(e.changes[i+lookAhead].old)
+		prefetchRow(e.changes[i+lookAhead].new)
+	}
 	if ix.ignores(c) {
 		return
 	}

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
@@ -81,6 +83,10 @@ type netting struct {
 // addKeys adds the keys of an op. Side 2i is the old row of op i, and side 2i+1 its new one.
 func (n netting) addKeys(b *batch, i int) {
 	v, op := n.view, n.draft.ops[i]
+	if ops := n.draft.ops; i+2*lookAhead < len(ops) {
+		prefetch.Of(ops[i+2*lookAhead]).Fetch()
+		prefetchRow(cmp.Or(ops[i+lookAhead].New, ops[i+lookAhead].Old))
+	}
 	n.tx.whole[i] = op.New == "" || v.isWhole(op.New)
 	for side, row := range [...]value.Row{op.Old, op.New} {
 		if row != "" {
@@ -117,6 +123,11 @@ func (n netting) replayInOrder() error {
 func (n netting) replayApart(start, end int) {
 	n.find(start, end)
 	for i := start; i < end; i++ {
+		if i+2*lookAhead < end {
+			prefetch.Of(n.draft.ops[n.keys[i+2*lookAhead].Slot/2]).Fetch()
+			prefetchRow(n.draft.ops[n.keys[i+lookAhead].Slot/2].New)
+			prefetchRow(n.draft.changes[i+lookAhead].old)
+		}
 		c, op := &n.draft.changes[i], n.keys[i].Slot/2
 		if err := n.view.replay(n.draft.ops[op], n.tx.whole[op], &c.new, &c.new); err != nil {
 			n.tx.failure.Store(new(err))

@@ -3,7 +3,9 @@ package store
 import (
 	"cmp"
 
+	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/sql/value"
 	"github.com/fanlight/fanlight/internal/tables/store/tree"
 )
 
@@ -13,6 +15,9 @@ const (
 	// prefetchOps keeps what is read within a core's cache. Larger entries overlap their own misses.
 	prefetchOps = 256
 )
+
+// prefetchRow asks for the start of a row, which is all of a narrow one.
+func prefetchRow(row value.Row) { prefetch.Text(row[:min(len(row), 256)]).Fetch() }
 
 // prefetcher is the memory that Prefetch reuses.
 type prefetcher struct {
