@@ -45,6 +45,13 @@ has it computed again. An allowance that is counted in advance would have ended 
 
 Writing staged rows into slabs before the commit, which may save 5 of `Apply`'s 8 ms, [came later](path-of-a-commit.md).
 
+## Partitioned tables
+
+The count of foreseen commits stayed at 0 on them, over 214 large ones. Routes name the whole table, but the store told only of its partitions' changes. It now lists a guess again for each ancestor, as a commit does.
+A commit also listed the ancestors' changes by turns, while groups need a table's changes together. `TestTheChangesOfAPartitionedTableAreForeseenAndTogether` checks both. The gain was not timed on them.
+
+A partition whose columns are in another order has its rows made anew, so the old row's address finds no guess. Those are matched only while they come in the order of the guesses.
+
 ## A forecast that never ended
 
 The first full run of the suite failed `TestEveryStepOfForeseenCommits`: one of its eight commits was foreseen. No step was wrong. On many cores it failed 150 of 150 times.

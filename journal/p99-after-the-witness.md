@@ -37,6 +37,6 @@ The update's last delivery, at about 200 ms, gained far less than the p99.
 
 **A later build measured worse.** 49b081f1 adds [the shorter apply](staged-commit.md), [postponed collections](collector.md) and the fixes to the witness. The manual has its three audited runs: 37, 64 and 55 ms.
 Applying fell from 14 or 15 ms to 8 or 9, the median by 0.4 ms, and the cores by 0.14. But the p99 did not follow. The host withheld 27 CPU-seconds from the second run, and in the third the sender was 30 ms late.
-Three updates in a run are too few to tell luck from a regression. The two builds have not run side by side, and should, for 5 minutes, before anything else is tuned.
+Three updates in a run are too few to tell luck from a regression. [Longer runs](slowest-per-cent.md) showed that it was luck.
 
-**Not run.** Runs of 5 minutes, which have more collections and may be worse. A follower, TLS, and a database at a distance.
+**Not run.** A follower, TLS, and a database at a distance.

@@ -5,9 +5,9 @@ Topic: Latency and load
 ## Problem
 
 Every later commit waits while the 40,000-row update is applied and routed. At `slice` that took about 13 and 4 ms, and each ms made about 230 deliveries late.
-Routing took 25 ms when [the forecast](forecast.md) was lost. The aim was 5 ms for both, and **it is missed:** applying alone takes 7.5 ms in its benchmark. A design that has not landed takes 3.2.
+Routing took 25 ms when [the forecast](forecast.md) was lost. The aim was 5 ms for both. At `slice` the update now takes 3 ms from the fence to the engine, and about 4 more to route, so **that is still missed.**
 
-Figures are from Go benchmarks on three cores of a busy machine, with the builds taking turns three times. No run at `slice` has compared them.
+Figures are from Go benchmarks on three cores of a busy machine, with the builds taking turns three times. [The slowest per cent](slowest-per-cent.md) has the runs at `slice`.
 
 ## A forecast that was ended by others
 
@@ -19,7 +19,6 @@ Now each table's forecast ends by itself: when a commit uses it, when others hav
 
 The store had the same fault: any commit with parts ended the guesses of all open transactions, whose commits then staged everything again, for about 50 ms. Now the stage lasts until commits have taken half of its ops.
 It cannot last for ever, since nothing tells it of a rollback, whose claims keep those rows from being guessed at again.
-A loose slab may now join its table while it has another transaction's rows, and be retired before that commits. So those rows are copied out of it.
 
 The cost: after a large rollback, transactions on its table of under a quarter of its size are routed row by row, until its guesses end. Of two of a like size on one table, the second to commit still loses its guesses.
 
@@ -58,8 +57,6 @@ The tenth goes on filling a joined slab, which only costs a copy.
 
 ## Versions that are written while it is open
 
-*From commit 18a9a8c2, which has not landed: it could give wrong answers, and no independent tester has had it.*
-
 A guessed update gets its version at once, which leads its slot and begins at a position that no reader has. Readers are unchanged, and only `find` must skip it. Whoever changes the row first overwrites the slot, and fails the guess.
 The commit stamps its position on each version, and the head publishes them. Later commits retire the replaced rows, a part each. The new rows lie in ordinary slabs, which the table's memory counts, so loose slabs go.
 
@@ -71,15 +68,35 @@ The commit stamps its position on each version, and the head publishes them. Lat
 So it moves the work, and adds some. We had expected a gain of 1.5 ms, before we saw that retiring can wait: the commit had claimed those rows, so no other guess relies on their headers.
 We did not build one stamp that all versions share. It would add a branch to every read, to save one pass.
 
-The store's tests pass, and `TestStress` and those of staging also with the race detector. They caught four of five planted bugs. Before it lands, it needs:
+The store's tests caught four of five planted bugs. A review before it landed added these:
 
-- A test for the fifth, which frees a version while a reader may hold it.
-- A bound on the parts that wait to be retired. A commit retires two for each of its own, which is too few if all commits are large and on many tables. It also does that before its own work.
-- A guard in `unlink`: a deleted row's slot may lie in a pool's released chunk, which reads as version 0.
-- A measure of reads. They take one more step for each guessed row, and these versions have no `far`.
-- Runs on PostgreSQL, under faults and at `slice`.
+| | outcome |
+|---|---|
+| The fifth bug frees a version while a reader may hold it. | `TestAnAbandonedVersionIsNotReusedUnderAReader` fails with it. |
+| Each later commit retired one part, so the 4.4 ms fell on just the commits that had waited. | Rounds of vacuum do it, over about a second. |
+| Nothing bounded the parts that wait, if all commits are large. | Staging first retires as many rows as it brings. A test fails without that. |
+| The queue of those parts kept up to 256 that it had given out, with their tables. | It clears them. A test fails without that. |
+| A deleted row's slot may lie in a released chunk, which reads as version 0. | We had planned a guard. It needs none, since nobody reads a free slot. |
 
-## Not done
+The keys for the image are now stamped on every core, and their chunks are taken over without a copy. We did not time that by itself, nor the further step that a read takes for a guessed row.
 
-- An insert or a change of key still makes its table be netted at the commit, and edits of indexes are always made then.
-- Routing is as it was. Its check of the guesses runs on one core.
+## Its neighbours
+
+A batch used to be applied whole before any of it was passed on. So commits just before the large one waited for it, and it waited for those behind it. Now commits are passed on before a large one, and after
+every 32 KiB of rows. The brake still comes only once in 16 MiB, since it may wait for a whole round of saving. This was not timed by itself either.
+
+## Not done: commits that edit an index
+
+Only an update that leaves every index alone is so quick. These are the best of three runs of `BenchmarkStagedBulk`, for 40,000 rows on four cores of a busy machine:
+
+| | no indexed column | a column of two indexes | inserts | no indexed column, and 1% inserts |
+|---|---|---|---|---|
+| ms at the commit | 3.5 | 127 | 63 | 35 |
+
+**That is the harder case, and the commoner:** the timed transactions of `tracker`, `issue_board`, `chat` and `school` insert, or change a status. Of the second column, two thirds is rewriting leaves, a fifth making keys and a twelfth sorting them.
+
+- Making and sorting the keys while the transaction is open would save at most a quarter.
+- The floor needs entries that are written while it is open, as versions are. But an entry has its interval in a leaf that other commits copy, so there is nothing to stamp.
+  It could begin or end at a ticket, which a reader looks up only if the leaf's newest position is one. That changes every reader of a tree, and was not tried.
+- One insert or change of key still has its whole table netted at the commit. Netting only the ops without a guess would take the last column to about the first.
+- Routing's check of the guesses runs on one core, for about 1 ms.
