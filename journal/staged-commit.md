@@ -85,9 +85,14 @@ The keys for the image are now stamped on every core, and their chunks are taken
 A batch used to be applied whole before any of it was passed on. So commits just before the large one waited for it, and it waited for those behind it. Now commits are passed on before a large one, and after
 every 32 KiB of rows. The brake still comes only once in 16 MiB, since it may wait for a whole round of saving. This was not timed by itself either.
 
+## Inserts
+
+One insert used to have its whole table netted at the commit. Now an insert has a guess too, which holds if no row has its key then. That also keeps it apart from every update and delete, whose guesses need the row to exist.
+Only two inserts can meet, so each claims its key. The tests fail without the look for the key, without the claim, and without its key for the image.
+
 ## Not done: commits that edit an index
 
-Only an update that leaves every index alone is so quick. These are the best of three runs of `BenchmarkStagedBulk`, for 40,000 rows on four cores of a busy machine:
+Only an update that leaves every index alone is so quick. These are the best of three runs of `BenchmarkStagedBulk`, for 40,000 rows on four cores of a busy machine, before inserts had guesses:
 
 | | no indexed column | a column of two indexes | inserts | no indexed column, and 1% inserts |
 |---|---|---|---|---|
@@ -98,5 +103,5 @@ Only an update that leaves every index alone is so quick. These are the best of 
 - Making and sorting the keys while the transaction is open would save at most a quarter.
 - The floor needs entries that are written while it is open, as versions are. But an entry has its interval in a leaf that other commits copy, so there is nothing to stamp.
   It could begin or end at a ticket, which a reader looks up only if the leaf's newest position is one. That changes every reader of a tree, and was not tried.
-- One insert or change of key still has its whole table netted at the commit. Netting only the ops without a guess would take the last column to about the first.
+- A change of key, a row that comes twice, or an insert into a partial table still has its whole table netted at the commit.
 - Routing's check of the guesses runs on one core, for about 1 ms.

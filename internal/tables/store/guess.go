@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/prefetch"
@@ -11,7 +12,8 @@ import (
 )
 
 // guesses is what one part would do to one table. A guess is the effect of one update or delete. It holds while the view is
-// current, and until the old row's header is disowned, which is when the row is changed, deleted or moved.
+// current, and until the old row's header is disowned, which is when the row is changed, deleted or moved. The guess for an
+// insert holds if no row has its key at the commit. So its row is never that of an update or a delete whose guess holds.
 //
 // Different guesses may be made and mended at once, while nothing writes the table.
 type guesses struct {
@@ -21,7 +23,9 @@ type guesses struct {
 	ops     []*entry.Op
 	changes []change
 	headers []*header
-	// mixed is set if some op is of a kind that gets no guess.
+	// newKeys has the keys of the inserts, whose header is noOldRow.
+	newKeys []string
+	// mixed is set if some op can get no guess, now or at the commit.
 	mixed bool
 	// keys has those of the changes that are not empty.
 	keys unsaved
@@ -33,6 +37,8 @@ type guesses struct {
 	failed  []change
 	written bool
 }
+
+var noOldRow = new(header)
 
 // changeSum says enough of some changes to spare a commit most passes over them. It leaves out the empty ones.
 type changeSum struct {
@@ -51,8 +57,9 @@ func (v *view) canGuess(op *entry.Op) bool {
 	return v != nil && !v.primary.keyless && (op.Kind == entry.Delete || op.Kind == entry.Update && op.Old == "") && v.check(op) == nil
 }
 
-// guessAll makes one for each delete, and each update that keeps its key.
+// guessAll makes one for each insert and delete, and each update that keeps its key.
 func (g *guesses) guessAll() {
+	var keys batch
 	g.changes, g.headers = make([]change, len(g.ops)), make([]*header, len(g.ops))
 	for start, end := 0, 0; start < len(g.ops); start = end + 1 {
 		for end = start; end < len(g.ops) && g.view.canGuess(g.ops[end]); {
@@ -61,12 +68,37 @@ func (g *guesses) guessAll() {
 		if end > start {
 			g.guess(start, end)
 		}
-		g.mixed = g.mixed || end < len(g.ops)
+		if end < len(g.ops) && !g.guessInsert(end, &keys) {
+			g.mixed = true
+		}
 	}
 	if !g.mixed {
 		g.listKeys()
 	}
 }
+
+// guessInsert reports whether it could. In a partial table, memory does not say whether a key is free.
+func (g *guesses) guessInsert(i int, keys *batch) bool {
+	v, op, c := g.view, g.ops[i], change{}
+	if v == nil || v.primary.keyless || v.partial.Load() != nil || op.Kind != entry.Insert || v.check(op) != nil ||
+		v.replay(op, v.isWhole(op.New), &c.new, &c.new) != nil {
+		return false
+	}
+	c.compare()
+	g.changes[i], g.headers[i] = c, noOldRow
+	g.newKeys = append(g.newKeys, v.primary.key(keys, v, op.New, none))
+	return true
+}
+
+// keysAreFree reports whether the inserts' guesses hold.
+func (g *guesses) keysAreFree() bool {
+	return !slices.ContainsFunc(g.newKeys, func(key string) bool {
+		_, found := g.view.primary.tree.FindLive(key)
+		return found || g.view.partial.Load() != nil
+	})
+}
+
+func (c *change) isEmpty() bool { return c.old == "" && c.new == "" }
 
 // guess makes those for some ops, from the rows at the head.
 func (g *guesses) guess(start, end int) {
@@ -92,9 +124,9 @@ func (g *guesses) listKeys() {
 	var scratch batch
 	g.keys = unsaved{}
 	for i := range g.changes {
-		if c := &g.changes[i]; c.old != "" { // It was found by the key of the new row.
+		if c := &g.changes[i]; !c.isEmpty() { // An old row was found by the key of the new one.
 			scratch.text = scratch.text[:0]
-			g.keys.add(0, g.view.primary.key(&scratch, g.view, c.old, c.slot))
+			g.keys.add(0, g.view.primary.key(&scratch, g.view, cmp.Or(c.old, c.new), none))
 		}
 	}
 }
@@ -121,9 +153,11 @@ func (g *guesses) abandon(head lsn.Position) {
 	}
 }
 
-// mend readies the guesses for a commit: it makes again those that no longer hold, and copies all changes to dst. None may be mixed.
+// mend readies the guesses for a commit: it makes again those that no longer hold, and copies all changes to dst. None may be
+// mixed, but they may be afterwards.
 func (g *guesses) mend(dst []change, at lsn.Position) {
 	otherKeys := false
+	g.mixed = !g.keysAreFree()
 	for i, h := range g.headers {
 		if i+2*lookAhead < len(g.headers) {
 			prefetch.Of(g.headers[i+2*lookAhead]).Fetch()
@@ -135,7 +169,7 @@ func (g *guesses) mend(dst []change, at lsn.Position) {
 			g.guess(i, i+1)
 			g.renewed, otherKeys = append(g.renewed, i), otherKeys || hadEffect != (c.old != "")
 		}
-		if c.old != "" {
+		if !c.isEmpty() {
 			g.sum.add(changeSum{1, len(c.old), ^c.same, c.unreadable})
 		}
 	}

@@ -68,7 +68,7 @@ func (tx *transaction) netKeyed(v *view, d *draft) error {
 	} else {
 		err = n.replayInOrder()
 	}
-	d.changes = slices.DeleteFunc(d.changes, func(c change) bool { return c.old == "" && c.new == "" })
+	d.changes = slices.DeleteFunc(d.changes, func(c change) bool { return c.isEmpty() })
 	return err
 }
 

@@ -26,12 +26,19 @@ type stage struct {
 	taken []*guesses
 	// claimed has the rows that are guessed at. A second op on one of them gets no guess.
 	claimed map[*header]struct{}
+	// newKeys is the same for inserts.
+	newKeys map[newKey]struct{}
 	// ops counts all that have come, and endedOps those whose commit has too.
 	ops, endedOps int
 	// bytes is about what their new rows take, and full is set once either is too much.
 	bytes  int64
 	full   bool
 	usedAt int64 // Store.seconds at the last part
+}
+
+type newKey struct {
+	table *table
+	key   string
 }
 
 // stagedPart is a part's ops by their tables.
@@ -52,7 +59,7 @@ func (s *Store) Stage(parts []*entry.Part) (expected []entry.TableChange) {
 	st, current := &s.tx.stage, s.schema.Load()
 	st.usedAt = s.seconds.Load()
 	if st.parts == nil {
-		st.parts, st.claimed = map[*entry.Part]*stagedPart{}, map[*header]struct{}{}
+		st.parts, st.claimed, st.newKeys = map[*entry.Part]*stagedPart{}, map[*header]struct{}{}, map[newKey]struct{}{}
 	}
 	var fresh []*guesses
 	count := 0
@@ -112,8 +119,13 @@ func (sc *schema) updatedBytes(ops []entry.Op) (bytes int64) {
 
 // keep claims the rows of new guesses, and withdraws those that cannot have theirs.
 func (st *stage) keep(g *guesses) {
+	before := len(st.newKeys)
+	for _, key := range g.newKeys {
+		st.newKeys[newKey{g.view.table, key}] = struct{}{}
+	}
+	g.mixed = g.mixed || len(st.newKeys) < before+len(g.newKeys)
 	for i, h := range g.headers {
-		if c := &g.changes[i]; !st.claim(h) {
+		if c := &g.changes[i]; h != noOldRow && !st.claim(h) {
 			g.headers[i] = nil
 		} else if c.old != "" && !g.mixed {
 			g.view.link(c)
@@ -214,16 +226,14 @@ func (st *stage) net(v *view, d *draft, at lsn.Position) (guessed bool) {
 	onEveryCore(len(starts), func(i int) { d.staged[i].mend(d.changes[starts[i]:], at) })
 	d.sum = changeSum{}
 	for _, g := range d.staged {
-		for _, i := range g.renewed {
-			if !st.claim(g.headers[i]) {
-				d.changes = recycle(d.changes)
-				return false
-			}
+		if g.mixed || slices.ContainsFunc(g.renewed, func(i int) bool { return !st.claim(g.headers[i]) }) {
+			d.changes = recycle(d.changes)
+			return false
 		}
 		d.sum.add(g.sum)
 	}
 	if d.sum.count < ops {
-		d.changes = slices.DeleteFunc(d.changes, func(c change) bool { return c.old == "" })
+		d.changes = slices.DeleteFunc(d.changes, func(c change) bool { return c.isEmpty() })
 	}
 	return true
 }

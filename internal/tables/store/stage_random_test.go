@@ -28,7 +28,7 @@ type twins struct {
 	guessing, plain *Store
 	options         Options
 	saved           image.Image
-	added           int
+	added, extras   int
 	open            [3][]*entry.Part
 	unchanged       [3][]int
 	guessed         int
@@ -56,6 +56,20 @@ func (w *twins) change(n int) entry.Op {
 		return entry.Op{Kind: entry.Delete, Table: jobs, Old: job(n, "", 0)}
 	}
 	return update(w.row(n, w.IntN(2) == 0))
+}
+
+// changeOfExtra is mostly an insert beyond twinJobs. Its key is one that the plain store lacks, but others may take it first.
+func (w *twins) changeOfExtra(tx int) entry.Op {
+	n := twinJobs + w.extras + w.IntN(2)
+	mayRepeat := w.options.MaxBytes == 0 // A partial table takes the log's word that a key is free.
+	if !mayRepeat || w.IntN(30) > 0 {
+		w.extras += 2
+	}
+	if mayRepeat && w.IntN(40) == 0 {
+		w.apply(&entry.Entry{Ops: []entry.Op{insert(job(n, "done", int64(tx)))}})
+		return []entry.Op{update(job(n, "open", 1)), insert(job(n, "open", 1))}[w.IntN(2)]
+	}
+	return insert(job(n, "open", 1))
 }
 
 // apply then inserts what was deleted, in other slots.
@@ -100,7 +114,9 @@ func (w *twins) apply(entries ...*entry.Entry) {
 func (w *twins) insertsOfMissing() (inserts []entry.Op) {
 	var present [twinJobs]bool
 	for _, row := range allRows(w.t, w.plain, jobs) {
-		present[row.Value(id).Int()] = true
+		if n := row.Value(id).Int(); n < twinJobs {
+			present[n] = true
+		}
 	}
 	for n := range present {
 		if !present[n] {
@@ -117,6 +133,9 @@ func (w *twins) addPart(tx int) {
 	ops := make([]entry.Op, 1+w.IntN(40))
 	for i := range ops {
 		ops[i], w.unchanged[tx] = w.change(w.unchanged[tx][0]), w.unchanged[tx][1:]
+	}
+	for range w.IntN(6) - 3 {
+		ops = slices.Insert(ops, w.IntN(len(ops)), w.changeOfExtra(tx))
 	}
 	part := entry.NewPart(ops)
 	w.open[tx] = append(w.open[tx], part)
