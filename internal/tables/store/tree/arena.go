@@ -30,9 +30,13 @@ type arena struct {
 	epoch   atomic.Uint32
 	readers [2]atomic.Int32
 
-	mu      sync.Mutex // for the goroutines of a large Apply
-	waiting [2][]*byte // by the parity of the epoch in which they were replaced
-	free    [classes][]*byte
+	mu      sync.Mutex   // for the goroutines of a large Apply
+	waiting [2][]address // by the parity of the epoch in which they were replaced
+	free    [classes][]address
+	// chunks keeps the leaves alive. Those that compact has emptied wait as leaves do, since a reader may be in a
+	// node that has left the tree, and still has addresses in them.
+	chunks        [][]byte
+	waitingChunks [2][][]byte
 	// Inner nodes are the collector's, but a few are kept, since every split of a leaf replaces one.
 	waitingNodes [2][]*node
 	freeNodes    []*node
@@ -42,6 +46,9 @@ type arena struct {
 	// freeBytes adds up free.
 	freeBytes int
 }
+
+// pooled reports whether a leaf lies in a chunk of its arena.
+func (l leaf) pooled() bool { return l[classAt] != 0 }
 
 // enter protects every leaf that the caller finds, until it subtracts one from the count.
 func (a *arena) enter() (count *atomic.Int32) {
@@ -54,14 +61,15 @@ func (a *arena) enter() (count *atomic.Int32) {
 func (a *arena) collect() {
 	current := a.epoch.Load() % 2
 	next := 1 - current
-	if len(a.waiting[current])+len(a.waiting[next]) < epochLeaves || a.readers[next].Load() > 0 {
+	worthIt := len(a.waiting[current])+len(a.waiting[next]) >= epochLeaves || a.waitingChunks[current] != nil || a.waitingChunks[next] != nil
+	if !worthIt || a.readers[next].Load() > 0 {
 		return
 	}
-	for _, first := range a.waiting[next] {
-		class := leafAt(first)[classAt]
+	for i, first := range a.waiting[next] {
+		class := leafAt(a.waiting[next][i].load())[classAt]
 		a.free[class], a.freeBytes = append(a.free[class], first), a.freeBytes+int(class)*classBytes
 	}
-	a.waiting[next] = a.waiting[next][:0]
+	a.waiting[next], a.waitingChunks[next] = a.waiting[next][:0], nil
 	for _, n := range a.waitingNodes[next] {
 		if len(a.freeNodes) < spareNodes {
 			*n = node{}
@@ -75,11 +83,11 @@ func (a *arena) collect() {
 
 // replaced takes a leaf that is leaving the tree.
 func (a *arena) replaced(l leaf) {
-	if l[classAt] != 0 {
+	if l.pooled() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		waiting := &a.waiting[a.epoch.Load()%2]
-		*waiting = append(*waiting, &l[0])
+		*waiting = append(*waiting, addressOf(&l[0]))
 	}
 }
 
@@ -91,7 +99,7 @@ func (a *arena) allocate(bytes int) leaf {
 	// A larger piece will do. As full leaves split, nothing else would ask for theirs again.
 	for class := wanted; class < min(2*wanted, classes); class++ {
 		if last := len(a.free[class]) - 1; last >= 0 {
-			first := a.free[class][last]
+			first := a.free[class][last].load()
 			a.free[class], a.freeBytes = a.free[class][:last], a.freeBytes-class*classBytes
 			return leafOfSize(first, bytes)
 		}
@@ -101,7 +109,7 @@ func (a *arena) allocate(bytes int) leaf {
 	}
 	if len(a.room) < wanted*classBytes {
 		a.room = make([]byte, min(max(a.chunkBytes/4, minChunkBytes), maxChunkBytes))
-		a.chunkBytes += len(a.room)
+		a.chunks, a.chunkBytes = append(a.chunks, a.room), a.chunkBytes+len(a.room)
 	}
 	l := leaf(a.room[:bytes])
 	a.room, l[classAt] = a.room[wanted*classBytes:], byte(wanted)
@@ -129,26 +137,31 @@ func (a *arena) allocateNode() (n *node) {
 	return n
 }
 
-// compact moves the leaves of a tree that has shrunk to new chunks. The old ones are never written again, so their
-// readers need no protection, and the collector takes them.
+// compact moves the leaves of a tree that has shrunk to new chunks. The old ones are never written again, and the
+// collector takes them once their readers have left.
 func (a *arena) compact(root *node) {
 	if a.collect(); a.freeBytes < minFreeBytes || a.chunkBytes-a.freeBytes > max(a.chunkBytes/usedShare, min(a.freeBytes, quickBytes)) {
 		return
 	}
-	a.waiting, a.free, a.room, a.chunkBytes, a.freeBytes = [2][]*byte{}, [classes][]*byte{}, nil, 0, 0
+	emptied := &a.waitingChunks[a.epoch.Load()%2]
+	*emptied, a.chunks = append(*emptied, a.chunks...), nil
+	a.waiting, a.free, a.room, a.chunkBytes, a.freeBytes = [2][]address{}, [classes][]address{}, nil, 0, 0
 	a.moveLeaves(root)
+	for range a.waitingChunks { // The tree may never be written again.
+		a.collect()
+	}
 }
 
 func (a *arena) moveLeaves(n *node) {
 	for i := range n.count {
 		if n.height > 0 {
 			a.moveLeaves(n.nodes[i].Load())
-		} else if old := n.leaf(i); old[classAt] != 0 {
+		} else if old := n.leaf(i); old.pooled() {
 			moved := a.allocate(len(old))
 			class := moved[classAt]
 			copy(moved, old)
 			moved[classAt] = class
-			n.leaves[i].Store(&moved[0])
+			n.set(i, child{leaf: &moved[0], expiry: n.expiries[i]})
 		}
 	}
 }

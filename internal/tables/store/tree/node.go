@@ -25,19 +25,22 @@ const (
 // The lowest nodes are seldom in the cache, so what a search needs is in the node itself, where its
 // loads do not wait for each other.
 type node struct {
+	// The pointers come first, as the collector reads a node only up to its last one.
+	nodes []atomic.Pointer[node] // unless height is 0
+	// Separator i is text[ends[i]:ends[i+1]]. It is at most the keys of child i+1, and exceeds the
+	// keys of child i, unless a run of entries with one key spans both.
+	text string
+	// unpooled keeps alive those of the leaves that are not the arena's. It is nil until there is one.
+	unpooled *[nodeChildren]*byte
+
 	count, height, shared int
 	// Every separator starts with prefix[:shared], and words holds the 8 bytes after that, so a
 	// search seldom reads the separators. Unused words are the greatest.
 	prefix [prefixBytes]byte
 	words  [nodeChildren]uint64
 
-	leaves [nodeChildren]atomic.Pointer[byte] // if height is 0
-	nodes  []atomic.Pointer[node]             // otherwise
-
-	// Separator i is text[ends[i]:ends[i+1]]. It is at most the keys of child i+1, and exceeds the
-	// keys of child i, unless a run of entries with one key spans both.
-	text string
-	ends [nodeChildren]uint32
+	leaves [nodeChildren]address // if height is 0
+	ends   [nodeChildren]uint32
 
 	// No leaf under child i is worth sweeping before expiries[i], and none at all before expiry.
 	// Only the writer uses them.
@@ -51,6 +54,8 @@ type child struct {
 	leaf      *byte
 	node      *node
 	expiry    lsn.Position
+	// pooled, if set, spares reading that from the leaf.
+	pooled bool
 }
 
 func (a *arena) newNode(children []child) *node {
@@ -99,7 +104,7 @@ func share(total, limit int) int {
 }
 
 func (n *node) separator(i int) string { return n.text[n.ends[i]:n.ends[i+1]] }
-func (n *node) leaf(i int) leaf        { return leafAt(n.leaves[i].Load()) }
+func (n *node) leaf(i int) leaf        { return leafAt(n.leaves[i].load()) }
 
 func (n *node) child(i int) child {
 	c := child{expiry: n.expiries[i]}
@@ -107,7 +112,7 @@ func (n *node) child(i int) child {
 		c.separator = n.separator(i - 1)
 	}
 	if n.height == 0 {
-		c.leaf = n.leaves[i].Load()
+		c.leaf, c.pooled = n.leaves[i].load(), n.unpooled == nil || n.unpooled[i] == nil
 	} else {
 		c.node = n.nodes[i].Load()
 	}
@@ -116,10 +121,19 @@ func (n *node) child(i int) child {
 
 func (n *node) set(i int, c child) {
 	n.expiries[i] = c.expiry
-	if n.height == 0 {
-		n.leaves[i].Store(c.leaf)
-	} else {
+	if n.height > 0 {
 		n.nodes[i].Store(c.node)
+		return
+	}
+	n.leaves[i].store(c.leaf) // Until then a reader may load the old leaf, which must still be alive.
+	switch {
+	case !c.pooled && !leafAt(c.leaf).pooled():
+		if n.unpooled == nil {
+			n.unpooled = new([nodeChildren]*byte)
+		}
+		n.unpooled[i] = c.leaf
+	case n.unpooled != nil:
+		n.unpooled[i] = nil
 	}
 }
 

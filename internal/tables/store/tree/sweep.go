@@ -59,7 +59,7 @@ func (s *sweep) shrink(n *node) *node {
 		switch {
 		case n.height == 0 && joinable(leafAt(last.leaf), leafAt(next.leaf)):
 			joined := s.join(leafAt(last.leaf), leafAt(next.leaf))
-			last.leaf, last.expiry = joined.leaf, joined.expiry
+			last.leaf, last.expiry, last.pooled = joined.leaf, joined.expiry, joined.pooled
 		case n.height > 0 && last.node.empty():
 			s.arena.replaced(last.node.firstLeaf())
 			last.node, last.expiry = next.node, next.expiry

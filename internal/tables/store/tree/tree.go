@@ -9,6 +9,7 @@ package tree
 import (
 	"math"
 	"math/bits"
+	"runtime"
 	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -70,7 +71,7 @@ func (t *Tree) Find(key string, at lsn.Position) (slot uint32, found bool) {
 // goroutines can call it without sharing a counter.
 func (t *Tree) FindLive(key string) (slot uint32, found bool) {
 	l, newest := t.newest(key)
-	if newest < 0 || l.live()&(1<<newest) == 0 {
+	if runtime.KeepAlive(t); newest < 0 || l.live()&(1<<newest) == 0 {
 		return 0, false
 	}
 	return l.slot(newest), true
