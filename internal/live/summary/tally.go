@@ -162,7 +162,8 @@ func (g *group) bytes() int { return len(g.key) + len(g.running.Sample) + 2*g.ru
 func (t *Total) bytes() int { return totalBytes + partBytes*len(t.Parts) }
 
 func (t *tally) sample(row value.Row) value.Row {
-	values := make([]value.Value, row.Len())
+	var scratch [32]value.Value
+	values := slices.Grow(scratch[:0], row.Len())[:row.Len()]
 	for _, column := range t.sampled {
 		values[column] = row.Value(column)
 	}

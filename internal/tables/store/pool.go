@@ -3,7 +3,6 @@ package store
 import (
 	"math"
 	"slices"
-	"sort"
 	"sync/atomic"
 )
 
@@ -88,41 +87,4 @@ func (p *pool[T]) regain() {
 	}
 	p.released, p.leastFree = p.released[:left], len(p.free)
 	p.chunks.Store(&chunks)
-}
-
-// queue is a first-in, first-out list.
-type queue[T any] struct {
-	chunks [][]T
-}
-
-func (q *queue[T]) push(item T) {
-	last := len(q.chunks) - 1
-	if last < 0 || len(q.chunks[last]) == cap(q.chunks[last]) {
-		q.chunks, last = append(q.chunks, make([]T, 0, chunkItems)), last+1
-	}
-	q.chunks[last] = append(q.chunks[last], item)
-}
-
-// last finds the last item that passes a test, which all before it must pass too.
-func (q *queue[T]) last(test func(T) bool) (item T, found bool) {
-	passed := sort.Search(len(q.chunks), func(i int) bool { return len(q.chunks[i]) == 0 || !test(q.chunks[i][0]) })
-	if passed == 0 {
-		return item, false
-	}
-	chunk := q.chunks[passed-1]
-	return chunk[sort.Search(len(chunk), func(i int) bool { return !test(chunk[i]) })-1], true
-}
-
-// popIf removes the first item if there is one and it is due.
-func (q *queue[T]) popIf(due func(T) bool) (item T, found bool) {
-	if len(q.chunks) == 0 || len(q.chunks[0]) == 0 || !due(q.chunks[0][0]) {
-		return item, false
-	}
-	item = q.chunks[0][0]
-	clear(q.chunks[0][:1]) // Or its chunk would keep alive what it points to.
-	q.chunks[0] = q.chunks[0][1:]
-	if cap(q.chunks[0]) == 0 {
-		q.chunks[0], q.chunks = nil, q.chunks[1:]
-	}
-	return item, true
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 
@@ -179,12 +180,24 @@ func (b *Batch) Entries(arena *entry.Arena) ([]*entry.Entry, error) {
 	return entries, nil
 }
 
+// A decompressor has buffers of half a megabyte, and most bodies are much shorter.
+var decompressors = sync.Pool{New: func() any { return s2.NewReader(nil, s2.ReaderMaxBlockSize(compressBlockBytes)) }}
+
+func decompress(plain, compressed []byte) error {
+	reader := decompressors.Get().(*s2.Reader)
+	defer decompressors.Put(reader)
+	defer reader.Reset(nil)
+	reader.Reset(bytes.NewReader(compressed))
+	_, err := io.ReadFull(reader, plain)
+	return err
+}
+
 // UnjoinedEntries is Entries for tables that have staged the parts. It leaves all of those packed.
 func (b *Batch) UnjoinedEntries(arena *entry.Arena) ([]*entry.Entry, error) {
 	body, parts := b.body, b.Parts
 	if b.plainBytes > 0 {
 		body = make([]byte, b.plainBytes)
-		if _, err := io.ReadFull(s2.NewReader(bytes.NewReader(b.body), s2.ReaderMaxBlockSize(compressBlockBytes)), body); err != nil {
+		if err := decompress(body, b.body); err != nil {
 			return nil, fmt.Errorf("the batch at %s: %w", b.Last.Position, err)
 		}
 	}
