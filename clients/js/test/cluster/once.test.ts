@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { drizzle } from "drizzle-orm/node-postgres";
+import type { PoolClient } from "pg";
 import { randomID } from "../../src/outbox/writer.js";
 import { appliedWritesSql, applyOnce, RefusedWrite } from "../../src/server.js";
 import { keyPrefix } from "../../src/writekey.js";
@@ -50,4 +51,26 @@ test("another user's key, or none, applies nothing", async () => {
   const apply = () => assert.fail("applied");
   await assert.rejects(applyOnce(pool, { ...newWrite(), user: "bob" }, apply), { code: "28000" });
   await assert.rejects(applyOnce(pool, { key: undefined, user: "ann" }, apply), { code: "22023" });
+});
+
+test("a transaction that the write opens itself does not commit the key, or take it back", async () => {
+  const request = newWrite();
+  const half = applyOnce(pool, request, async (db) => {
+    await drizzle(db).transaction((inner) => inner.execute(insert(4)));
+    throw new Error("the mail server is down");
+  });
+  await assert.rejects(half, /mail server/);
+  assert.equal(await arrivals(4), 0);
+  const whole = async (db: PoolClient) => {
+    await drizzle(db).transaction((inner) => inner.execute(insert(4)), { isolationLevel: "read committed" });
+    await drizzle(db)
+      .transaction((inner) => inner.execute(`${insert(5)}; ${insert(-1)}`))
+      .catch(() => {});
+    for (const sql of ["START TRANSACTION", insert(6), "SAVEPOINT s", insert(5), "ROLLBACK TO s", "END;"]) {
+      await db.query(sql);
+    }
+  };
+  await applyOnce(pool, request, whole);
+  await applyOnce(pool, request, whole);
+  assert.deepEqual([await arrivals(4), await arrivals(5), await arrivals(6)], [1, 0, 1]);
 });
