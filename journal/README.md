@@ -61,6 +61,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 
 - [after-a-bulk-update](after-a-bulk-update.md): Where the time goes after a bulk update
 - [catching-up](catching-up.md): Why a late node caught up slowly
+- [cheaper-marking](cheaper-marking.md): Cheaper marking
 - [collector](collector.md): The garbage collector sets the p99
 - [cost-of-following](cost-of-following.md): What a node's CPU goes on
 - [costly-input](costly-input.md): Bounding what a query costs
@@ -157,6 +158,8 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [relay-shape](relay-shape.md): The shape of the relay
 - [storms](storms.md): Storms, and sending load where there is room
 - [takeover](takeover.md): Shortening a takeover
+- [warm-standby](warm-standby.md): A warm standby within eight connections
+- [zones](zones.md): Placing the lease, the standby and the relays
 
 ## The stand-in
 

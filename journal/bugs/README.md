@@ -327,6 +327,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [null-elements](null-elements.md): A NULL in an array of Drizzle's read as 0, or ended the subscription
 - [old-error](old-error.md): A hook that mounted got an error that no longer held
 - [old-pages](old-pages.md): useLivePages rendered old rows as live
+- [once-inner-commit-saves-half](once-inner-commit-saves-half.md): A transaction inside `applyOnce` committed the key with half a write
 - [opaque-modifiers](opaque-modifiers.md): The modifier of a type that nodes only hold was ignored
 - [operator-check-passes-failing-constant](operator-check-passes-failing-constant.md): `check` passed a query that fails for everyone
 - [operator-editor-files-fail-check](operator-editor-files-fail-check.md): An editor's lock file failed the list of queries
