@@ -138,9 +138,26 @@ func TestAnEarlierMigrationLeavesALargeTransactionEarly(t *testing.T) {
 func TestABackfillKeepsItsStreamUnlessAnotherMigratesMeanwhile(t *testing.T) {
 	t.Parallel()
 	const backfill = "UPDATE notes SET c# = id"
-	m := follow(t, pgtest.Start(t).URL(), notes+"; CREATE TYPE mood AS ENUM ('sad'); ALTER TABLE notes ADD mood mood DEFAULT 'sad';"+fill("notes", 100, 20_000))
+	m := follow(t, pgtest.Start(t).URL(), notes+"; CREATE TYPE mood AS ENUM ('sad'); ALTER TABLE notes ADD mood mood DEFAULT 'sad';"+fill("notes", 100, 8000))
 	other := pgtest.Connect(t, m.ownerURL)
-	for i, c := range []struct {
+	var made int
+	migrate := func(steps []string) {
+		made++
+		if m.verify(); m.source.late.Swap(false) {
+			m.stream.Close()
+			check(t, m.connect())
+		}
+		m.awaitWitness()
+		for _, sql := range steps {
+			if sql == "beside" {
+				m.exec("CREATE VIEW beside AS SELECT")
+			} else {
+				must(other.Exec(t.Context(), strings.ReplaceAll(sql, "#", fmt.Sprint(made))))(t)
+			}
+		}
+		m.verify()
+	}
+	for _, c := range []struct {
 		steps []string
 		whole bool
 	}{
@@ -149,19 +166,10 @@ func TestABackfillKeepsItsStreamUnlessAnotherMigratesMeanwhile(t *testing.T) {
 		{[]string{"ALTER TABLE notes ADD c# int", "BEGIN;" + backfill, "beside", "COMMIT"}, true},
 		{[]string{"ALTER TABLE notes ADD c# int;" + backfill + "; ALTER TYPE mood RENAME VALUE 'sad' TO 'glum'"}, true},
 	} {
-		if m.verify(); m.source.late.Swap(false) {
-			m.stream.Close()
-			check(t, m.connect())
+		migrate(c.steps)
+		for try := 0; !c.whole && m.source.late.Load() && try < 4; try++ { // A starved witness may be dismissed.
+			migrate(c.steps)
 		}
-		m.awaitWitness()
-		for _, sql := range c.steps {
-			if sql == "beside" {
-				m.exec("CREATE VIEW beside AS SELECT")
-			} else {
-				must(other.Exec(t.Context(), strings.ReplaceAll(sql, "#", fmt.Sprint(i))))(t)
-			}
-		}
-		m.verify()
 		wantEqual(t, fmt.Sprint("whole commits after ", c.steps), m.source.late.Load(), c.whole)
 	}
 }

@@ -1,9 +1,12 @@
 package fence
 
 import (
+	"context"
 	"math"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/fence/gate"
 )
@@ -13,6 +16,9 @@ import (
 //
 // A transaction's own migration does no harm, since the sender follows that. But that holds only for what the migration has
 // locked: between two blocks, another transaction's rows can bring an old type or publication back into the sender's caches.
+
+// witnessWait is how long one commit waits for a witness that could spare it a new stream.
+const witnessWait = 3 * time.Second
 
 // changeBounds is what the fence knows of where changes lie.
 type changeBounds struct {
@@ -40,13 +46,20 @@ func (f *Fence) changeBounds() changeBounds {
 	return changeBounds{f.account.catalog.Stamp.Changed, f.unlockedUntil, history}
 }
 
-// wasOpenDuringChange takes the next commit to pass.
-func (f *Fence) wasOpenDuringChange(c *decode.Commit) bool {
-	bounds := f.changeBounds()
-	if _, to := f.gate.History(); to < c.Position {
-		bounds.history = nil
+// wasOpenDuringChange takes the next commit to pass. A witness that is behind is worth a wait, since a new stream takes longer.
+func (f *Fence) wasOpenDuringChange(ctx context.Context, c *decode.Commit) bool {
+	if c.SentFrom == 0 || c.SentFrom > f.account.catalog.Stamp.Changed {
+		return false
 	}
-	return bounds.spoil(c.Transaction, c.SentFrom, c.Position)
+	for deadline := time.Now().Add(witnessWait); !f.changeBounds().spoil(c.Transaction, c.SentFrom, c.Position); f.hearWitness() {
+		if _, to := f.gate.History(); to >= c.Position {
+			return false
+		}
+		if time.Now().After(deadline) || wait.Sleep(ctx, releasePoll) != nil {
+			break
+		}
+	}
+	return true
 }
 
 // changesUnlocked reports whether a look has found what could change the text of rows, and takes no lock on their tables.
