@@ -62,6 +62,7 @@ func TestAClashBringsNoOtherRowIntoMemory(t *testing.T) {
 	for name, commitIt := range map[string]func(*Store){
 		"a small commit": func(s *Store) { commit(t, s, clash) },
 		"a huge one":     func(s *Store) { commitHuge(t, s, clash) },
+		"a staged one":   func(s *Store) { commitStaged(t, s, []*entry.Part{entry.NewPart([]entry.Op{clash})}) },
 		"its end": func(s *Store) {
 			commit(t, s, clash)
 			commit(t, s, entry.Op{Kind: entry.Delete, Table: handles, Old: clash.New})
