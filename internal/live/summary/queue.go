@@ -18,8 +18,14 @@ type queue struct {
 
 	mu    sync.Mutex
 	items []queued
-	// last is where the last change that was offered lay. That tells its repeats from equal changes of its commit.
-	last uintptr
+	// last tells the repeats of a change from equal changes of its commit.
+	last offered
+}
+
+// offered names a change. Its address alone would not: a later commit's may lie in the same memory.
+type offered struct {
+	position lsn.Position
+	address  uintptr
 }
 
 // queued has either a change or a stretch. It may wait for a minute, so the change is a copy: the original lies among
@@ -37,9 +43,8 @@ func (q *queue) Offer(position lsn.Position, c *entry.TableChange) {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	at := uintptr(unsafe.Pointer(c))
-	if n := len(q.items); n == 0 || q.items[n-1].position != position || q.last != at {
-		q.items, q.last = append(q.items, queued{position: position, change: *c}), at
+	if this := (offered{position, uintptr(unsafe.Pointer(c))}); this != q.last {
+		q.items, q.last = append(q.items, queued{position: position, change: *c}), this
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"weak"
 
 	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/live/match"
 )
 
 func TestAQueueKeepsEqualChangesButNoRepeatAndNoNeighbour(t *testing.T) {
@@ -24,5 +25,15 @@ func TestAQueueKeepsEqualChangesButNoRepeatAndNoNeighbour(t *testing.T) {
 	}
 	if first, second := q.takeCommit(2), q.takeCommit(2); len(first) != 2 || len(second) != 1 || second[0].change.New != "the same row" {
 		t.Errorf("the commits have %v and %v", first, second)
+	}
+}
+
+func TestAChangeAfterAStretchIsNoRepeatOfAnEarlierCommits(t *testing.T) {
+	q, c := queue{reads: entry.Columns(0)}, new(entry.TableChange)
+	q.Offer(1, c)
+	q.items = append(q.items, queued{position: 2, stretch: new(match.Stretch)})
+	q.Offer(2, c)
+	if q.len() != 3 {
+		t.Errorf("it has %d of 3 offers", q.len())
 	}
 }
