@@ -127,6 +127,7 @@ In the first, the witness passed 99,080 commits on 76 connections. All 7,525 wai
 | D7x, D7 | 37, 4 | **Not listed.** A table with a key was copied after two changes of unread columns, 1.8 s apart, while the nodes were starved: "its columns changed in more than one way". |
 | D7x, D7 | 5, 32 | **Not listed.** A table was copied after `TRUNCATE`, `TRUNCATE` and `VACUUM FULL` within 4 s, with no fault. |
 
-Neither copy was reproduced, or compared with 0.3.0.
+Neither copy was compared with 0.3.0, and the first was not reproduced. The second was, later, for a table that had once got a column with a default. A rewrite forgets that default, and was taken for harmless only if
+the table's own row had been updated once. The columns alone now decide: `TestATableThatIsTruncatedAndRewrittenNeedsNoCopy`.
 
 **A wrong guess.** That seven cores would hold both runs at once. They were saturated, so the first had pauses of up to 37 s, and the second took 27 minutes for its faults. Checking the first one's record took about 25 minutes of CPU.

@@ -73,13 +73,16 @@ type tableVerdict struct {
 	answer answer
 	// doubted lists the names that may have stood for something that neither description shows.
 	doubted []string
+	// sameValues is set if no rewrite can have given the rows new values, however often the table's own row was updated.
+	sameValues bool
 }
 
 func (h *tableHistory) judge() tableVerdict {
-	if h.rest != 0 || h.unnamed != 0 || h.row.judge(knownUpdates(h.old, h.now)) == unknown || h.mayBeRecomputed() {
-		return tableVerdict{answer: unknown}
+	v := tableVerdict{sameValues: h.rest == 0 && h.unnamed == 0 && !h.mayBeRecomputed()}
+	if !v.sameValues || h.row.judge(knownUpdates(h.old, h.now)) == unknown {
+		return v
 	}
-	v := tableVerdict{answer: changed}
+	v.answer = changed
 	for i, was := range h.oldColumns {
 		is, explained := h.newColumns[i], 0
 		if is.Dropped && was.HasDefault { // The default goes first.

@@ -107,7 +107,7 @@ func (c *tableChange) sameKey() bool {
 // onlyStoredDefaults reports whether a rewrite has changed the columns only by forgetting the values of older rows, which
 // nodes keep. Rows that have yet to reach them would need those.
 func (c *tableChange) onlyStoredDefaults() bool {
-	return c.verdict.answer == changed && c.oldRows.Earlier == nil && c.old.Copying == 0
+	return c.verdict.sameValues && c.oldRows.Earlier == nil && c.old.Copying == 0
 }
 
 // sameMissing reports whether the rows that are older than a column have the same value in it. A crash can

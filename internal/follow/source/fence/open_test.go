@@ -88,6 +88,14 @@ func TestATableThatIsRewrittenWithTheColumnsCatalogNeedsNoCopy(t *testing.T) {
 	testkit.KnownBug(t, "operator-vacuum-full-copies-table", r.nothingFound())
 }
 
+func TestATableThatIsTruncatedAndRewrittenNeedsNoCopy(t *testing.T) {
+	r := parallelRig(t)
+	for _, c := range [][2]string{{"teams", "VACUUM FULL teams"}, {"teams +teams", "ALTER TABLE teams ALTER n TYPE int USING n + 1"}} {
+		r.execTicking([]string{"ALTER TABLE teams DROP IF EXISTS n", "", "ALTER TABLE teams ADD n int DEFAULT 3", "", "TRUNCATE teams", "TRUNCATE teams", c[1]})
+		check(t, r.onlyFound(c[0]))
+	}
+}
+
 func TestANewReaderDoubtsNoCommitThatTheLastHadCleared(t *testing.T) {
 	r := parallelRig(t)
 	cleared := r.commitOf("SELECT")
