@@ -1,5 +1,7 @@
 package physical
 
+import "bytes"
+
 // A temporary table has rows in the same catalogs as any other, and no answer depends on them. This file tells a transaction
 // that leaves those catalogs as they were, apart from such rows. Whatever it cannot read counts as a change.
 
@@ -10,7 +12,7 @@ const (
 )
 
 // TemporaryCatalogs lists those in which a witness can tell the rows of temporary relations.
-var TemporaryCatalogs = []uint32{pgType, pgAttribute, pgClass, pgAttrdef, pgConstraint, pgDepend, pgIndex, pgRewrite}
+var TemporaryCatalogs = []uint32{pgType, pgAttribute, pgClass, pgAttrdef, pgConstraint, pgDepend, pgIndex, pgNamespace, pgRewrite}
 
 const (
 	// Most of those rows start with an OID and a name. A relation's persistence is four bytes further from 18 on.
@@ -53,6 +55,9 @@ func readCatalogRow(catalog uint32, data []byte, version uint16) (row catalogRow
 			at += 4
 		}
 		return catalogRow{own, object{pgNamespace, oidAt(afterName)}, len(data) > at && data[at] == 't'}
+	case pgNamespace: // A session's first temporary table may come with two.
+		name := data[min(4, len(data)):]
+		return catalogRow{is: own, temporary: bytes.HasPrefix(name, []byte("pg_temp_")) || bytes.HasPrefix(name, []byte("pg_toast_temp_"))}
 	case pgType, pgConstraint:
 		return catalogRow{is: own, of: object{pgNamespace, oidAt(afterName)}}
 	case pgAttribute, pgIndex:
@@ -157,9 +162,11 @@ func (all *catalogWriters) read(r record, version uint16) {
 		if !found || b.data.short || b.database != places[i].database || b.file.Number != places[i].file {
 			continue
 		}
-		added.catalogRow = w.replaced
-		if !updates {
-			added.catalogRow = readCatalogRow(all.interest.CatalogsByFile[b.file.Number], data, version)
+		switch catalog := all.interest.CatalogsByFile[b.file.Number]; {
+		case !updates:
+			added.catalogRow = readCatalogRow(catalog, data, version)
+		case catalog != pgNamespace: // A schema can be renamed.
+			added.catalogRow = w.replaced
 		}
 		w.added[places[i]] = added
 	}

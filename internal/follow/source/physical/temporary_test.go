@@ -39,15 +39,35 @@ func TestOnlyTemporaryRelationsAndRowsThatCameAndWentAreInert(t *testing.T) {
 	}
 }
 
+func TestASessionsFirstTemporaryTableIsInertAndItsSchemasRenameIsNot(t *testing.T) {
+	t.Parallel()
+	h := &history{conn: pgtest.Connect(t, pgtest.Start(t, "autovacuum=off", "wal_keep_size=1GB").URL())}
+	h.start(t)
+	for _, sql := range []string{
+		"CREATE TEMP TABLE first ()", "CREATE SCHEMA pg_lasting", "DO $$ BEGIN EXECUTE format('ALTER SCHEMA %s RENAME TO open', pg_my_temp_schema()::regnamespace); END $$",
+	} {
+		testkit.Check(t, h.conn.PgConn().Exec(t.Context(), "SET allow_system_table_mods = on;"+sql).Close())
+	}
+	h.to = h.flushed(t)
+	if c := h.testimony(t).Changes; len(c) < 3 || !c[len(c)-3].Inert || c[len(c)-2].Inert || c[len(c)-1].Inert {
+		t.Errorf("it lists %v", c)
+	}
+}
+
+// start gives the history its beginning, and an interest in temporary relations.
+func (h *history) start(t *testing.T) {
+	testkit.Check(t, h.conn.QueryRow(t.Context(), `SELECT oid, '{1214,2224,2619}'::oid[], (SELECT json_object_agg(pg_relation_filenode(id), id::int8) FROM unnest($1::oid[]) id)
+		FROM pg_database WHERE datname = current_database()`, TemporaryCatalogs).Scan(&h.interest.Database, &h.interest.InertFiles, &h.interest.CatalogsByFile))
+	h.from = h.flushed(t)
+}
+
 func judgeTemporaryWorks(t *testing.T, compression string) {
 	ctx, random := t.Context(), rand.New(rand.NewPCG(3, 0))
 	h := &history{conn: pgtest.Connect(t, pgtest.Start(t, "autovacuum=off", "wal_keep_size=1GB", "full_page_writes=on", "wal_compression="+compression).URL())}
 	exec := func(sql string) error { return h.conn.PgConn().Exec(ctx, sql).Close() }
 	testkit.Check(t, exec("CREATE TEMP TABLE first (); CREATE TABLE member ()"))
 	testkit.Check(t, exec("VACUUM FULL pg_class"))
-	testkit.Check(t, h.conn.QueryRow(ctx, `SELECT oid, '{1214,2224,2619}'::oid[], (SELECT json_object_agg(pg_relation_filenode(id), id::int8) FROM unnest($1::oid[]) id)
-		FROM pg_database WHERE datname = current_database()`, TemporaryCatalogs).Scan(&h.interest.Database, &h.interest.InertFiles, &h.interest.CatalogsByFile))
-	h.from = h.flushed(t)
+	h.start(t)
 	type outcome struct {
 		sql                string
 		changed, temporary bool
