@@ -107,7 +107,7 @@ func (w *world) loseReaderAndStandby(f fault, limit time.Duration) {
 		w.violate("there is no steady standby")
 		return
 	}
-	lost := append(standbys, w.reader())
+	lost := append(slices.Clone(standbys), w.reader())
 	for _, m := range lost {
 		f.begin(w, m)
 	}

@@ -83,8 +83,20 @@ func (l *Lookout) Borrow(use func(*pgx.Conn) error) (bool, error) {
 		return false, nil
 	}
 	l.idle.Stop()
+	if hasEnded(l.watch.conn) {
+		l.drop()
+		return false, nil
+	}
 	defer l.rest()
 	return true, use(l.watch.conn)
+}
+
+// hasEnded reports whether the server has ended an idle session, as at its shutdown. It takes no round trip.
+func hasEnded(conn *pgx.Conn) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Millisecond)
+	defer cancel()
+	_, _ = conn.PgConn().ReceiveMessage(ctx) // Any failure but the timeout closes it.
+	return conn.IsClosed()
 }
 
 // Vet ends the session unless it is fit. It waits for a fence that has it.
