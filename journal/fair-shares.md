@@ -36,6 +36,26 @@ Now an unsubscribe has the priority of a subscribe, a runner with a scope goes a
 
 The three changes were not measured apart.
 
+## Late clients made their node later
+
+An idle client pings after 1.4 s of silence, awaits its own position at 1.5 s, and pings each second while it is stale. At the peak, a collection took these from 250 to 18,000 a second.
+Each await cost two visits ahead of all commits, one at once and one after the next proof.
+
+| option | why not, or why |
+|---|---|
+| A new record, sent ahead of the lateness | Those who would need it are those whose writes are late. Released clients would close on it. |
+| Clients back off by themselves | They cannot tell a late node from a dead one. |
+| **A flag of the pong,** with a fixed 4 s | It costs each client one ping, and released clients ignore it. A node that dies while it is late is left after up to 5.4 s, in place of 2.8. |
+| Also set it for stale tables | A takeover would then hush everyone, and idle clients would stay stale for up to a second after it. |
+| **A late node answers an old position with one visit, behind commits** | It helps released clients too. A wait for a recent write is served as before. |
+
+Tallyhouse with 6,000 users at 4,000 transactions/s for 25 s, on one core, is far past twice the capacity. Without and with both, requests took 9.4 and 4.4% of the core, the p99 was 104 and 53 s,
+and there were 6 resets and none. Refused subscriptions rose from 71 to 364. Those are single runs on a machine whose speed varied, and 5% of a core cannot explain all of that gain.
+In the second run, a quarter of the core searched the log for late users' routes.
+
+`Lag` needs a quarter of the users, so nodes were ready while their busiest users were 20 s late, and drew clients from others. `TailLag` is that of the latest sixteenth.
+From 2 s the node is not calm, and from 10 s not ready. A smaller part would let one tenant's costly queries take a node out of its balancer.
+
 ## A new visitor waited 20 s
 
 Strangers part once their commits keep each other waiting. But a visitor that was alone in the scope that all start in was never timed, and could fall behind without bound. A newcomer

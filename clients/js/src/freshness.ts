@@ -5,6 +5,8 @@ const markAfterMs = 1750;
 /** After a hiccup, a node may have a newer proof for most of a second before it tells an idle client. So that asks. */
 const renewAheadMs = 250;
 const renewEveryMs = 500;
+/** How long a node that says that it is busy is neither pinged nor asked for progress. */
+const busyForMs = 4000;
 
 /** Two clocks differ in rate by at most one part in this many. */
 const driftRatio = 2000;
@@ -44,6 +46,8 @@ export class Freshness {
   private renewed = never;
   private aheadMs = renewAheadMs;
   confirmed: (() => void) | undefined;
+  /** When the node last said that it is busy. */
+  hushed = never;
 
   /** `renew` asks the node for progress. */
   constructor(
@@ -59,6 +63,11 @@ export class Freshness {
   /** Asks the clock too, because timers are late in a background tab and after sleep. */
   get isStale(): boolean {
     return this.stale || this.leftMs <= 0;
+  }
+
+  /** How much longer the node is to be left alone. */
+  get hushLeftMs(): number {
+    return busyForMs - since(this.hushed, now());
   }
 
   /** On a slow link the client asks for progress a round trip sooner, or the answer would come after the mark. */
@@ -92,7 +101,7 @@ export class Freshness {
     const ending = leftMs <= this.aheadMs;
     if (ending && since(this.renewed, now()) >= renewEveryMs) {
       this.renewed = now();
-      this.renew();
+      if (this.hushLeftMs <= 0) this.renew();
     }
     if (this.timer) return;
     const waitMs = ending ? Math.min(leftMs, renewEveryMs - since(this.renewed, now())) : leftMs - this.aheadMs;

@@ -89,6 +89,7 @@ export const stayFlag = 4;
 export const holdFlag = 8;
 export const receiptsFlag = 16;
 export const continuesFlag = 32;
+export const busyFlag = 64;
 
 export type NodeRecord =
   | Advice

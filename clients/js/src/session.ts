@@ -3,6 +3,7 @@ import { NodeClock } from "./freshness.js";
 import type { Link } from "./link.js";
 import type { Scout } from "./move.js";
 import {
+  busyFlag,
   continuesFlag,
   Decoder,
   type Finding,
@@ -106,6 +107,7 @@ export class Session {
   /** Tests the socket now, as after a change of network. */
   check(): void {
     if (!this.decoder) return;
+    this.owner.results.freshness.hushed = never;
     this.suspected ??= now();
     this.tick();
   }
@@ -115,6 +117,7 @@ export class Session {
     this.over = true;
     if (this.continues && this.decoder) this.owner.results.salvage(this.decoder.salvage());
     this.decoder = undefined;
+    this.owner.results.freshness.hushed = never;
     clearTimer(this.timer);
     this.link.close();
     this.scout.stop();
@@ -162,6 +165,7 @@ export class Session {
         break;
       case "pong":
         this.pinging = false;
+        if (record.standing & busyFlag && this.served) results.freshness.hushed = this.heard;
         this.findsReceipts = !!(record.standing & receiptsFlag);
         this.continues = !!(record.standing & continuesFlag);
         results.learn(this.continues);
@@ -213,6 +217,11 @@ export class Session {
       this.end({ why: "left", error: new Error("the device slept") });
       return;
     }
+    const { hushLeftMs } = this.owner.results.freshness;
+    if (hushLeftMs > 0) {
+      this.timer = setTimer(() => this.tick(), hushLeftMs);
+      return;
+    }
     // Patience runs from now, so that a client that was itself paused does not blame its node.
     if (quietMs >= quietLimitMs) this.suspected ??= at;
     this.pingIfDue(at);
@@ -224,8 +233,9 @@ export class Session {
   }
 
   private pingIfDue(at: Moment): void {
-    const everyMs = this.owner.results.freshness.stale ? stalePingEveryMs : pingEveryMs;
-    if (!this.pinging && (this.suspected || since(this.pinged, at) >= everyMs)) this.ping(at);
+    const { stale, hushLeftMs } = this.owner.results.freshness;
+    const everyMs = stale ? stalePingEveryMs : pingEveryMs;
+    if (!this.pinging && hushLeftMs <= 0 && (this.suspected || since(this.pinged, at) >= everyMs)) this.ping(at);
   }
 
   private ping(at: Moment): void {

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { Writer } from "../src/bytes.js";
 import { sql } from "../src/index.js";
+import { busyFlag } from "../src/records.js";
 import { fakeWorld, insert, reset } from "./fake.js";
 
 const query = sql<{ id: bigint; title: string }>`SELECT id, title FROM jobs`;
@@ -90,6 +91,27 @@ test("a silent node is asked for progress once, and its results are marked a qua
   assert.deepEqual([awaits(), states], [1, []]);
   await world.pass(10);
   assert.deepEqual([awaits(), states], [1, ["stale"]]);
+});
+
+test("a busy node is left alone for 4 s, its results are marked on time, and it is left once it is silent", async (t) => {
+  const world = fakeWorld(t);
+  const subscription = world.client().subscribe(query);
+  const node = await world.connect();
+  node.step(reset(node.ids[0]!, ["1", "a"]));
+  const states: string[] = [];
+  subscription.onChange(({ state }) => states.push(state));
+  node.standing |= busyFlag;
+  await world.pass(1450);
+  node.pong();
+  const asked = node.requests.length;
+  await world.pass(300);
+  assert.deepEqual(states, ["stale"]);
+  await world.pass(3650);
+  assert.equal(node.requests.length, asked);
+  await world.pass(100);
+  assert.deepEqual(node.requests.slice(asked), ["ping"]);
+  await world.pass(2500);
+  assert.ok(world.sockets.length > 1);
 });
 
 test("on a slow link, progress is asked for a round trip sooner, and again if none comes", async (t) => {

@@ -30,6 +30,8 @@ const (
 	Receipts
 	// Continues says that a subscribe may have a Summary, of a first result that was cut off.
 	Continues
+	// Busy says that the node's deliveries are late, and that asking would only make them later. It holds for BusyFor.
+	Busy
 )
 
 // Name stands for a node's host and port. It lets a node point to one of a client's own URLs, without

@@ -27,6 +27,8 @@ const (
 	ProgressEvery = 950 * time.Millisecond
 	// PingEvery is the longest that a client waits between pings.
 	PingEvery = 20 * time.Second
+	// BusyFor is how long after a pong with the flag Busy a client neither pings nor asks for progress.
+	BusyFor = 4 * time.Second
 	// SilenceLimit is how long a node keeps a connection on which nothing arrives.
 	SilenceLimit = 3 * PingEvery
 )

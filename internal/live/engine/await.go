@@ -10,8 +10,31 @@ import (
 
 // Await implements delivery.Session.
 func (s *session) Await(position lsn.Position) {
+	s.mu.Lock()
+	sc := s.scope
+	s.mu.Unlock()
+	if ep := sc.epoch; ep.lagUpTo(rankWide) > lateForRenewals && ep.isRenewal(position) {
+		sc.renew()
+		return
+	}
 	s.flushAt(position)
 	s.flushWhenProved(position)
+}
+
+// lateForRenewals is the lag from which idle clients' progress is overdue, so that they all ask for it.
+const lateForRenewals = 200 * time.Millisecond
+
+// isRenewal reports whether an await is from a client that is about to turn stale, and not from one that has just written.
+func (ep *epoch) isRenewal(awaited lsn.Position) bool {
+	return awaited <= ep.log.Head().Position && time.Since(ep.config.FreshAsOf(ep.history, awaited)) >= recentWrite
+}
+
+// renew answers such an await on a late node. The progress that is due anyway goes sooner, though behind commits,
+// and none follows the next proof.
+func (sc *scope) renew() {
+	sc.mu.Lock()
+	defer sc.unlock()
+	sc.queue(rankPromoted)
 }
 
 // flushAt has progress sent as soon as the session is at or past a position. A client may await each of its

@@ -53,7 +53,7 @@ func TestASmallQueryPassesACrowdOfCostlyOnes(t *testing.T) {
 func TestBegunWorkHasMostTurnsOnceItPilesUp(t *testing.T) {
 	const each, rounds = 100, 80
 	turns := newTurns(1)
-	turns.acquireFor(priorityLive, claimant{})
+	turns.acquire(priorityLive, claimant{})
 	for _, p := range []priority{priorityLive, priorityNew, priorityLong} {
 		for range each {
 			turns.waiting[p] = append(turns.waiting[p], request{granted: make(chan struct{})})

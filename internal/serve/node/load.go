@@ -36,6 +36,7 @@ func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics pr
 			Now: time.Since(started), Fresh: n.member.Ready() && !stopping, Stopping: stopping, Staleness: n.member.Staleness(),
 			Lag: n.engine.Lag(), MeanLag: n.engine.MeanLag(), Connections: front.Connections(), Advisable: front.Advisable(), Keyless: n.verifier.Keyless(),
 		}
+		reading.TailLag = n.engine.TailLag(reading.MeanLag)
 		reading.Peers, reading.Majority = n.member.PeerLoads()
 		verdict := balancer.Judge(reading)
 		n.member.SetLoad(verdict.Load)

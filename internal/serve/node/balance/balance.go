@@ -26,6 +26,10 @@ const (
 	// within recoveredLag. One commit after a quiet time looks late for a moment.
 	overloadAfter = 500 * time.Millisecond
 	recoveredLag  = 500 * time.Millisecond
+	// It is overloaded too once its latest users are behind by lateTail, and until they are live again.
+	lateTail = 10 * time.Second
+	// With deliveries so late, idle clients are about to ask whether it lives.
+	busyLag = 300 * time.Millisecond
 	// A node whose tables turn stale while it hears its peers asks its clients to stay for this long. It is
 	// usually only slow for a moment, and all its clients leaving at once would make the next nodes stale.
 	patience = 8 * time.Second
@@ -55,8 +59,8 @@ type Reading struct {
 	// Fresh says that the tables are, and that the node is not stopping. Staleness is their age.
 	Fresh     bool
 	Staleness time.Duration
-	// Lag is how far deliveries are behind the tables, and MeanLag the mean over all users.
-	Lag, MeanLag time.Duration
+	// Lag is how far deliveries are behind the tables, TailLag the same for the latest users, and MeanLag the mean over all.
+	Lag, TailLag, MeanLag time.Duration
 	// Advisable counts those of Connections that take advice.
 	Connections, Advisable int
 	Stopping               bool
@@ -120,7 +124,7 @@ func (b *Balancer) Judge(r Reading) Verdict {
 	b.judgeLateness(r)
 	v := Verdict{Pressed: r.Lag > pressedLag || r.Staleness > pressedStaleness, Overloaded: b.overloaded}
 	v.Load = member.Load{Known: true, Name: uint32(b.Name), Connections: r.Connections, Ready: r.Fresh && !b.overloaded && !r.Keyless, Stopping: r.Stopping}
-	v.Load.Calm = v.Load.Ready && !v.Pressed
+	v.Load.Calm = v.Load.Ready && !v.Pressed && r.TailLag < protocol.StaleAfter
 	v.Hold = b.catchesUp(r) || v.Load.Ready
 
 	// Only a calm node is worth leaving for. When the log itself is late, all hover around being ready.
@@ -137,7 +141,7 @@ func (b *Balancer) Judge(r Reading) Verdict {
 	}
 	mean := float64(total) / float64(1+len(ready))
 	b.judgeShortage(r, v.Load.Ready, mean)
-	v.Load.Room = b.asking && !v.Pressed || v.Load.Ready && makesRoom(r)
+	v.Load.Room = b.asking && v.Load.Calm || v.Load.Ready && makesRoom(r)
 	if v.Load.Room {
 		v.Standing |= protocol.Room
 	}
@@ -148,6 +152,9 @@ func (b *Balancer) Judge(r Reading) Verdict {
 	spare := haveSpare(r.Peers)
 	if r.Majority && allKnown && (!spare || r.Now < b.patientUntil) {
 		v.Standing |= protocol.Stay
+	}
+	if v.Standing&protocol.Stay != 0 && max(r.Lag, r.TailLag) > busyLag && !r.Stopping {
+		v.Standing |= protocol.Busy
 	}
 	v.TurnAway = b.overloaded && spare
 	if r.Stopping {
@@ -172,10 +179,10 @@ func (b *Balancer) Judge(r Reading) Verdict {
 }
 
 func (b *Balancer) judgeLateness(r Reading) {
-	if r.Lag < protocol.StaleAfter || !r.Fresh { // Catching up with the log is not the clients' doing.
+	if r.Lag < protocol.StaleAfter && r.TailLag < lateTail || !r.Fresh { // Catching up with the log is not the clients' doing.
 		b.timelyAt = r.Now
 	}
-	b.overloaded = r.Now-b.timelyAt >= overloadAfter || b.overloaded && r.Lag > recoveredLag
+	b.overloaded = r.Now-b.timelyAt >= overloadAfter || b.overloaded && (r.Lag > recoveredLag || r.TailLag > protocol.StaleAfter)
 	if b.overloaded && r.Connections > leastShort {
 		b.waryUntil = r.Now + waryFor
 	}

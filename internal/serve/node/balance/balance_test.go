@@ -101,7 +101,7 @@ func TestAWeakNodeShedsSomeClientsAndDoesNotAskThemBack(t *testing.T) {
 	weak := f.nodes[0]
 	weak.capacity = 7000
 	f.run(6 * time.Second)
-	if v := weak.verdict; !v.Overloaded || !v.TurnAway || v.Load.Ready || v.Standing != protocol.Stay {
+	if v := weak.verdict; !v.Overloaded || !v.TurnAway || v.Load.Ready || v.Standing != protocol.Stay|protocol.Busy {
 		t.Errorf("got %+v", v)
 	}
 	f.run(time.Minute)
@@ -114,7 +114,7 @@ func TestAWeakNodeShedsSomeClientsAndDoesNotAskThemBack(t *testing.T) {
 func TestNobodyMovesOrIsTurnedAwayWhenAllAreOverloaded(t *testing.T) {
 	f := newFleet(40_000, 40_000, 40_000)
 	f.mustRest(t, time.Minute)
-	if v := f.nodes[0].verdict; !v.Overloaded || v.TurnAway || v.Standing != protocol.Stay {
+	if v := f.nodes[0].verdict; !v.Overloaded || v.TurnAway || v.Standing != protocol.Stay|protocol.Busy {
 		t.Errorf("got %+v", v)
 	}
 }
@@ -214,5 +214,27 @@ func TestALateNodeIsNotReadyWhateverItsPeersAre(t *testing.T) {
 		if r.Now != overloadAfter {
 			t.Errorf("%s, it was ready for %v, want %v", name, r.Now, overloadAfter)
 		}
+	}
+}
+
+func TestANodeWhoseLatestUsersAreFarBehindWantsNoMoreUntilTheyAreLive(t *testing.T) {
+	b, now := Balancer{History: time.Minute}, time.Duration(0)
+	for _, step := range []struct {
+		tail              time.Duration
+		ready, calm, busy bool
+	}{
+		{0, true, true, false}, {3 * time.Second, true, false, true}, {20 * time.Second, false, false, true},
+		{3 * time.Second, false, false, true}, {0, true, true, false},
+	} {
+		var v Verdict
+		for end := now + time.Second; now < end; now += Every {
+			v = b.Judge(Reading{Now: now, Fresh: true, TailLag: step.tail, Connections: 1000, Majority: true})
+		}
+		if v.Load.Ready != step.ready || v.Load.Calm != step.calm || v.Standing&protocol.Busy != 0 != step.busy {
+			t.Errorf("at %v with %+v: %+v", now, step, v)
+		}
+	}
+	if v := b.Judge(Reading{Now: now, Fresh: true, Lag: time.Second}); v.Standing&protocol.Busy != 0 {
+		t.Error("a node that may be cut off hushes its clients")
 	}
 }
