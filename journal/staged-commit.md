@@ -92,11 +92,16 @@ Only two inserts can meet, so each claims its key. The tests fail without the lo
 
 ## Not done: commits that edit an index
 
-Only an update that leaves every index alone is so quick. These are the best of three runs of `BenchmarkStagedBulk`, for 40,000 rows on four cores of a busy machine, before inserts had guesses:
+Only an update that leaves every index alone is so quick. These are ms at the commit in `BenchmarkStagedBulk`, for 40,000 rows on four cores of a busy machine, in three runs by turns:
 
 | | no indexed column | a column of two indexes | inserts | no indexed column, and 1% inserts |
 |---|---|---|---|---|
-| ms at the commit | 3.5 | 127 | 63 | 35 |
+| with linked versions | 2.9, 3.1, 3.8 | 126, 127, 130 | 61, 63, 73 | 29, 31, 32 |
+| and rows are asked for ahead | 2.6, 3.0, 3.8 | 118, 124, 127 | 62, 62, 71 | 28, 29, 30 |
+| and inserts have guesses, as now | 3.2, 3.3, 3.7 | 118, 120, 121 | 52, 53, 62 | **8.2, 8.3, 9.2** |
+| and the next leaf is asked for; not kept | 2.5, 2.9, 3.3 | 116, 117, 120 | 49, 51, 52 | 7.9, 7.9, 8.3 |
+
+Guessing at inserts raises their staging from 6 ms to 28, so it adds work in all. The last row's gain is no more than the first column's, which it cannot affect.
 
 **That is the harder case, and the commoner:** the timed transactions of `tracker`, `issue_board`, `chat` and `school` insert, or change a status. Of the second column, two thirds is rewriting leaves, a fifth making keys and a twelfth sorting them.
 
