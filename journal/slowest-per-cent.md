@@ -4,7 +4,7 @@ Topic: Latency and load
 
 **The question.** Runs of 65 s at `slice` gave a p99 of 37, 64 and 55 ms, and [an earlier build](p99-after-the-witness.md) 37, 35 and 27. Had we made it worse, and which deliveries are late?
 
-**No: over 205 s the earlier build had 67 ms, and the later 43.** The earlier one's short runs were lucky. In the long one a collection met the 40,000-row update, whose last delivery then took 856 ms.
+**No: over 205 s the earlier build had 67 ms, and the later 43.** The earlier one's short runs look like luck. In the long one its host withheld more, and a collection met the 40,000-row update, whose last delivery then took 856 ms.
 With this entry's changes the p99 was **28 ms** over 145 s. Two thirds of the slowest per cent are the update's own deliveries, and most of the rest waited in PostgreSQL's sender.
 
 Each figure is one unaudited run, and all were made before [transcribing the log](transcribing-the-log.md), which goes after that rest.
@@ -30,7 +30,7 @@ These are deliveries in 10,000, over 20 ms and over 35. The p99 allows 100.
 | **p50, p99, p99.9, ms** | 3.8, **67**, 303 | 3.6, **43**, 145 | 3.1, **28**, 124 | |
 | cores; CPU-seconds that the host withheld | 2.54; 99 | 2.42; 44 | 2.31; 1 | |
 
-**The third run had a far quieter host, so not all of its gain is ours.** The second row is the sender's luck. The clients added at most 1 ms to any row.
+**The third run had a far quieter host, so not all of its gain is ours.** It also had two changes to the pool that were [later dropped](#a-collection-on-a-node-with-less-cpu). The second row is the sender's luck. The clients added at most 1 ms to any row.
 Nine tenths of 3dfb2642's other times are one spell of 1.5 s with up to twice the usual deliveries. We take that for the writers catching up after a stall of the database, and did not show it.
 
 ## Where the time goes
@@ -39,10 +39,10 @@ These are ms after the commit, in the third run. The floors are estimates.
 
 | | typical | slowest 1% | the update, median of 7 | the update's floor | how that was counted |
 |---|---|---|---|---|---|
-| sent | 1.3 | 10 | 13 | 1 | the flush |
+| sent | 1.3 | 10 | 12 | 1 | the flush |
 | read | 1.9 | 14 | 16 | 1.5 | half of the reader's pause |
-| past the fence | 2.2 | 15 | 19 | 2 | one glance |
-| applied | 2.5 | 17 | 21 | 2.5 | 40,000 stamps on four cores |
+| past the fence | 2.2 | 15 | 17 | 2 | one glance |
+| applied | 2.5 | 17 | 20 | 2.5 | 40,000 stamps on four cores |
 | first delivery | | | 24 | 4.5 | routing on four cores |
 | half of its deliveries | | | 87 | 25 | |
 | at the client; the update's last | 3.1 | 28 | 128 | 45 | 4,200 visits of 25 µs, on the 2.5 cores that a node of 1.5 would leave |
@@ -73,7 +73,7 @@ One run of 270 s forced a cycle every 3 s, in several ways by turns, while anoth
 | that, and it works for as long as its last yield took | 16 to 818 | 530 to 1,390 | 997 to 1,941 |
 | all three | 16 to 69 | 374 to 738 | 469 to 2,577 |
 
-**The node bears the loss of a third of its CPU, but not a collection with even a seventh gone.** Marking lasted 0.4 to 1.9 s, and a visit takes about a third longer meanwhile.
+**The node bears the loss of a third of its CPU, but not a collection with even a seventh gone.** Marking lasted 0.4 to 1.9 s, and in one cycle that we looked at, a visit took a third longer.
 Reading and applying go first, so the whole shortage falls on visits. [Cheaper marking](cheaper-marking.md) goes on from here.
 
 We had expected the fourth row to help. By Go's source, a goroutine that is woken queues behind its waker, and idle mark workers steal none. **No variant differs by more than its own cycles do, so none is kept.**
