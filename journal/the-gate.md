@@ -27,7 +27,7 @@ So a commit still waits for an unrelated query once in 10 s, and for a look afte
 
 **A look's independent statements are sent together.** After a new policy it takes 18 round trips in place of 35, after a new column 20 for 37, and after a false alarm 10 for 15.
 At a round trip of 8 ms, the longest delay around a new policy went from 597 ms to 384, and around a new column from 448 to 271, in one run each. That includes preparing statements and a second session's settings.
-Most of the rest need the answer before them. The estimate of 8 would take a function on the server.
+We thought that 8 would take a function on the server. [It did not.](looks-in-stages.md)
 
 ## The simulation
 
