@@ -166,7 +166,7 @@ of 11 updates ended after 114, 101 and 91 ms in three runs, against 482, 197 and
 
 ## What is marked now
 
-*From commit 1015f4a9, which never landed. None of its code is in the tree.*
+*From commit 1015f4a9, which never landed. Its change to leaves has since been [rebuilt](cheaper-marking.md).*
 
 We counted a heap dump of `slice` with `history=3` and TLS, after a minute and amid a bulk update. It had 2.5 million objects and 8.0 million pointers, and marking took about 0.6 CPU-seconds.
 Owners are from sampled allocations.
