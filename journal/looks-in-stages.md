@@ -76,4 +76,5 @@ We did not trace those runs. The refresh's commit takes a look, and so did each 
 ## A new tenant beside 4,000 tables
 
 It holds others for 1.2 s: a look of 0.9 s, and one of 0.7 s once it is published. Each has about 190 ms of versions, 150 of dead rows and inventory, 270 of followed tables and 100 in Go.
-With the other tenants' names it takes 4.5 s, so `report-new-tenant-stalls` still fails. Its indexes and sequences have namesakes, and every table that mentions one is described again. [Large catalogs](large-catalogs.md) was not rebuilt.
+With the other tenants' names it takes 4.5 s, so `report-new-tenant-stalls` still fails. Its indexes and sequences have namesakes, and every table that mentions one is described again.
+A change that spares those while the name's older objects are as they were gave 1.5 s, and passed the check. It came too late for a tester, and is not in the tree. [Large catalogs](large-catalogs.md) was not rebuilt.
