@@ -1,6 +1,7 @@
 package value
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"math/big"
@@ -105,12 +106,28 @@ func (s *Style) appendFloat(dst []byte, f float64, width int) []byte {
 	case s.RoundedFloats:
 		return fmt.Appendf(dst, "%.*g", max(sure+s.ExtraDigits, 1), f)
 	case f == 0 || smallest <= size && size < largest:
-		return strconv.AppendFloat(dst, f, 'f', -1, width)
+		return appendShortest(dst, f, 'f', width)
 	case size < exactBelow:
-		return strconv.AppendFloat(dst, f, 'e', -1, width)
+		return appendShortest(dst, f, 'e', width)
 	default:
 		return append(dst, largeFloatText(f, width)...)
 	}
+}
+
+// appendShortest gives the even one of two shortest texts that are equally near. For a power of two, Go may give the other.
+func appendShortest(dst []byte, f float64, format byte, width int) []byte {
+	start := len(dst)
+	dst = strconv.AppendFloat(dst, f, format, -1, width)
+	if math.Float64bits(f)<<12 != 0 {
+		return dst
+	}
+	digits, _, _ := bytes.Cut(dst[start:], []byte("e"))
+	_, decimals, _ := bytes.Cut(digits, []byte("."))
+	rounded := strconv.FormatFloat(f, format, len(decimals), width)
+	if back, _ := strconv.ParseFloat(rounded, width); back == f {
+		return append(dst[:start], rounded...)
+	}
+	return dst
 }
 
 // largeFloatText is the shortest text that is strictly nearer to f than to its neighbours. Go also
