@@ -116,6 +116,8 @@ var samples = [][]string{
 	{"amounts", "ARRAY[r, i]"},
 	{"jsonb[]", "ARRAY[jsonb_build_object('a', r), '1']"},
 	{"timestamptz[]", "ARRAY[now(), 'infinity']"},
+	{"float4[]", "ARRAY(SELECT 2::float8 ^ (i + p) * (1 + n * 2::float8 ^ -24) FROM unnest('{-1,0,2}'::int[]) n, unnest('{-150,-73}'::int[]) p)"},
+	{"float8[]", "ARRAY(SELECT 2::float8 ^ p * (1 + n * 2::float8 ^ -53) FROM unnest('{-1,0,2}'::int[]) n, generate_series(11 * i - 1085, least(11 * i - 1075, 1023)) p)"},
 }
 
 func TestEverydayValuesAreTranscribedAsTheyAreSent(t *testing.T) {
@@ -196,11 +198,12 @@ func TestEverydayStatementsNeedNoLogicalStream(t *testing.T) {
 
 func TestWhatIsLeftToTheLogicalStreamComesInItsTurn(t *testing.T) {
 	t.Parallel()
-	m := follow(t, pgtest.Start(t, "autovacuum=off").URL(), notes+`; ALTER TABLE notes ADD later int DEFAULT 7, ADD span int4range, REPLICA IDENTITY FULL;
+	m := follow(t, pgtest.Start(t, "autovacuum=off").URL(), notes+`; ALTER TABLE notes ADD later int DEFAULT 7, ADD span int4range, ADD boxes box[], REPLICA IDENTITY FULL;
 		SELECT pg_replication_origin_create('elsewhere')`)
 	for i, sql := range []string{
 		"UPDATE notes SET body = 'its old row is from before a column' WHERE id = 1",
 		"UPDATE notes SET span = '[1,2)' WHERE id = 1",
+		"INSERT INTO notes (id, boxes) VALUES (3, '{NULL;NULL}')",
 		"SELECT pg_replication_origin_session_setup('elsewhere'); INSERT INTO notes VALUES (2)",
 		"INSERT INTO notes SELECT i, repeat('x', 1 << 20) FROM generate_series(100, 120) i",
 		"TRUNCATE notes",

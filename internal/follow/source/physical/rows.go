@@ -10,6 +10,8 @@ import (
 
 const (
 	heapManager, messageManager = 10, 21
+	// From extensionManagers on, nothing is known of the records, and logical decoding may make changes of any. Neon logs its rows so.
+	extensionManagers = 128
 	// The kinds of the first heap manager, and one of the second's.
 	insertKind, deleteKind, updateKind, truncateKind, updateInPageKind, confirmKind = 0x00, 0x10, 0x20, 0x30, 0x40, 0x50
 	insertManyKind                                                                  = 0x50

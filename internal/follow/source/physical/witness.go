@@ -179,6 +179,8 @@ func (f *changeFinder) take(r record, end lsn.Position) (err error) {
 			e.Start, e.End, e.Foreign = f.start, end, e.database != 0 && e.database != f.interest.Database
 			scribe.End(e)
 		}
+	case scribe != nil && r[managerAt] >= extensionManagers:
+		scribe.Illegible(r.transaction())
 	case scribe != nil && r.isPublishable():
 		f.dictate(r, end)
 	}

@@ -22,7 +22,7 @@ const (
 	maxSpare, spareBytes = 256, 4 << 10
 	// maxUnseen is the number of changes at which a description is made only to forget them.
 	maxUnseen = 1024
-	// maxAge is how far before the newest ID the floor may lie. Much further, and they would compare the other way.
+	// maxAge is how far before the newest ID the floor or such a change may lie. Much further, and they would compare the other way.
 	maxAge = 1 << 30
 	// A scribe leads once it has left no commit to the stream for steadyFor.
 	steadyFor = time.Second
@@ -244,7 +244,7 @@ func (s *Scribe) WroteCatalog(w physical.CatalogWrite) { s.changes.noteWrite(w) 
 func (s *Scribe) End(e *physical.Ending) {
 	if c := s.changes.noteEnd(e); c != nil && s.tables != nil && s.tables.outdatedBy(*c) {
 		s.giveUp()
-	} else if c != nil && len(s.changes.unseen) >= maxUnseen {
+	} else if unseen := s.changes.unseen; len(unseen) >= maxUnseen || len(unseen) > 0 && precedes(unseen[0].transaction, s.newest-maxAge) {
 		s.surveyor.want()
 	}
 	if e.Committed && !e.Foreign {

@@ -28,7 +28,7 @@ const askTables = `WITH RECURSIVE publications AS (
 		'unseenFrom', pg_snapshot_xmax(s)::xid::text::int8, 'unseen', ARRAY(SELECT pg_snapshot_xip(s)::xid::text::int8),
 		'listed', encoding = 6 AND (SELECT count(*) FROM publications WHERE NOT unlisted) = 2,
 		'types', (SELECT json_object_agg(t.oid, json_build_object(
-				'length', typlen, 'alignment', typalign, 'base', typbasetype::int8, 'element', typelem::int8,
+				'length', typlen, 'alignment', typalign, 'base', typbasetype::int8, 'element', typelem::int8, 'delimiter', typdelim,
 				'output', (SELECT prosrc FROM pg_proc p WHERE p.oid = typoutput AND prolang = 12),
 				'labels', CASE typtype WHEN 'e' THEN (SELECT json_object_agg(e.oid, enumlabel) FROM pg_enum e WHERE enumtypid = t.oid) END))
 			FROM pg_type t WHERE t.oid IN (SELECT id FROM types)),
@@ -65,7 +65,9 @@ type describedType struct {
 	Base, Element uint32
 	// Output names a function of PostgreSQL's own, or is empty.
 	Output string
-	Labels map[uint32]string
+	// Delimiter sets its values apart in an array.
+	Delimiter string
+	Labels    map[uint32]string
 }
 
 type storage struct {
@@ -95,7 +97,7 @@ func (d *description) printer(id uint32) tuple.Printer {
 		return d.printer(t.Base)
 	case t.Output == "enum_out":
 		return tuple.Enum(t.Labels)
-	case t.Output == "array_out":
+	case t.Output == "array_out" && d.Types[t.Element].Delimiter == ",":
 		return tuple.Array(d.Types[t.Element].with(d.printer(t.Element)))
 	default:
 		return tuple.Builtin[t.Output]
