@@ -103,5 +103,4 @@ Each pair ran on one set of machines, once, in the order shown.
 
 Single runs on these machines differ by more than that: 4179e33 once had a p50 of 30 ms. But all three comparisons point the same way, and there is a
 likely cause. The window is sized from the least round trip and is fixed before the connection is made, so it caps the stream just when load makes
-the trip longer. So only a primary within 0.25 ms gets a narrow window. **That leaves the sender's cost unsolved across zones.**
-A window that can grow, through `TCP_WINDOW_CLAMP`, is untried.
+the trip longer. So only a primary within 0.25 ms gets a narrow window. A more distant one now gets [a window that follows the sender](steering-the-window.md).

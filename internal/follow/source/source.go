@@ -95,8 +95,8 @@ type Source struct {
 	readTurns *semaphore.Weighted
 	clearing  rate.Sometimes
 	distance  distance
-	// window is for the next replication connection. See holdback.
-	window atomic.Int64
+	// roundTrip is for the next replication connection. See package pacing.
+	roundTrip atomic.Int64
 	// chokedReads counts the first copy's reads whose link crawls.
 	chokedReads atomic.Int32
 	// uncapped is what checkCap last found.
@@ -144,7 +144,7 @@ func Open(config Config) (*Source, error) {
 		URL: config.URL, AlternatePassword: config.AlternatePassword, ID: id, Node: config.Node, Private: config.Private,
 		Timeline: config.Timeline, Fenced: config.Fenced || config.Private, Registerer: config.Registerer, Lookup: config.lookup,
 		DialBeside:      pacing.Dialer(new(atomic.Int64)),
-		DialReplication: pacing.Dialer(&s.window), BeforeReplication: func(pooled *pgconn.PgConn) { s.window.Store(int64(pacing.WindowTo(pooled))) },
+		DialReplication: pacing.Dialer(&s.roundTrip), BeforeReplication: func(pooled *pgconn.PgConn) { s.roundTrip.Store(int64(pacing.TripTo(pooled))) },
 	})
 	if err != nil {
 		return nil, err

@@ -9,7 +9,7 @@ import "time"
 // was sent. More than a window is then always waiting, and it leaves in full packets.
 const (
 	// Within maxTrip, narrowWindow carries more than a sender makes of ordinary rows. A primary that is
-	// further away is read as fast as it sends: such a trip grows under load, and a window cannot follow it.
+	// further away gets a window that is steered.
 	narrowWindow = 16 << 10
 	maxTrip      = 250 * time.Microsecond
 	// maxSegment lets several segments fit the window. Loopback's own would never be sent.
@@ -30,14 +30,6 @@ const (
 	// A busy stream's last message is younger than freshFor, unless more are queued behind it.
 	freshFor = time.Millisecond
 )
-
-// windowFor gives the size of the receive buffer for a round trip, or zero to leave that to the kernel.
-func windowFor(trip time.Duration) int {
-	if trip <= maxTrip {
-		return narrowWindow
-	}
-	return 0
-}
 
 // Holdback decides when to read. Its times are on the primary's clock or on the node's, and those need not agree.
 type Holdback struct {

@@ -117,11 +117,3 @@ func TestABacklogDoesNotLengthenTheHold(t *testing.T) {
 		t.Errorf("a message that has waited 20 ms gives a pause of %v", pause)
 	}
 }
-
-func TestOnlyANearPrimaryGetsANarrowWindow(t *testing.T) {
-	for trip, want := range map[time.Duration]int{0: narrowWindow, ms / 5: narrowWindow, ms: 0, 3 * ms: 0} {
-		if got := windowFor(trip); got != want {
-			t.Errorf("a round trip of %v gives %d, want %d", trip, got, want)
-		}
-	}
-}

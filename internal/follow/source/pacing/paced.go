@@ -41,8 +41,10 @@ type Conn struct {
 	ReadAt time.Duration
 	// window is the size of the receive buffer, or zero if that is up to the kernel.
 	window int
-	held   atomic.Pointer[Holdback]
-	Born   time.Time
+	// steering is set if the window is to follow the sender instead.
+	steering *steering
+	held     atomic.Pointer[Holdback]
+	Born     time.Time
 	// WaitsSince is when the read that waits for the socket began, counted from born. It is zero if none does.
 	WaitsSince atomic.Int64
 	// Waited is the time that earlier reads have waited.
@@ -53,15 +55,20 @@ type Conn struct {
 	UsedUp atomic.Pointer[func()]
 }
 
-// Dialer dials with the window that is set at the time. TCP cannot take back one that it has offered.
-func Dialer(window *atomic.Int64) pgconn.DialFunc {
+// Dialer dials for the round trip that is set at the time, or leaves the window to the kernel if that is zero.
+// TCP cannot take back a window that it has offered, or change the size of its segments.
+func Dialer(roundTrip *atomic.Int64) pgconn.DialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		c := &Conn{window: int(window.Load()), Born: time.Now(), limiter: rate.NewLimiter(rate.Every(readEvery), readBurst)}
+		c := &Conn{Born: time.Now(), limiter: rate.NewLimiter(rate.Every(readEvery), readBurst)}
 		var dialer net.Dialer
-		if network == "unix" {
-			c.window = 0
-		} else if c.window > 0 {
-			dialer.Control = func(_, _ string, socket syscall.RawConn) error { return narrow(socket, c.window) }
+		switch trip := time.Duration(roundTrip.Load()); {
+		case network == "unix" || trip == 0 || trip > maxSteeredTrip:
+		case trip <= maxTrip:
+			c.window = narrowWindow
+			dialer.Control = func(_, _ string, socket syscall.RawConn) error { return narrow(socket, maxSegment, c.window) }
+		default:
+			c.steering = newSteering(trip)
+			dialer.Control = func(_, _ string, socket syscall.RawConn) error { return narrow(socket, steeredSegment, 0) }
 		}
 		conn, err := dialer.DialContext(ctx, network, address)
 		if err != nil {
@@ -79,21 +86,21 @@ func Dialer(window *atomic.Int64) pgconn.DialFunc {
 	}
 }
 
-// WindowTo chooses the window for the primary at the other end of a pooled connection.
-func WindowTo(conn *pgconn.PgConn) int {
+// TripTo gives the least round trip of a pooled connection, or zero if that is not known.
+func TripTo(conn *pgconn.PgConn) time.Duration {
 	if tcp, ok := connect.Socket(conn.Conn()).(*nonblock.Conn).Conn.(*net.TCPConn); ok {
 		if trip, known := roundTrip(tcp); known {
-			return windowFor(trip)
+			return max(trip, time.Microsecond)
 		}
 	}
 	return 0
 }
 
-// HoldBack starts to hold reads back if the window is narrow. The caller reads the socket from now on,
+// HoldBack starts to hold reads back if the window is narrow, or to steer it. The caller reads the socket from now on,
 // and tells the result what it has read.
 func (c *Conn) HoldBack() *Holdback {
 	h := &Holdback{}
-	if c.window > 0 {
+	if c.window > 0 || c.steering != nil {
 		c.held.Store(h)
 	}
 	return h
@@ -119,7 +126,10 @@ func (c *Conn) Read(p []byte) (int, error) {
 	if h != nil {
 		delay, pressed = h.pause(time.Since(c.Born), c.last)
 	}
-	if pressed {
+	if c.steering != nil && h != nil && h.SentAt != 0 {
+		clamp(c.Conn.Conn, c.steering.steer(h, c.last, pressed))
+	}
+	if pressed && c.steering == nil {
 		c.timer.Sleep(delay)
 	} else if !c.moreWaits(h) {
 		c.pause(c.limiter.Reserve().Delay())
@@ -147,7 +157,7 @@ func (c *Conn) Silence() time.Duration {
 // moreWaits reports whether the last read probably left some behind. A narrow window opens by whole
 // segments, so a read can be short even then.
 func (c *Conn) moreWaits(h *Holdback) bool {
-	if h == nil {
+	if h == nil || c.steering != nil {
 		return c.last >= readBuffer/4
 	}
 	return c.last >= c.window*3/2 || c.last >= busyBytes && h.age() > freshFor

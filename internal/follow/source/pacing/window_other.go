@@ -10,4 +10,6 @@ import (
 
 func roundTrip(*net.TCPConn) (least time.Duration, known bool) { return 0, false }
 
-func narrow(syscall.RawConn, int) error { return nil }
+func narrow(syscall.RawConn, int, int) error { return nil }
+
+func clamp(net.Conn, int) {}
