@@ -56,11 +56,24 @@ In the second run, a quarter of the core searched the log for late users' routes
 `Lag` needs a quarter of the users, so nodes were ready while their busiest users were 20 s late, and drew clients from others. `TailLag` is that of the latest sixteenth.
 From 2 s the node is not calm, and from 10 s not ready. A smaller part would let one tenant's costly queries take a node out of its balancer.
 
+## A full node spent a core on starts that it refused
+
+`helpdesk` with 2,500 users needs 280 MiB of windows. With a bound of 140, at 400 transactions/s, admitted users kept a p99 of 25 ms, with no reset or stale mark. But the node stood right at its bound,
+so most starts began, did their work and were then refused, every 2 s. Now a start needs a 64th of the bound to be free, and its time to retry is a thousand times its lost work, within 2 to 10 s.
+
+| | cores | opening windows | windows held | deliveries a second |
+|---|--:|--:|--:|--:|
+| before | 1.53 to 1.75 | 0.49 core | 6,142 | 900 to 980 |
+| after, both changes | 0.85 to 0.93 | 0.13 core | 5,048 | 820 to 830 |
+
+The same bytes hold fewer windows. We guess that small starts used to slip in where larger ones failed.
+
 ## A new visitor waited 20 s
 
 Strangers part once their commits keep each other waiting. But a visitor that was alone in the scope that all start in was never timed, and could fall behind without bound. A newcomer
 then had a place there, and its admission waited for the log's head. On busy cores the other visitor's first result passed 100 ms, so it had moved out and left the costly one alone: that is our reading, and was not traced.
 Now a lone visitor is timed too, and leaves once it is busy and somebody waits to be admitted.
+With five runs of the check at a time on three or four cores, 1 of 10 failed before, at 21.6 s. After, the longest wait of 30 was 0.9 s.
 
 ## The bound on windows
 

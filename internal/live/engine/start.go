@@ -13,6 +13,8 @@ import (
 const (
 	// retryWhenFull is when to try again a query that the node had no memory or time for. Each try may be costly.
 	retryWhenFull = 2 * time.Second
+	// So the time grows, up to maxRetryWhenFull, until the tries take one part in wasteShare of a core.
+	maxRetryWhenFull, wasteShare = 10 * time.Second, 1000
 	// smallResultBytes is what may start however much output the node has queued.
 	smallResultBytes = 128 << 10
 )

@@ -133,6 +133,17 @@ func TestWhatTheRestOfTheNodeHoldsRefusesLargeUsersAndNoSmallOne(t *testing.T) {
 	h.closeAll()
 }
 
+func TestANodeThatIsAllButFullRefusesAStartBeforeItsWork(t *testing.T) {
+	h := newBoard(t, 1000)
+	h.config.NodeBytes = 4 << 20
+	h.config.Memory.Add(memory.Windows, 0, 4<<20-1000)
+	if r := h.try(user(1), sqlgen.Query{SQL: growing}); !IsRefusal(r.err) || h.reads > 0 {
+		t.Errorf("it got %v after %d reads", r.err, h.reads)
+	}
+	h.config.Memory.Add(memory.Windows, 0, 1000-4<<20)
+	h.closeAll()
+}
+
 func TestLargeStartsDoNotAllRunAtOnce(t *testing.T) {
 	h := newBoard(t, 300)
 	h.config.HeldBytes, h.config.NodeBytes = 4<<20, 16<<20
