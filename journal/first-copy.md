@@ -31,10 +31,10 @@ A copy beside the stream had one snapshot, which dies with its connection. At a 
 A version that is older than the copy never moves, so each is sent once. Any change only discards its row, and the last scan brings what is there by then, whole. `source/recopyranges.go` has the invariant.
 The backlog is worked off after each range, so it no longer grows with the copy's length. Progress is a field of the table in the catalog, which any reader has at its head.
 
-It assumes that a row keeps its `ctid` and its raw `xmin` for as long as the table keeps its file. Freezing only sets flags. A frozen ID can come round again, which only has its row sent twice. No test wraps the IDs.
+It assumes that a row keeps its `ctid` and its raw `xmin` for as long as the table keeps its file. Freezing only sets flags. A frozen ID can come round again, which only has its row sent twice. No test in the suite wraps the IDs. A tester (a model) did once, with `pg_resetwal`: frozen rows met their IDs again amid writes and kills, and both nodes agreed with PostgreSQL.
 
 **It costs** a second scan on the primary, which prints only the recent rows. It also needs a query, which [copies avoided](publishing.md#generated-columns). So each read first asks `plans_safely`, as for generated columns, and a table that fails it goes whole.
-As there, an index that is made between that question and the planning is not seen.
+An index or statistics made between that question and the planning [did run its function](bugs/copy-runs-late-expression.md), so a read now keeps those out.
 
 **The log has two new ops,** so the format is 5. A node of 0.3.0 is relayed the log up to the first catalog with a copy's progress, and no further. It would take the ops for damage, and as a reader it would leave stale progress behind.
 

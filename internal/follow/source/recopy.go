@@ -266,6 +266,8 @@ func (j *job) settle(ctx context.Context, err error) {
 	case errors.Is(err, errLarge):
 		j.large = true
 		return
+	case errors.Is(err, errHeld): // A vacuum can take hours.
+		longest = time.Second
 	case err == nil, ctx.Err() != nil, errors.Is(err, errRaced), errors.Is(err, errYielded), errors.Is(err, fence.ErrSuperseded):
 		longest = 2 * yieldPoll
 	case j.pause == maxRecopyPause:

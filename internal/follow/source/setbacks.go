@@ -28,6 +28,8 @@ type setback struct {
 	last  time.Time
 	// invested is the work of earlier attempts that the next can carry on.
 	invested time.Duration
+	// interruptions counts the waits behind autovacuum since the table's last whole read.
+	interruptions int
 }
 
 // note counts a copy that was lost, and how long it had run.
@@ -43,6 +45,12 @@ func (s *setbacks) invest(table catalog.TableID, ran time.Duration) {
 // forfeit counts the loss of the work that was kept.
 func (s *setbacks) forfeit(table catalog.TableID) {
 	s.update(table, func(b *setback) { b.count, b.lost, b.invested = b.count+1, b.lost+b.invested, 0 })
+}
+
+// addInterruptions gives the new count. It never goes below zero.
+func (s *setbacks) addInterruptions(table catalog.TableID, more int) (count int) {
+	s.update(table, func(b *setback) { b.interruptions = max(0, b.interruptions+more); count = b.interruptions })
+	return count
 }
 
 func (s *setbacks) update(table catalog.TableID, change func(*setback)) {

@@ -83,10 +83,16 @@ func (s *Source) read(ctx context.Context, t tableRead) (findings, error) {
 		found, err = s.readText(ctx, t, rows, watch)
 		return err
 	})
-	if errors.Is(err, errRaced) {
+	switch {
+	case errors.Is(err, errHeld):
+		if t.exported == "" { // A first copy leaves the table to the stream.
+			err = errors.Join(err, s.passAutovacuum(ctx, t.table.ID))
+		}
+	case errors.Is(err, errRaced):
 		s.racedReads.Store(t.table.ID, t.raced+1)
-	} else if err == nil {
+	case err == nil:
 		s.racedReads.Delete(t.table.ID)
+		s.setbacks.addInterruptions(t.table.ID, -maxInterruptions)
 	}
 	return found, rows.Finish(err)
 }
@@ -100,7 +106,7 @@ func (s *Source) readText(ctx context.Context, t tableRead, rows *copytext.Decod
 	err = s.pool.AcquireFunc(reading, func(conn *pgxpool.Conn) error {
 		pid := conn.Conn().PgConn().PID()
 		watcher.Go(func() { stop(s.awaitRival(ctx, reading, pid, t.raced < patientReads)) })
-		found, err = t.run(reading, conn.Conn(), rows, func(conn *pgconn.PgConn) {
+		found, err = t.run(reading, s, conn.Conn(), rows, func(conn *pgconn.PgConn) {
 			if watch(conn); t.beside != nil {
 				watcher.Go(func() { t.beside(reading, conn) })
 			}
@@ -120,11 +126,14 @@ func (s *Source) readText(ctx context.Context, t tableRead, rows *copytext.Decod
 	return found, err
 }
 
-// awaitRival returns errRaced when someone waits for a session's lock, or with forIndexes for its snapshot, as an index
-// that is built concurrently does. It returns nil after the read.
+// awaitRival returns errRaced when someone waits for a session's lock, and others queue behind. With forIndexes it also does for those that
+// keep no writer waiting, such as an index that is built concurrently, which needs the snapshot too. It returns nil after the read.
 func (s *Source) awaitRival(ctx, reading context.Context, pid uint32, forIndexes bool) error {
-	const sql = "SELECT EXISTS (SELECT FROM pg_locks WHERE CASE WHEN NOT granted AND (mode = 'AccessExclusiveLock' OR locktype = 'virtualxid' AND $2) " +
-		"AND locktype <> 'tuple' THEN $1 = ANY (pg_blocking_pids(pid)) END)"
+	const sql = `SELECT EXISTS (SELECT FROM pg_locks WHERE CASE WHEN NOT granted AND CASE
+			WHEN locktype = 'virtualxid' OR mode = 'ShareUpdateExclusiveLock' THEN $2
+			WHEN locktype = 'relation' THEN mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
+			ELSE mode = 'AccessExclusiveLock' AND locktype <> 'tuple' END
+		THEN $1 = ANY (pg_blocking_pids(pid)) END)`
 	for wait.Sleep(reading, yieldPoll) == nil {
 		var waits bool
 		if err := s.pool.QueryRow(ctx, sql, pid, forIndexes).Scan(&waits); err != nil {
@@ -147,7 +156,7 @@ const inspectTable = `SELECT pg_current_snapshot()::text, relfilenode, file.page
 	FROM pg_class c, int8div(pg_relation_size(c.oid), int8in(textout(current_setting('block_size')))) file (pages)
 	WHERE c.oid = $1 AND c.oid = to_regclass($2) AND relfilenode = pg_relation_filenode(c.oid)`
 
-func (t *tableRead) run(ctx context.Context, conn *pgx.Conn, rows *copytext.Decoding, watch func(*pgconn.PgConn)) (found findings, err error) {
+func (t *tableRead) run(ctx context.Context, s *Source, conn *pgx.Conn, rows *copytext.Decoding, watch func(*pgconn.PgConn)) (found findings, err error) {
 	name := copytext.TableName(t.table)
 	// The lock comes before a snapshot of the read's own.
 	if _, err := conn.Exec(ctx, beginAt(t.exported)+"; LOCK TABLE ONLY "+name+" IN ACCESS SHARE MODE NOWAIT"); err != nil {
@@ -163,6 +172,11 @@ func (t *tableRead) run(ctx context.Context, conn *pgx.Conn, rows *copytext.Deco
 		return findings{}, err
 	case t.accept != nil:
 		if err := t.accept(ctx, conn, found.tableFacts); err != nil {
+			return findings{}, err
+		}
+	}
+	if t.only != nil || len(generated) > 0 {
+		if err := s.holdExpressions(ctx, conn, t.table.ID); err != nil {
 			return findings{}, err
 		}
 	}

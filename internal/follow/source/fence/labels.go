@@ -141,6 +141,10 @@ func (s *labelSearch) run(ctx context.Context, tx pgx.Tx) (bool, error) {
 		if _, err := tx.Exec(ctx, fmt.Sprintf("SET LOCAL statement_timeout = %d; SET LOCAL constraint_exclusion = off; LOCK TABLE ONLY %s IN ACCESS SHARE MODE NOWAIT", limit, name)); err != nil {
 			return false, err
 		}
+		var held bool
+		if err := tx.QueryRow(ctx, "SELECT fanlight.hold_expressions($1::oid)", s.table.ID).Scan(&held); !held {
+			return false, err
+		}
 		var labels string
 		column := s.table.Columns[i].Name
 		if err := tx.QueryRow(ctx, labelsSQL, s.table.ID, name, i+1, column, s.respelled[s.types[i]].labels, s.types[i]).Scan(&labels); err != nil {

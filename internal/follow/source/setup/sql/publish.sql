@@ -70,6 +70,15 @@ BEGIN
 EXCEPTION WHEN lock_not_available OR undefined_table OR invalid_schema_name THEN NULL;
 END $$;
 
+-- Keeps a less trusted owner from giving a table an index or statistics until the transaction ends, and reports whether it could.
+-- A table that has been given away cannot be locked, and is read all the same.
+CREATE OR REPLACE FUNCTION fanlight.hold_expressions(id oid) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM fanlight.check_caller();
+  RETURN EXISTS (SELECT FROM pg_class WHERE oid = id AND pg_has_role(relowner, fanlight.publisher(), 'USAGE'))
+    OR EXISTS (SELECT FROM fanlight.lock_tables(ARRAY[id], 'SHARE UPDATE EXCLUSIVE', false));
+END $$;
+
 -- Most grants take no lock, nor do a publication's options. A statement that meets a change of its object waits, and fails unless that is rolled back.
 -- So a transaction that has made such a change ends with this, which fails it if another waits, and otherwise hastens its commit.
 CREATE OR REPLACE FUNCTION fanlight.give_way() RETURNS void LANGUAGE plpgsql AS $$
