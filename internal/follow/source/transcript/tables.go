@@ -16,11 +16,11 @@ const askTables = `WITH RECURSIVE publications AS (
 		SELECT oid, pubinsert AND pubupdate AND pubdelete AS whole, to_jsonb(p) ->> 'pubgencols' IS NOT DISTINCT FROM 's' AS sends_generated,
 			puballtables OR oid IN (SELECT pnpubid FROM pg_publication_namespace) AS unlisted
 		FROM pg_publication p WHERE pubname IN ('fanlight', 'fanlight_by_index')
-	), members (id, plain, sends_generated) AS (
+	), published (id, plain, sends_generated) AS (
 		SELECT prrelid, whole AND prqual IS NULL AND prattrs IS NULL, sends_generated FROM pg_publication_rel JOIN publications p ON p.oid = prpubid
-		UNION SELECT inhrelid, false, false FROM members JOIN pg_inherits ON inhparent = id JOIN pg_class c ON c.oid = inhrelid WHERE relispartition
+		UNION SELECT inhrelid, false, false FROM published JOIN pg_inherits ON inhparent = id JOIN pg_class c ON c.oid = inhrelid WHERE relispartition
 	), types (id) AS (
-		SELECT atttypid FROM pg_attribute WHERE attrelid IN (SELECT id FROM members) AND attnum > 0
+		SELECT atttypid FROM pg_attribute WHERE attrelid IN (SELECT id FROM published) AND attnum > 0
 		UNION SELECT unnest(ARRAY[typbasetype, typelem]) FROM types JOIN pg_type ON oid = id
 	)
 	SELECT json_build_object(
@@ -41,7 +41,7 @@ const askTables = `WITH RECURSIVE publications AS (
 						'sent', NOT attisdropped AND (attgenerated = '' OR attgenerated = 's' AND sends_generated),
 						'inKey', c.relreplident = 'f' OR attnum = ANY (key)) ORDER BY attnum)
 					FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0)))
-			FROM (SELECT id, every(plain) AND count(*) = 1 AS plain, every(sends_generated) AS sends_generated FROM members GROUP BY id) m
+			FROM (SELECT id, every(plain) AND count(*) = 1 AS plain, every(sends_generated) AS sends_generated FROM published GROUP BY id) m
 			JOIN pg_class c ON c.oid = id
 			LEFT JOIN pg_class toast ON toast.oid = c.reltoastrelid
 			LEFT JOIN LATERAL (SELECT (indkey::int2[])[0:indnkeyatts - 1] AS key FROM pg_index
