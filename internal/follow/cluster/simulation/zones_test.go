@@ -172,6 +172,7 @@ func TestAZoneTakesItsReaderWithItAndNotItsStandby(t *testing.T) {
 func TestTheSecondTakesOverFromTheReaderAndItsStandby(t *testing.T) {
 	for seed := range uint64(4) {
 		running(t, seed, 5).loseReaderAndStandby(kill, 300*ms)
+		running(t, seed, 5).loseReaderAndStandby(powerCut, 1000*ms)
 		w := running(t, seed, 5)
 		w.run(10 * second) // Until then the silences of the start are allowed for.
 		w.loseReaderAndStandby(powerCut, 700*ms)
