@@ -131,3 +131,174 @@ Neither copy was compared with 0.3.0, and the first was not reproduced. The seco
 the table's own row had been updated once. The columns alone now decide: `TestATableThatIsTruncatedAndRewrittenNeedsNoCopy`.
 
 **A wrong guess.** That seven cores would hold both runs at once. They were saturated, so the first had pauses of up to 37 s, and the second took 27 minutes for its faults. Checking the first one's record took about 25 minutes of CPU.
+
+## With the warm standby, zones and transcripts
+
+A model that wrote none of the code added eight faults and two flags to a copy of the recorder. It changed no rule, and [the patch](#the-patch) is below. The copy of the section before was not kept, so receipts went unchecked.
+All runs were on PostgreSQL 18, with five nodes, `-herd 0 -no-probes`, 80 or 100 commits a second, and six shared cores. None showed a wrong row, a leak, a gap or a ninth connection, and each found all its planted faults.
+
+| seed | commit | options | faults | steps | `BROKEN` by |
+|---|---|---|--:|--:|---|
+| 4712 | 4e62eed3 | a rehearsal, without the patch | 4 | 24,502 | P8 14, D7 8 |
+| 887712519 | 384e6774 | `-zones`, all faults | 53 | 346,715 | D2a 146, D2b 5, F1h 1 |
+| 668126265 | 384e6774 | `-standby listed`, all faults | 20 | | No verdict. It was stopped, since it starved the run above. |
+| 440916516 | 384e6774 | `-standby listed`: failovers, migrations and the new faults | 23 | 79,689 | D2a 118, D2-roles-again 48, D2d 46, D7 28 |
+| 532279258 | aabaa255 | `-no-physical -owner`: migrations and the new faults | 15 | 64,099 | D2-roles-again 223, D2c 56, D2g 22, D2b 18 |
+
+The 15 quick probes held at aabaa255.
+
+| rule | belongs to, by its time and reason |
+|---|---|
+| P8 | No bug. The scribe's look at the catalogs had a `WITH` query named `members`, as one of the recorder's tables is. That was renamed for the later runs. |
+| D2a | known-24. In the second and fourth row only some queries were reset. In the fourth those followed the namesakes that the recorder had made. |
+| D2b, D2-roles-again, D2d | known-14 at a takeover or a failover just after a change of roles, and known-13 under the owner's login |
+| D2c, D2g | known-13 and known-62: an outage of all nodes |
+| D7 | One new empty partition reset its parent's readers: 28 while the reader was catching up after a failover, which is known-62. The rehearsal's 8 came with no fault, seconds after the start. That may be known-63, and was not traced. |
+| F1h | known-4 |
+
+### What the recorder still does not check
+
+| the manual promises | only checked by |
+|---|---|
+| Receipts and their three outcomes; `lastToken`; a result that goes on after a cut; `keep` | own tests |
+| Two WAL senders stay free; the witness leaves when it lags, and comes back within a minute | own tests. The copy checks only that its loss costs no answer. |
+| A transcript that differs from the stream stops transcripts and copies all tables; `--db-logical-only` | own tests. The recorder's columns have few types. |
+| The lease moves near the database; the standby is in another zone; one link enters a zone; a rolling restart moves the lease once | the simulation |
+| A restarted node has its indexes when it is ready; the warning from half of the slot's cap | own tests |
+| A first copy always ends; a large table's copy goes on from its last range | own tests. The recorder's tables are too small. |
+| Tenants and queries take equal turns; a full server costs the reader no session; certificates and passwords are read at each login | own tests and `checks/` |
+
+### A generator for the fence
+
+The recorder's migrations are plain ones, so a second program aimed at what the gate excuses. It closed and opened nine kinds of access, and wrote a forbidden value in between. Each migration ran beside temporary tables, savepoints,
+a wait for a lock or a large write. Some were prepared, and some were left logged and unseen, waiting for an absent standby. It also compared results with PostgreSQL's after backfills with their own migrations,
+after rewrites, and after roles and built names that came and went.
+
+Eleven runs of 40 to 90 s found nothing. They made 494 such cycles, 481 backfills, 339 series of rewrites and 63 takeovers, with and without the physical log. A planted bug, which excused a large transaction past its commit, was found after 35 s.
+
+**A wrong guess.** That 275 backfills in a row tested the early stream. The second one that was refused left the node on whole commits. Later runs restarted the node after each refusal.
+
+### The patch
+
+```diff
+--- cluster.go
++++ cluster.go
+@@ -194,6 +194,9 @@
+ 		}
+ 		must(p.tool("initdb", "-U", "postgres", "--locale=C.UTF-8", "--no-sync"))
+ 		must(os.WriteFile(filepath.Join(p.dir, "postgresql.auto.conf"), []byte("max_slot_wal_keep_size = '8GB'\n"), 0o600))
++		if *noPhysical {
++			must(os.WriteFile(filepath.Join(p.dir, "pg_hba.conf"), []byte("host all all 127.0.0.1/32 trust\n"), 0o600))
++		}
+ 	}
+ 	atExit(func() { signalAll(p.pids(), syscall.SIGCONT); p.stop("immediate") })
+ 	p.start()
+@@ -396,6 +399,9 @@
+ 		db = strings.Replace(db, loop(n.viaDB), loop(ports[0])+","+loop(ports[1]), 1)
+ 	}
+ 	cmd.Env = append(os.Environ(), "FANLIGHT_JWT_SECRET="+jwtSecret, "FANLIGHT_CLUSTER_SECRET="+clusterSecret, "FANLIGHT_DB="+db)
++	if *zones {
++		cmd.Env = append(cmd.Env, fmt.Sprint("FANLIGHT_ZONE=zone-", n.index%3))
++	}
+ 	n.spawn(cmd)
+ }
+ 
+--- main.go
++++ main.go
+@@ -42,6 +42,8 @@
+ 	switchers    = flag.Int("switchers", 8, "further clients, up to 24, that refresh or resume under other claims")
+ 	keepDir      = flag.Bool("keep", false, "keep the logs and the results")
+ 	keepWire     = flag.Bool("wire", false, "with -keep, also keep the raw clients' messages")
++	zones        = flag.Bool("zones", false, "nodes are in three zones, and whole zones are lost")
++	noPhysical   = flag.Bool("no-physical", false, "the server refuses its physical log")
+ 	noProbes     = flag.Bool("no-probes", false, "leave out the quick probes that end a run")
+ 	probes       = flag.String("probes", "", "run these probes of DDL and roles instead; 'all' for all")
+ )
+@@ -505,6 +507,55 @@
+ 			throttle(func() []int { return pids }, 7*second, rng)
+ 		}},
+ 
++		{name: "successor: kill the standby at a migration", do: func() { n := role("standby"); anyMigration(); kill(n); hold(3 * second); c.start(n) }},
++		{name: "successor: kill the standby, and soon the reader", do: func() {
++			reader, next := role("reader"), role("standby")
++			kill(next)
++			soon(600)
++			kill(reader)
++			time.Sleep(2 * second)
++			c.startAll()
++		}},
++		{name: "successor: pause the standby 4 s, and kill the reader", do: func() {
++			reader := role("reader")
++			pauseAside(role("standby"), 4*second)
++			kill(reader)
++			time.Sleep(4500 * time.Millisecond)
++			c.start(reader)
++		}},
++		{name: "zone: kill the reader's", do: func() {
++			zone := role("reader").index % 3
++			kill(slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.index%3 != zone })...)
++			hold(4 * second)
++			c.startAll()
++		}},
++		{name: "sender: stop the logical one 4 s amid migrations", do: func() {
++			pids := pg.sendersOf(true)
++			signalAll(pids, syscall.SIGSTOP)
++			beside(func() { time.Sleep(4 * second); signalAll(pids, syscall.SIGCONT) }, func() { time.Sleep(second); bulk(); anyMigration() })
++		}},
++		{name: "sender: stop the logical one 3 s, and kill the reader", do: func() {
++			n, pids := role("reader"), pg.sendersOf(true)
++			signalAll(pids, syscall.SIGSTOP)
++			time.Sleep(1500 * time.Millisecond)
++			kill(n)
++			time.Sleep(1500 * time.Millisecond)
++			signalAll(pids, syscall.SIGCONT)
++			c.start(n)
++		}},
++		{name: "witness: stop it 4 s amid migrations", do: func() {
++			pids := pg.sendersOf(false)
++			signalAll(pids, syscall.SIGSTOP)
++			beside(func() { hold(4 * second); signalAll(pids, syscall.SIGCONT) }, func() { anyMigration(); time.Sleep(second); anyMigration() })
++		}},
++		{name: "witness: end it at three migrations", do: func() {
++			for range 3 {
++				pids := pg.sendersOf(false)
++				beside(func() { signalAll(pids, syscall.SIGTERM) }, anyMigration)
++				time.Sleep(1500 * time.Millisecond)
++			}
++		}},
++
+ 		{name: "overlapping faults", do: func() {
+ 			// Only one node at a time is without its own disk, so no new history is due.
+ 			var wg sync.WaitGroup
+@@ -547,6 +598,9 @@
+ 		}},
+ 	}
+ 	faults = slices.DeleteFunc(faults, func(f fault) bool {
++		if kind, _, _ := strings.Cut(f.name, ":"); kind == "zone" && !*zones || kind == "sender" && *standIn || kind == "witness" && (*standIn || *noPhysical) {
++			return true
++		}
+ 		return *standIn && strings.Contains(f.name, "PostgreSQL") || *standby == "" && strings.HasPrefix(f.name, "standby") || *migrateEvery == 0 && strings.HasPrefix(f.name, "harmless, known")
+ 	})
+ 	faults = slices.Repeat(faults, *repeat)
+--- starve.go
++++ starve.go
+@@ -112,3 +112,18 @@
+ 	}
+ 	return pids
+ }
++
++// sendersOf gives the process that sends the nodes the logical log, or else the physical one.
++func (p *postgres) sendersOf(logical bool) (pids []int) {
++	waitFor(5*time.Second, func() bool {
++		for _, r := range p.try(fmt.Sprint("SELECT pid FROM pg_stat_replication WHERE application_name LIKE 'fanlight%' AND (pid IN (SELECT active_pid FROM pg_replication_slots)) IS TRUE = ", logical)) {
++			pid, _ := strconv.Atoi(r[0])
++			pids = append(pids, pid)
++		}
++		return pids != nil
++	})
++	if pids == nil {
++		say("no such sender")
++	}
++	return pids
++}
+```
