@@ -135,7 +135,7 @@ the table's own row had been updated once. The columns alone now decide: `TestAT
 ## With the warm standby, zones and transcripts
 
 A model that wrote none of the code added eight faults and two flags to a copy of the recorder. It changed no rule, and [the patch](#the-patch) is below. The copy of the section before was not kept, so receipts went unchecked.
-All runs were on PostgreSQL 18, with five nodes, `-herd 0 -no-probes`, 80 or 100 commits a second, and six shared cores. None showed a wrong row, a leak, a gap or a ninth connection, and each found all its planted faults.
+All runs were on PostgreSQL 18, with five nodes, `-no-probes`, 80 or 100 commits a second, and three or six shared cores. Only one had the herd. No verdict has a wrong row, a leak, a gap or a ninth connection, and each found all its planted faults.
 
 | seed | commit | options | faults | steps | `BROKEN` by |
 |---|---|---|--:|--:|---|
@@ -144,6 +144,8 @@ All runs were on PostgreSQL 18, with five nodes, `-herd 0 -no-probes`, 80 or 100
 | 668126265 | 384e6774 | `-standby listed`, all faults | 20 | | No verdict. It was stopped, since it starved the run above. |
 | 440916516 | 384e6774 | `-standby listed`: failovers, migrations and the new faults | 23 | 79,689 | D2a 118, D2-roles-again 48, D2d 46, D7 28 |
 | 532279258 | aabaa255 | `-no-physical -owner`: migrations and the new faults | 15 | 64,099 | D2-roles-again 223, D2c 56, D2g 22, D2b 18 |
+| 392596473 | 6a263881 | the herd of 1,300: wide commits, restarts and a lost standby | 7 | 373,133 | Nothing: it held. |
+| 326627998 | 6a263881 | `-zones`, with 1 MiB for tables: disks, copies and huge transactions | 14 | 58,560 | Nothing: it held. |
 
 The 15 quick probes held at aabaa255.
 
@@ -174,7 +176,7 @@ The recorder's migrations are plain ones, so a second program aimed at what the 
 a wait for a lock or a large write. Some were prepared, and some were left logged and unseen, waiting for an absent standby. It also compared results with PostgreSQL's after backfills with their own migrations,
 after rewrites, and after roles and built names that came and went.
 
-Eleven runs of 40 to 90 s found nothing. They made 494 such cycles, 481 backfills, 339 series of rewrites and 63 takeovers, with and without the physical log. A planted bug, which excused a large transaction past its commit, was found after 35 s.
+Twelve runs of 40 to 100 s found nothing. They made 525 such cycles, 497 backfills, 355 series of rewrites and 63 takeovers, with and without the physical log. A planted bug, which excused a large transaction past its commit, was found after 35 s.
 
 **A wrong guess.** That 275 backfills in a row tested the early stream. The second one that was refused left the node on whole commits. Later runs restarted the node after each refusal.
 
