@@ -32,6 +32,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [huge-transactions](huge-transactions.md): A transaction of any size
 - [large-catalogs](large-catalogs.md): Reading and logging only what a migration changed
 - [large-transactions](large-transactions.md): Getting a large transaction to every node
+- [looks-in-stages](looks-in-stages.md): A look in five round trips
 - [lost-slot](lost-slot.md): Warning before the slot is lost
 - [minor-releases](minor-releases.md): Following each release of PostgreSQL as it is
 - [partitions](partitions.md): Reading a partitioned table as one
@@ -44,10 +45,12 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [sender-headroom](sender-headroom.md): Giving PostgreSQL's sender room
 - [server-libraries](server-libraries.md): The server's libraries: verified, or refused
 - [splitting-source](splitting-source.md): Taking the connections out of `source`
+- [steering-the-window](steering-the-window.md): A window that follows a distant sender
 - [the-gate](the-gate.md): The gate as a state machine
 - [the-witness](the-witness.md): A witness of the physical log
 - [transcribing-the-log](transcribing-the-log.md): Decoding rows from the physical log
 - [waiting-tables](waiting-tables.md): Tables that wait to be published
+- [without-a-witness](without-a-witness.md): Commits beside open transactions, without the physical log
 
 ## Foundations
 
@@ -68,6 +71,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [drafting-ahead](drafting-ahead.md): Drafting a large commit while it is open
 - [fair-shares](fair-shares.md): Fair shares of the cores, and work that has begun
 - [forecast](forecast.md): Grouping a large transaction for routing while it is open
+- [helpdesk](helpdesk.md): Where a deep application's time goes
 - [inboxes](inboxes.md): Routing fills inboxes, and one pool drains them
 - [lanes](lanes.md): Rear lanes: a wide commit or a hot row holds up only those whom it reaches
 - [less-garbage](less-garbage.md): Less garbage, and cheaper visits
@@ -79,6 +83,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [scheduling](scheduling.md): Shards, runners and crews
 - [series](series.md): A burst to a hot row is routed once
 - [slice-after-lanes](slice-after-lanes.md): The main job after lanes, early heartbeats and the image
+- [slowest-per-cent](slowest-per-cent.md): Where the slowest per cent comes from
 - [socket-writes](socket-writes.md): Who writes to a client's socket
 - [staged-commit](staged-commit.md): What is left of a large transaction at its commit
 - [timers-and-short-cuts](timers-and-short-cuts.md): One timer for parked sockets, and the decoder's short cuts

@@ -102,6 +102,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [column-conversions](column-conversions.md): Hooks got the values of another Drizzle schema
 - [copies-share-role](copies-share-role.md): Two restored copies got the same engine role
 - [copy-restarts](copy-restarts.md): A table's copy never ended while a job refilled another
+- [copy-runs-late-expression](copy-runs-late-expression.md): A copy ran the function of an index that was made after its check
 - [core-distant-readers-pass-lease-round](core-distant-readers-pass-lease-round.md): Healthy readers handed over when the database was far away
 - [core-heir-by-two-paths-doubles-rows](core-heir-by-two-paths-doubles-rows.md): A table that inherits by two paths gave each row twice
 - [core-history-cut-at-small-load](core-history-cut-at-small-load.md): A few large transactions cut the history of a node with memory to spare
