@@ -11,13 +11,15 @@ Topic: Testing and measuring
 ## Not run
 
 - The witness on PostgreSQL 16 and 17, or beside nodes of 0.3.0. No tester had its last change, by which it takes one of the reader's places under a login without a limit.
-- Own aggregates and composite types under the generated tests of hidden rows. The server's libraries, by a tester.
+- By a tester: the server's libraries; [the hashed places of lists](hidden-orders.md#places); [hidden leaves](cheaper-marking.md) and the restart of a read in `store/read.go`; [the steered window](steering-the-window.md); [results that go on](poor-link.md); the lock against late expressions; and the check of omitted rollbacks for receipts.
+- The outbox had only a reading and one probe. Nobody has tried a failover while the physical log leads, or the recorder at its default load on this code.
 - Key and settings files in odd encodings, clients over TLS, and `gateway/giveway.go`, by a tester.
 - The fix for tabs that close together, in a real browser for long enough to show the race.
 - The search of the physical log on any managed service, or over a slow link.
 
 ## Leads that nobody has shown
 
+- Two crash failovers under the recorder paused updates for 16 and 20 s. With 3,000 tables, three temporary views a second stop nearly all transcription.
 - The forecast serves a partitioned table only for rows in its own order of columns, unless one partition has all of the changes.
 - A fast shutdown of PostgreSQL waited about 9 s after only the witness's connection had been lost in silence. By reading, changed zone files can wait 10 s longer for a round.
 - A receipt may be called `lost` while a former primary lives on behind one DNS name. The manual's offline sample can store a token that arrives after a sign-out.
@@ -38,3 +40,8 @@ Topic: Testing and measuring
 
 The commit "Keep the work that followed b3c56ee2 and never landed" has features and speed work that nobody tested from outside. None of it is in the tree,
 except the fixes that were brought over one by one.
+
+| commit | what it has | what it lacks |
+|---|---|---|
+| 404bcaa3 | A new tenant's namesakes describe no other table, so a tenant beside 4,000 tables costs 1.5 s in place of 4.5 | A tester |
+| 768c0743 | A fifth fewer allocations in opening a window | A test against the general path |
