@@ -49,16 +49,19 @@ func IsPostponed() bool {
 	return until != nil && time.Now().Before(*until)
 }
 
-// PaceCollector honours Postpone until ctx ends. A process runs it once.
+// PaceCollector honours Postpone, and watches for marking, until ctx ends. A process runs it once.
 func PaceCollector(ctx context.Context) {
 	var p pacer
 	defer headroom.pace(0)
+	watchCycles(true)
+	defer watchCycles(false)
 	for ctx.Err() == nil {
 		busy, pause := IsPostponed(), quietPoll
 		if busy {
 			pause = busyPoll
 		}
 		p.step(time.Now(), busy)
+		lookAtCycle()
 		select {
 		case <-ctx.Done():
 		case <-becameBusy:

@@ -179,6 +179,14 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 	})
 }
 
+// nextCheckpointRest is longer while the collector marks, since both together would leave too little for deliveries.
+func nextCheckpointRest() time.Duration {
+	if memory.IsMarking() {
+		return 10 * checkpointRest
+	}
+	return checkpointRest
+}
+
 func (c *Cluster) maintain(h *holding, tables *store.Store) error {
 	accounts := c.config.openAccounts()
 	defer accounts.close()
@@ -194,7 +202,7 @@ func (c *Cluster) maintain(h *holding, tables *store.Store) error {
 		rested := began
 		wrote, err := h.Maintain(tables, func(int) (err error) {
 			if !hurries && time.Since(rested) > checkpointBurst && !h.Backlogged() && !h.brake.waiting.Load() {
-				err, rested = wait.Sleep(h.ctx, checkpointRest), time.Now()
+				err, rested = wait.Sleep(h.ctx, nextCheckpointRest()), time.Now()
 			}
 			return errors.Join(err, h.ctx.Err())
 		})

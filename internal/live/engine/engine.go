@@ -64,6 +64,8 @@ type Engine struct {
 	current atomic.Pointer[epoch]
 	// summaryBytes belongs to the caller of Advance, and follows the current epoch.
 	summaryBytes memory.Account
+	// sprinter is that caller's too.
+	sprinter memory.Sprinter
 }
 
 // New makes an engine, which refuses connections until Install.
@@ -106,7 +108,7 @@ func (e *Engine) replace(next *epoch) {
 }
 
 // Advance takes the commits that were just applied to the store. It never waits for a reader:
-// see retention.go.
+// see retention.go. It may wait for the collector, if deliveries are late.
 func (e *Engine) Advance(commits []entry.Commit) {
 	if ep := e.current.Load(); ep != nil && len(commits) > 0 {
 		ep.noteArrival()
@@ -120,6 +122,9 @@ func (e *Engine) Advance(commits []entry.Commit) {
 		_, bytes := ep.summaries.Size()
 		e.summaryBytes.Resize(int64(bytes))
 		observeSince(e.metrics.applied, commits[0].CommitMicros)
+		if ep.pool.isBehind(clock()) {
+			e.metrics.sprints.Add(e.sprinter.Sprint(ep.ctx).Seconds())
+		}
 	}
 }
 
