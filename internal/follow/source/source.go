@@ -64,6 +64,9 @@ type Config struct {
 	// Fenced is choice.Rule's. A private source has it, since no operator can name a host to one.
 	Fenced bool
 
+	// LogicalOnly takes no commit from the physical log, though it is followed.
+	LogicalOnly bool
+
 	// lookup, if set, replaces the resolver in tests.
 	lookup pgconn.LookupFunc
 }
@@ -103,6 +106,8 @@ type Source struct {
 	// standbyReturning is set if it kept the mark for a standby that has yet to connect after a restart.
 	standbyReturning atomic.Bool
 
+	transcription transcription
+
 	// late is set while PostgreSQL is asked for whole commits.
 	late          atomic.Bool
 	maxEarlyBytes int
@@ -138,6 +143,10 @@ func Open(config Config) (*Source, error) {
 		DialReplication: pacing.Dialer(&s.window), BeforeReplication: func(pooled *pgconn.PgConn) { s.window.Store(int64(pacing.WindowTo(pooled))) },
 	})
 	if err != nil {
+		return nil, err
+	}
+	if err := s.transcription.start(config); err != nil {
+		conns.Close()
 		return nil, err
 	}
 	login := &conns.Pool.Config().ConnConfig.Config

@@ -21,6 +21,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/pacing"
 	"github.com/fanlight/fanlight/internal/follow/source/physical"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
+	"github.com/fanlight/fanlight/internal/follow/source/transcript"
 	"github.com/fanlight/fanlight/internal/follow/stages"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -53,6 +54,7 @@ type Stream struct {
 
 	// These are nil on the stand-in, whose log carries its catalog.
 	commits  *queue.Queue[*decode.Commit]
+	merge    *transcript.Merge
 	fence    *fence.Fence
 	recopier *recopier
 	guard    *confirmGuard
@@ -132,14 +134,11 @@ func (s *Source) open(ctx context.Context, from Start, duties func(context.Conte
 	}
 	if cat.OnPostgreSQL() {
 		st.commits = queue.New[*decode.Commit]()
-		witness := s.conns.LendBeside
-		if s.config.Private { // An audit then judges by the other proofs.
-			witness = nil
-		}
-		st.fence = fence.New(fence.Config{
+		st.merge = transcript.NewMerge(st.commits, st.noteArrival)
+		st.fence = fence.New(st.withWitness(decoder, fence.Config{
 			Lookout: s.conns.Lookout, Replicate: s.conns.ReplicateBeside, Head: head, HeadMicros: headMicros, Catalog: cat,
-			In: st.commits, Out: st.entries, Expect: decoder.Expect, Seals: s.seals, Witness: witness,
-		})
+			In: st.commits, Out: st.entries, Expect: decoder.Expect, Seals: s.seals,
+		}))
 		st.running.Go(func() { stop(s.checkFence(st.fence.Run(ctx))) })
 		st.keepTables(ctx)
 		if mayFailOver {
@@ -229,16 +228,13 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder, reached 
 		st.noteCost(decoder, c)
 		if c != nil && err == nil {
 			st.heard.Store(true)
-			now := time.Now()
-			st.growth.noteCommit(decoder.OpenBytes(), now)
-			st.noteDelays(c, now)
+			st.growth.noteCommit(decoder.OpenBytes(), st.socket.Born.Add(st.socket.ReadAt))
 			reached = max(reached, c.Position)
-			st.passage.arrived.Store(uint64(c.Position))
 			st.transit.Store(int64(st.socket.ReadAt - st.holdback.SentAt))
 			committedAt := time.Duration(c.CommitMicros-value.EpochSeconds*value.Second) * time.Microsecond
 			st.holdback.NoteCommit(committedAt)
 			if err = st.checkClock(c, committedAt); err == nil {
-				err, bytes = st.put(ctx, c, bytes), 0
+				err, bytes = st.put(ctx, c), 0
 			}
 		}
 		if err != nil {
@@ -247,11 +243,17 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder, reached 
 	}
 }
 
-func (st *Stream) noteDelays(c *decode.Commit, decodedAt time.Time) {
-	delays := st.delays.Load()
-	delays.NoteEntries(stages.Sent, time.Unix(value.EpochSeconds, 0).Add(st.holdback.SentAt), c.Entry)
-	delays.NoteEntries(stages.Read, decodedAt.Add(st.socket.ReadAt-decodedAt.Sub(st.socket.Born)), c.Entry)
-	delays.NoteEntries(stages.Decoded, decodedAt, c.Entry)
+// noteArrival takes each commit once, from whichever log had it first.
+func (st *Stream) noteArrival(c *decode.Commit, arrival physical.Arrival, transcribed bool) {
+	st.passage.arrived.Store(uint64(c.Position))
+	if transcribed {
+		st.source.transcription.commits.Inc()
+	}
+	if delays := st.delays.Load(); delays.Samples(c.Entry) {
+		delays.NoteEntries(stages.Sent, arrival.SentAt, c.Entry)
+		delays.NoteEntries(stages.Read, arrival.ReadAt, c.Entry)
+		delays.NoteEntries(stages.Decoded, time.Now(), c.Entry)
+	}
 }
 
 func (st *Stream) noteCost(decoder *decode.Decoder, c *decode.Commit) {
@@ -269,11 +271,16 @@ func (st *Stream) Costly() bool {
 	return st.costlyOpen.Load() || st.costlyAt.Load() > st.confirmed.Load()
 }
 
-func (st *Stream) put(ctx context.Context, c *decode.Commit, bytes int) error {
+func (st *Stream) put(ctx context.Context, c *decode.Commit) error {
+	arrival := physical.Arrival{SentAt: time.Unix(value.EpochSeconds, 0).Add(st.holdback.SentAt), ReadAt: st.socket.Born.Add(st.socket.ReadAt)}
 	if st.fence == nil {
-		return st.entries.Add(ctx, bytes, c.Entry)
+		st.noteArrival(c, arrival, false)
+		return st.entries.Add(ctx, c.Bytes(), c.Entry)
 	}
-	return st.commits.Add(ctx, bytes, c)
+	if err := st.merge.Sent(c, arrival); err != nil {
+		return st.source.distrustTranscripts(err)
+	}
+	return st.commits.AwaitRoom(ctx)
 }
 
 // announce passes on the commits of one read together. Each batch wakes several threads on every node.
