@@ -45,6 +45,8 @@ type mirror struct {
 	// observe, if set, gets each entry that is applied.
 	observe func(*entry.Entry)
 	offer   func(*entry.Part)
+	// resumeSender ends the last holdSender.
+	resumeSender func()
 }
 
 func must[T any](v T, err error) func(*testing.T) T {

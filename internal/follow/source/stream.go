@@ -280,6 +280,7 @@ func (st *Stream) put(ctx context.Context, c *decode.Commit) error {
 	if err := st.merge.Sent(c, arrival); err != nil {
 		return st.source.distrustTranscripts(err)
 	}
+	st.holdback.Unhurried = st.merge.Led()
 	return st.commits.AwaitRoom(ctx)
 }
 

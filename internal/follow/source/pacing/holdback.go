@@ -25,6 +25,8 @@ const (
 	busyBytes  = 4 << 10
 	LargeBytes = 64 << 10
 	afterLarge = 30 * time.Millisecond
+	// The clocks can be compared only while reads are not held. So a stream that nobody waits for is left alone for compareFor in compareEvery.
+	compareFor, compareEvery = 100 * time.Millisecond, 5 * time.Second
 	// A busy stream's last message is younger than freshFor, unless more are queued behind it.
 	freshFor = time.Millisecond
 )
@@ -43,6 +45,8 @@ type Holdback struct {
 	// a commit to its sending, and whether it ended amid a large transaction.
 	readAt, SentAt, lag time.Duration
 	committed, Large    bool
+	// Unhurried is set while the commits come by another way first. Holding them then costs nothing, and spares the sender.
+	Unhurried bool
 
 	// offset is the node's clock less the primary's, with the time in transit.
 	offset time.Duration
@@ -64,6 +68,9 @@ func (h *Holdback) age() time.Duration { return h.readAt - h.SentAt - h.offset }
 
 // hold is how long after its sending a message is read while the sender is pressed.
 func (h *Holdback) hold() time.Duration {
+	if h.Unhurried {
+		return longestHold
+	}
 	return min(shortestHold+max(0, h.lag-h.leastLag)/holdShare, longestHold)
 }
 
@@ -88,7 +95,7 @@ func (h *Holdback) pause(now time.Duration, bytes int) (_ time.Duration, pressed
 	case bytes < busyBytes:
 	case h.Large:
 		h.pressedUntil = now + afterLarge
-	case late:
+	case late, h.Unhurried && now%compareEvery > compareFor:
 		h.pressedUntil = max(h.pressedUntil, now+longestHold)
 	}
 	return h.SentAt + h.offset + h.hold() - now, now < h.pressedUntil

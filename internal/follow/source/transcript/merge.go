@@ -21,6 +21,9 @@ import (
 // maxLead bounds the commits that have been passed on and not compared, and those that wait for their turn.
 const maxLead = 1 << 16
 
+// steadyLead is how many commits in a row a scribe must have brought first, for the next to be expected from it too.
+const steadyLead = 1 << 13
+
 // ErrMistaken means that a commit was passed on which the logical stream does not bear out.
 var ErrMistaken = errors.New("a commit that was read from the physical log differs from the logical stream's")
 
@@ -51,6 +54,8 @@ type Merge struct {
 	note func(c *decode.Commit, arrival physical.Arrival, transcribed bool)
 	// passed is the position of the last commit that the queue has got.
 	passed atomic.Uint64
+	// streak counts the commits since the last that the stream had first. Only Sent sets it.
+	streak int
 
 	mu sync.Mutex
 	// waiting has commits that follow one which only the logical stream has.
@@ -90,15 +95,19 @@ func (m *Merge) Sent(c *decode.Commit, arrival physical.Arrival) error {
 	delete(m.drafted, c.Transaction)
 	switch {
 	case !m.Passed(c.RecordAt) && len(m.claims) == 0:
+		m.streak = 0
 		m.pass(c, arrival, false)
 	case len(m.claims) == 0 || m.claims[0] != claimOf(c):
 		return fmt.Errorf("%w, at %s", ErrMistaken, c.Position)
 	default:
-		m.claims = m.claims[1:]
+		m.claims, m.streak = m.claims[1:], m.streak+1
 	}
 	m.advance()
 	return nil
 }
+
+// Led reports whether the stream's commits have long been no news. It is for the caller of Sent.
+func (m *Merge) Led() bool { return m.streak >= steadyLead }
 
 // take takes a scribe's next commits. Any may be dropped, since the one after it then waits for the stream.
 func (m *Merge) take(commits []transcribed) {

@@ -13,12 +13,12 @@ const askNext = "(3 + age('3'::xid)::int8) & 4294967295"
 // askTables gives a description. It reads nothing but the catalogs' rows, so all is as of one snapshot. A table is plain if the
 // publications send all its changes, with all its columns, under its own name. Partitions are published through their parents too.
 const askTables = `WITH RECURSIVE publications AS (
-		SELECT oid, pubinsert AND pubupdate AND pubdelete AND coalesce(to_jsonb(p) ->> 'pubgencols', 'n') = 'n' AS whole,
+		SELECT oid, pubinsert AND pubupdate AND pubdelete AS whole, to_jsonb(p) ->> 'pubgencols' IS NOT DISTINCT FROM 's' AS sends_generated,
 			puballtables OR oid IN (SELECT pnpubid FROM pg_publication_namespace) AS unlisted
 		FROM pg_publication p WHERE pubname IN ('fanlight', 'fanlight_by_index')
-	), members (id, plain) AS (
-		SELECT prrelid, whole AND prqual IS NULL AND prattrs IS NULL FROM pg_publication_rel JOIN publications p ON p.oid = prpubid
-		UNION SELECT inhrelid, false FROM members JOIN pg_inherits ON inhparent = id JOIN pg_class c ON c.oid = inhrelid WHERE relispartition
+	), members (id, plain, sends_generated) AS (
+		SELECT prrelid, whole AND prqual IS NULL AND prattrs IS NULL, sends_generated FROM pg_publication_rel JOIN publications p ON p.oid = prpubid
+		UNION SELECT inhrelid, false, false FROM members JOIN pg_inherits ON inhparent = id JOIN pg_class c ON c.oid = inhrelid WHERE relispartition
 	), types (id) AS (
 		SELECT atttypid FROM pg_attribute WHERE attrelid IN (SELECT id FROM members) AND attnum > 0
 		UNION SELECT unnest(ARRAY[typbasetype, typelem]) FROM types JOIN pg_type ON oid = id
@@ -38,9 +38,11 @@ const askTables = `WITH RECURSIVE publications AS (
 				'toastTablespace', coalesce(nullif(toast.reltablespace, 0), dattablespace)::int8, 'toastFile', toast.relfilenode::int8,
 				'columns', (SELECT json_agg(json_build_object(
 						'name', attname, 'type', atttypid::int8, 'length', attlen, 'alignment', attalign, 'hasMissing', atthasmissing,
-						'sent', NOT attisdropped AND attgenerated = '', 'inKey', c.relreplident = 'f' OR attnum = ANY (key)) ORDER BY attnum)
+						'sent', NOT attisdropped AND (attgenerated = '' OR attgenerated = 's' AND sends_generated),
+						'inKey', c.relreplident = 'f' OR attnum = ANY (key)) ORDER BY attnum)
 					FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0)))
-			FROM (SELECT id, every(plain) AS plain FROM members GROUP BY id) m JOIN pg_class c ON c.oid = id
+			FROM (SELECT id, every(plain) AND count(*) = 1 AS plain, every(sends_generated) AS sends_generated FROM members GROUP BY id) m
+			JOIN pg_class c ON c.oid = id
 			LEFT JOIN pg_class toast ON toast.oid = c.reltoastrelid
 			LEFT JOIN LATERAL (SELECT (indkey::int2[])[0:indnkeyatts - 1] AS key FROM pg_index
 				WHERE indrelid = c.oid AND indislive AND indisvalid AND indisunique AND indimmediate AND indpred IS NULL
