@@ -24,6 +24,9 @@ import (
 type nodeCommand struct {
 	DB                  string `name:"db" required:"" placeholder:"URL" help:"The database, with the URL that fanlight setup printed."`
 	AlternateDBPassword string `name:"alternate-db-password" placeholder:"PASSWORD" help:"Is tried when the database refuses the password of --db, while that is being replaced."`
+	// DBLogicalOnly saves the reader the work of transcribing. It is off because the p99 at 20,000 commits a second then rises by half.
+	// Turn it on if a node has logged that the two logs differ. See journal/transcribing-the-log.md.
+	DBLogicalOnly bool `name:"db-logical-only" help:"Take rows only from logical decoding, and not sooner from the physical log."`
 	// DBFenced lets a failover after a crash go on without fanlight follow, so it saves the operator's or the hook's delay.
 	// It is off because a drill, while nodes cannot reach the primary, then gives wrong results. Turn it on if your tools
 	// stop the old primary for good before each promotion of a listed host. See journal/bugs/two-servers.md.
@@ -180,7 +183,7 @@ func (c *nodeCommand) config() node.Config {
 		Listen: c.Listen, PublicURL: c.PublicURL, Admin: c.Admin, AdminPassword: c.AdminPassword, Origins: c.Origins, History: c.History, Inherit: c.Inherit,
 		TLSCert: c.TLSCert, TLSKey: c.TLSKey, AdminTLS: c.AdminTLS, AllowedQueries: c.AllowedQueries, Compress: c.Compress, Version: version,
 		Cluster: cluster.Config{
-			DB: c.DB, Fenced: c.DBFenced, AlternateDBPassword: c.AlternateDBPassword, Roles: c.Roles, Dir: c.Dir, PeerListen: c.Peer, Advertise: c.Advertise, Join: c.Join, MaxLogBytes: c.MaxLogMiB << 20,
+			DB: c.DB, Fenced: c.DBFenced, LogicalOnly: c.DBLogicalOnly, AlternateDBPassword: c.AlternateDBPassword, Roles: c.Roles, Dir: c.Dir, PeerListen: c.Peer, Advertise: c.Advertise, Join: c.Join, MaxLogBytes: c.MaxLogMiB << 20,
 			Secret: c.ClusterSecret, AlternateSecret: c.AlternateClusterSecret,
 		},
 		Auth: auth.Config{JWKSURL: c.JWKSURL, Issuer: c.JWTIssuer, Audiences: c.JWTAudience, DefaultRole: c.JWTDefaultRole, Roles: c.Roles},

@@ -123,7 +123,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 	c.database, err = source.Open(source.Config{
 		URL: config.DB, AlternatePassword: config.AlternateDBPassword, Node: config.Advertise, Roles: config.Roles,
 		Registerer: config.Registerer, Applied: c.applied, Dir: c.dir, Timeline: timeline, Fenced: config.Fenced,
-		Secret: config.Secret, AlternateSecret: config.AlternateSecret,
+		Secret: config.Secret, AlternateSecret: config.AlternateSecret, LogicalOnly: config.LogicalOnly,
 	})
 	if err != nil {
 		return nil, err

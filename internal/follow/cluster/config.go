@@ -29,8 +29,8 @@ type Config struct {
 	DB string
 	// AlternateDBPassword is source.Config's AlternatePassword.
 	AlternateDBPassword string
-	// Fenced is source.Config's.
-	Fenced bool
+	// Fenced and LogicalOnly are source.Config's.
+	Fenced, LogicalOnly bool
 	// Roles are those that clients may claim, as in source.Config.
 	Roles []string
 	// Dir holds the node's checkpoint and log.

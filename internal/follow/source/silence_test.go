@@ -28,6 +28,9 @@ func TestAStreamEndsOnlyIfItsSenderCannotBeHeard(t *testing.T) {
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	_, err := m.tryBeat(ctx)
+	var err error
+	for ; err == nil; time.Sleep(reportEvery) { // Heartbeats still come from the physical log.
+		_, err = m.tryBeat(ctx)
+	}
 	wantError(t, err, errSilent)
 }

@@ -66,15 +66,19 @@ type Scribe struct {
 
 // NewScribe makes one for a witness whose first position is in the past. Its commits are those of a decoder.
 func NewScribe(ctx context.Context, merge *Merge, decoder *decode.Decoder, ask Ask) *Scribe {
-	s := &Scribe{
-		merge: merge, decoder: decoder, surveyor: &surveyor{ask: ask, wanted: make(chan struct{}, 1)},
-		changes: changes{writers: map[uint32]bool{}}, drafts: map[uint32]*draft{},
-	}
+	s := newScribe(merge, decoder, ask)
 	ctx, cancel := context.WithCancel(ctx)
 	ended := make(chan struct{})
 	go func() { s.surveyor.run(ctx); close(ended) }()
 	s.stop = func() { cancel(); <-ended }
 	return s
+}
+
+func newScribe(merge *Merge, decoder *decode.Decoder, ask Ask) *Scribe {
+	return &Scribe{
+		merge: merge, decoder: decoder, surveyor: &surveyor{ask: ask, wanted: make(chan struct{}, 1)},
+		changes: changes{writers: map[uint32]bool{}}, drafts: map[uint32]*draft{},
+	}
 }
 
 // Close is physical.Scribe's, as are the other methods.
