@@ -194,6 +194,29 @@ func TestEverydayStatementsNeedNoLogicalStream(t *testing.T) {
 	m.verify()
 }
 
+func TestWhatIsLeftToTheLogicalStreamComesInItsTurn(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t, "autovacuum=off").URL(), notes+`; ALTER TABLE notes ADD later int DEFAULT 7, ADD span int4range, REPLICA IDENTITY FULL;
+		SELECT pg_replication_origin_create('elsewhere')`)
+	for i, sql := range []string{
+		"UPDATE notes SET body = 'its old row is from before a column' WHERE id = 1",
+		"UPDATE notes SET span = '[1,2)' WHERE id = 1",
+		"SELECT pg_replication_origin_session_setup('elsewhere'); INSERT INTO notes VALUES (2)",
+		"INSERT INTO notes SELECT i, repeat('x', 1 << 20) FROM generate_series(100, 120) i",
+		"TRUNCATE notes",
+	} {
+		m.lead()
+		before := m.transcribed()
+		m.exec(sql)
+		m.exec(fmt.Sprintf("INSERT INTO notes VALUES (%d)", 10+i))
+		if m.beatsWithin(50*time.Millisecond) || m.transcribed() > before {
+			t.Errorf("a commit came without the logical stream, after %s", sql)
+		}
+		m.awaitSender()
+		m.verify()
+	}
+}
+
 // A sender with other settings than a node's stands in for a scribe's mistake.
 func TestAMistakenTranscriptHasTheTablesCopiedAgain(t *testing.T) {
 	t.Parallel()

@@ -113,7 +113,8 @@ func (w *Write) read(kind byte, b *body) bool {
 	case insertKind:
 		data.take(2)
 		flags := data.number(1)
-		if w.Action, w.New = Insert, b.pageData; flags&insertsOnTrial != 0 {
+		w.Action, w.New = Insert, b.pageData
+		if flags&insertsOnTrial != 0 {
 			w.Action = Try
 		}
 		return flags&insertsRow != 0
@@ -122,7 +123,8 @@ func (w *Write) read(kind byte, b *body) bool {
 	case deleteKind:
 		data.take(7)
 		flags := data.number(1)
-		if w.Action = Delete; flags&deletesOnTrial != 0 {
+		w.Action = Delete
+		if flags&deletesOnTrial != 0 {
 			w.Action = Withdraw
 		} else if flags&deletesOldRow != 0 {
 			w.Old = data.rest
@@ -131,7 +133,8 @@ func (w *Write) read(kind byte, b *body) bool {
 		data.take(7)
 		flags := data.number(1)
 		data.take(6)
-		if w.Action = Update; flags&updatesNewRow != 0 {
+		w.Action = Update
+		if flags&updatesNewRow != 0 {
 			w.New = b.pageData
 		}
 		if flags&updatesOldRow != 0 {

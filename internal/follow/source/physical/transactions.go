@@ -105,7 +105,8 @@ func (r record) ending(version uint16) (Ending, error) {
 	e.invalidations = list(hasInvalidations, invalidationBytes)
 	e.invalidates, e.Replicated = flags&hasInvalidations != 0, flags&hasOrigin != 0 || body.hasOrigin
 	if kind == commitPreparedKind || kind == abortPreparedKind {
-		if e.Transaction = 0; flags&hasPreparedID != 0 {
+		e.Transaction = 0
+		if flags&hasPreparedID != 0 {
 			e.Transaction = uint32(f.number(4))
 		}
 	}

@@ -28,10 +28,9 @@ func race(random *rand.Rand, mistake func(sent, written *bool, c *decode.Commit)
 		c, entry, sure := commitAt(i), i == 100 || random.IntN(5) > 0, random.IntN(6) > 0
 		sent, written := entry, entry && sure && random.IntN(20) > 0
 		if mistake != nil && i == wrongAt {
-			sent, written, entry = true, true, true
+			sent, written = true, true
 			mistake(&sent, &written, c)
-			entry = written
-			sure = true
+			entry, sure = written, true
 		}
 		if sent {
 			stream, want = append(stream, commitAt(i)), append(want, c.Position)
@@ -44,7 +43,8 @@ func race(random *rand.Rand, mistake func(sent, written *bool, c *decode.Commit)
 		}
 	}
 	m := NewMerge(queue.New[*decode.Commit](), func(c *decode.Commit, _ physical.Arrival, transcribed bool) {
-		if got = append(got, c.Position); transcribed {
+		got = append(got, c.Position)
+		if transcribed {
 			early++
 		}
 	})
@@ -63,7 +63,8 @@ func TestAMergePassesEachCommitOnceAndInOrder(t *testing.T) {
 	total := 0
 	for seed := range uint64(2000) {
 		got, want, early, err := race(rand.New(rand.NewPCG(seed, 0)), nil)
-		if total += early; err != nil || !slices.Equal(got, want) {
+		total += early
+		if err != nil || !slices.Equal(got, want) {
 			t.Fatalf("seed %d: got %v and %v, want %v", seed, got, err, want)
 		}
 	}

@@ -124,7 +124,8 @@ func (s *Scribe) draftOf(id uint32) *draft {
 // drop forgets a draft, and leaves what the stream has of it to that.
 func (s *Scribe) drop(id uint32) {
 	if d := s.drafts[id]; d != nil {
-		if s.openBytes -= d.bytes; d.drafted {
+		s.openBytes -= d.bytes
+		if d.drafted {
 			s.merge.setDrafted(id, false)
 		}
 		delete(s.drafts, id)
@@ -258,7 +259,8 @@ func (s *Scribe) commit(e *physical.Ending) {
 		case d.Draft == nil || len(d.tried) > 0:
 			sure = false
 		default:
-			if s.parts, last = append(s.parts, d.Draft), d; d.HasReceipts() {
+			s.parts, last = append(s.parts, d.Draft), d
+			if d.HasReceipts() {
 				receipts++
 			}
 		}
@@ -269,7 +271,8 @@ func (s *Scribe) commit(e *physical.Ending) {
 	}
 	// The receipt of a commit without an entry goes with the next entry, which the stream then brings.
 	after := s.after
-	if s.after = e.End; !sure || empty || receipts > 1 || s.merge.Passed(e.Start) {
+	s.after = e.End
+	if !sure || empty || receipts > 1 || s.merge.Passed(e.Start) {
 		return
 	}
 	whole := last.Draft

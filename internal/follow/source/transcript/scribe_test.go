@@ -12,7 +12,9 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
-// simulated is a transaction of a server with one published table, which gets a new file with each migration.
+const otherFile = 1 << 20
+
+// simulated is a transaction of a server with two published tables. One gets a new file with each migration, and the other has otherFile.
 type simulated struct {
 	id, rows uint32
 	migrates bool
@@ -30,12 +32,12 @@ type server struct {
 	log       []func(*Scribe)
 	at        lsn.Position
 	described []*tables
-	// rows has the number that each commit has written to the table.
+	// rows has the number that each commit has written.
 	rows map[lsn.Position]uint32
 }
 
 func (s *server) describe() {
-	d := &description{Next: s.next, UnseenFrom: s.next, Listed: true, Tables: []describedTable{{ID: 7, File: s.seenFile, Plain: true}}}
+	d := &description{Next: s.next, UnseenFrom: s.next, Listed: true, Tables: []describedTable{{ID: 7, File: s.seenFile, Plain: true}, {ID: 8, File: otherFile, Plain: true}}}
 	for _, t := range s.running {
 		d.Unseen = append(d.Unseen, t.id)
 	}
@@ -53,14 +55,15 @@ func (s *server) step() {
 	}
 	switch t, choice := s.running[i], s.random.IntN(40); {
 	case t.logged:
-		if s.running = slices.Delete(s.running, i, i+1); t.migrates {
+		s.running = slices.Delete(s.running, i, i+1)
+		if t.migrates {
 			s.seenFile = s.file
 		}
 	case choice == 0 && !migrating:
 		t.migrates = true
 		s.log = append(s.log, func(scribe *Scribe) { scribe.WroteCatalog(physical.CatalogWrite{Transaction: t.id, File: 6106}) })
 	case choice < 20:
-		w := physical.Write{Transaction: t.id, File: physical.File{Number: s.file}, New: []byte{0, 0, 0, 0, 24, 0}}
+		w := physical.Write{Transaction: t.id, File: physical.File{Number: []uint32{s.file, otherFile}[choice%2]}, New: []byte{0, 0, 0, 0, 24, 0}}
 		s.log, t.rows = append(s.log, func(scribe *Scribe) { scribe.Write(&w) }), t.rows+1
 	default:
 		e := physical.Ending{Transaction: t.id, Committed: true, Start: s.at, End: s.at + 1}
@@ -99,7 +102,8 @@ func TestAScribeTakesOnlyWhatADescriptionHasHeldFor(t *testing.T) {
 			for at := c.after + 1; at < c.Position; at++ {
 				missed = missed || s.rows[at] > 0
 			}
-			if taken++; missed || c.Bytes() != messageBytes*int(s.rows[c.Position]) {
+			taken++
+			if missed || c.Bytes() != messageBytes*int(s.rows[c.Position]) {
 				t.Fatalf("seed %d: the commit at %d follows %d with %d bytes, and has %d rows", seed, c.Position, c.after, c.Bytes(), s.rows[c.Position])
 			}
 		}

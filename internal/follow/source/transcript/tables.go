@@ -73,8 +73,8 @@ type storage struct {
 	Alignment string
 }
 
-func (s storage) with(print tuple.Printer) tuple.Type {
-	return tuple.Type{Length: s.Length, Alignment: map[string]int{"c": 1, "s": 2, "i": 4, "d": 8}[s.Alignment], Print: print}
+func (s storage) with(printer tuple.Printer) tuple.Type {
+	return tuple.Type{Length: s.Length, Alignment: map[string]int{"c": 1, "s": 2, "i": 4, "d": 8}[s.Alignment], Print: printer}
 }
 
 type describedTable struct {

@@ -33,7 +33,8 @@ func readVarying(data []byte) (v datum, end int, ok bool) {
 	case len(data) > 0 && data[0]&1 == 1:
 		end = int(data[0] >> 1)
 	case len(data) >= 4:
-		if start, end = 4, int(order.Uint32(data)>>2); data[0]&2 != 0 {
+		start, end = 4, int(order.Uint32(data)>>2)
+		if data[0]&2 != 0 {
 			v.form = compressed
 		}
 	}
