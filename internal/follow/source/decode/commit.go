@@ -22,6 +22,8 @@ type Commit struct {
 	SentFrom lsn.Position
 	// Misfits lists the tables of PostgreSQL's that had changes which Ops lacks. They must be copied again.
 	Misfits []Misfit
+	// Digest covers the changes to tables, if the decoder has a Rival.
+	Digest uint64
 
 	runs    []*run
 	catalog *catalog.Catalog

@@ -35,6 +35,7 @@ const commitBytes = 25
 // Decoder builds commits from a stream of pgoutput messages.
 type Decoder struct {
 	head lsn.Position
+	offer func(*entry.Part)
 	// catalog is what rows are decoded under. The stand-in's log has each new one. On PostgreSQL it
 	// is a guess, since the catalog may have changed unseen.
 	catalog   atomic.Pointer[catalog.Catalog]
@@ -57,13 +58,17 @@ type Decoder struct {
 	earlyBytes, earlySent int
 	// sentFrom is the position that Vet was last given.
 	sentFrom lsn.Position
+
+	// rival is nil if there is none. repeat stands for each commit that it has passed on already.
+	rival  Rival
+	repeat Commit
 }
 
 // NewDecoder decodes the commits after head, where cat was the catalog. The stream may begin
 // earlier. Entries up to head have no Ops, because the catalog of their time is not known.
 // Unless offer is nil, large entries have Parts, and it gets each as soon as it is made.
 func NewDecoder(head lsn.Position, cat *catalog.Catalog, offer func(*entry.Part)) *Decoder {
-	d := &Decoder{head: head, relations: map[uint32]*relation{}, tx: transaction{offer: offer}, early: map[uint32]*earlyTransaction{}}
+	d := &Decoder{head: head, offer: offer, relations: map[uint32]*relation{}, tx: transaction{offer: offer}, early: map[uint32]*earlyTransaction{}}
 	d.Expect(cat)
 	return d
 }
@@ -107,7 +112,8 @@ func (d *Decoder) begin(message []byte) error {
 	}
 	d.begun, d.tx.matters, d.tx.replicated = true, false, false
 	d.tx.id = binary.BigEndian.Uint32(message[17:])
-	d.tx.known = lsn.Position(binary.BigEndian.Uint64(message[1:])) < d.head
+	recordAt := lsn.Position(binary.BigEndian.Uint64(message[1:]))
+	d.tx.known, d.tx.repeated = recordAt < d.head, d.rival != nil && d.rival.Passed(recordAt)
 	return nil
 }
 
@@ -180,12 +186,19 @@ func (d *Decoder) commit(tx *transaction, fields []byte) (*Commit, error) {
 	if len(fields) < commitBytes {
 		return nil, errMalformed
 	}
-	cat := d.catalog.Load()
-	c := tx.finish(cat)
+	cat, c := d.catalog.Load(), &d.repeat
+	if tx.repeated {
+		c.Transaction, c.Digest, tx.digest = tx.id, tx.digest, 0
+	} else {
+		c = tx.finish(cat)
+	}
 	d.committed.giveTo(c.Entry)
 	c.RecordAt = lsn.Position(binary.BigEndian.Uint64(fields[1:]))
 	c.Position = lsn.Position(binary.BigEndian.Uint64(fields[9:]))
 	c.CommitMicros = int64(binary.BigEndian.Uint64(fields[17:])) + value.EpochSeconds*value.Second
+	if tx.repeated {
+		return c, nil
+	}
 	if c.Position <= d.head {
 		c.keepOnlyBeats()
 	}

@@ -38,7 +38,10 @@ type earlyTransaction struct {
 	receiptsAt []int
 }
 
-type extent struct{ bytes, changes int }
+type extent struct {
+	bytes, changes int
+	digest uint64
+}
 
 // sentFrom takes an unknown start to be before any migration.
 func (t *earlyTransaction) sentFrom() lsn.Position { return max(t.began, 1) }
@@ -48,7 +51,7 @@ func (t *earlyTransaction) takeBack(id uint32) {
 	if start, ok := t.starts[id]; ok {
 		t.keep(start.changes)
 		maps.DeleteFunc(t.starts, func(_ uint32, at extent) bool { return at.bytes >= start.bytes })
-		t.size, t.lastID = start, 0
+		t.size, t.digest, t.lastID = start, start.digest, 0
 	}
 	// A receipt between the last change that stays and the first that went may be on either side of the savepoint.
 	kept, unsure := slices.BinarySearch(t.receiptsAt, t.size.changes)
@@ -89,7 +92,7 @@ func (d *Decoder) feedStream(message []byte) (*Commit, error) {
 	id, rest := binary.BigEndian.Uint32(message[1:]), message[xidHeader:]
 	if first := rest[0] == 1; message[0] == messageStreamStart && first {
 		d.early[id] = &earlyTransaction{
-			transaction: transaction{id: id, offer: d.tx.offer, shelving: d.tx.shelving, relations: map[uint32]*relation{}},
+			transaction: transaction{id: id, offer: d.offer, shelving: d.tx.shelving, digests: d.tx.digests, relations: map[uint32]*relation{}},
 			began:       d.sentFrom, starts: map[uint32]extent{},
 		}
 	}
@@ -100,7 +103,7 @@ func (d *Decoder) feedStream(message []byte) (*Commit, error) {
 	case tx == nil, message[0] == messageStreamAbort && len(rest) < 4:
 		return nil, errMalformed
 	case message[0] == messageStreamStart:
-		d.block = tx
+		d.block, tx.dormant = tx, d.rival != nil && d.rival.Drafts(id)
 		if d.earlyBytes > crowdShare*tx.maxHeldBytes {
 			tx.startShelf()
 		}
@@ -119,8 +122,9 @@ func (d *Decoder) feedStream(message []byte) (*Commit, error) {
 	if message[0] == messageStreamAbort || tx.size.changes == 0 {
 		return nil, nil
 	}
+	tx.repeated = d.rival != nil && len(rest) >= commitBytes && d.rival.Passed(lsn.Position(binary.BigEndian.Uint64(rest[1:])))
 	c, err := d.commit(&tx.transaction, rest)
-	if c != nil {
+	if c != nil && !tx.repeated {
 		c.SentFrom = tx.sentFrom()
 	}
 	return c, err
@@ -156,7 +160,7 @@ func (d *Decoder) feedBlock(message []byte) error {
 	plain[0] = message[0]
 	err := d.add(&tx.transaction, plain)
 	plain[0] = last
-	tx.size = extent{tx.size.bytes + len(message), tx.count}
+	tx.size = extent{tx.size.bytes + len(message), tx.count, tx.digest}
 	if len(tx.receipts.ids) > len(tx.receiptsAt) {
 		tx.receiptsAt = append(tx.receiptsAt, tx.count)
 	}

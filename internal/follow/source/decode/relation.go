@@ -25,6 +25,8 @@ type relation struct {
 	table        catalog.TableID
 	sendsOldRows bool
 	columns      []sentColumn
+	// digest covers those two.
+	digest uint64
 	// standsFor is a partition whose changes come under this table's name, as an edited publication has it.
 	standsFor catalog.TableID
 	// layout is the last that was asked for.
@@ -49,6 +51,7 @@ func readRelation(r *reader, onPostgreSQL bool) (id uint32, rel *relation) {
 		rel.columns = append(rel.columns, sentColumn{inKey: r.byte()&1 != 0, name: r.name(), typ: uint32(r.number(4))})
 		r.take(4) // the type's modifier
 	}
+	rel.digest = rel.describedDigest()
 	return id, rel
 }
 

@@ -43,6 +43,11 @@ type transaction struct {
 	workers *errgroup.Group
 	// setsCatalog is set once it has changed the stand-in's catalog, after which no guess would hold.
 	setsCatalog bool
+
+	// digest covers the changes so far, if digests is set. repeated is set if nothing else of them is needed,
+	// and dormant while runs are not worth decoding ahead. See Rival.
+	digest                     uint64
+	digests, repeated, dormant bool
 }
 
 func newWorkers() *errgroup.Group {
@@ -53,6 +58,12 @@ func newWorkers() *errgroup.Group {
 
 // add takes a change, which will probably be resolved under guess.
 func (t *transaction) add(rel *relation, message []byte, guess *catalog.Catalog) {
+	if t.digests && rel != beatMessages {
+		t.digest = nextDigest(t.digest, rel, message)
+	}
+	if t.repeated {
+		return
+	}
 	t.messages = append(large.Grow(t.messages, len(message)), message...)
 	t.changes = append(t.changes, change{relation: rel, end: len(t.messages)})
 	t.count, t.bytes = t.count+1, t.bytes+len(message)
@@ -78,7 +89,7 @@ func (t *transaction) endRun(guess *catalog.Catalog) {
 	if r.offer, r.shelf = t.offer, t.shelf; r.shelf == nil {
 		t.heldBytes += r.bytes
 	}
-	if t.setsCatalog {
+	if t.setsCatalog || t.dormant {
 		t.workers.Go(func() error { r.err = r.shelve(); return nil })
 	} else {
 		t.workers.Go(func() error { r.decode(guess); return nil })
@@ -143,8 +154,8 @@ func (t *transaction) finish(guess *catalog.Catalog) *Commit {
 		t.cut(&small.run)
 	}
 	c := &small.commit
-	*c = Commit{Entry: &entry.Entry{Replicated: t.replicated}, Transaction: t.id, runs: t.runs, shelf: t.shelf}
-	t.shelf, t.heldBytes, t.bytes = nil, 0, 0
+	*c = Commit{Entry: &entry.Entry{Replicated: t.replicated}, Transaction: t.id, Digest: t.digest, runs: t.runs, shelf: t.shelf}
+	t.shelf, t.heldBytes, t.bytes, t.digest = nil, 0, 0, 0
 	t.runs, t.count, t.workers, t.replicated, t.setsCatalog = nil, 0, nil, false, false
 	return c
 }

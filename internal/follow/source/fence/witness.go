@@ -65,6 +65,10 @@ func (f *Fence) followLog(ctx context.Context, w *physical.Witness, from lsn.Pos
 		return err
 	}
 	both, following := errgroup.WithContext(ctx)
+	if f.config.Scribe != nil {
+		interest.Scribe = f.config.Scribe(following)
+		defer interest.Scribe.Close()
+	}
 	both.Go(func() error {
 		return f.config.Witness(following, func(ctx context.Context, conn *pgconn.PgConn) error { return w.Follow(ctx, conn, from, interest) })
 	})

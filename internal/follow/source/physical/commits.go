@@ -28,12 +28,12 @@ func Search(ctx context.Context, conn *pgconn.PgConn, from, to lsn.Position, ids
 	s.visit = func(r record, _ lsn.Position) error {
 		id, sign := r.transaction(), Working
 		if r.endsTransaction() {
-			o, err := r.outcome(s.version)
+			o, err := r.ending(s.version)
 			if err != nil {
 				return err
 			}
-			if o.committed {
-				id, sign = o.transaction, Committed
+			if o.Committed {
+				id, sign = o.Transaction, Committed
 			}
 		}
 		if slices.Contains(ids, id) {

@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // The lengths of the replication protocol's two messages from the primary, without log data.
@@ -50,6 +51,8 @@ type reader struct {
 	socket    io.Writer
 	received  lsn.Position
 	repliedAt time.Time
+	// sentAt is the time of the last message with log, on the server's clock.
+	sentAt time.Time
 	unread    []byte
 	err       error
 }
@@ -91,6 +94,7 @@ func (r *reader) next() ([]byte, error) {
 	case *pgproto3.CopyData:
 		switch data := message.Data; {
 		case len(data) >= DataHeader && data[0] == pglogrepl.XLogDataByteID && lsn.Position(binary.BigEndian.Uint64(data[1:])) == r.received:
+			r.sentAt = time.UnixMicro(int64(binary.BigEndian.Uint64(data[DataHeader-8:])) + value.EpochSeconds*value.Second)
 			r.received += lsn.Position(len(data) - DataHeader)
 			return data[DataHeader:], r.reply(false)
 		case len(data) >= KeepaliveLength && data[0] == pglogrepl.PrimaryKeepaliveMessageByteID:

@@ -32,7 +32,7 @@ var (
 	order = binary.LittleEndian
 )
 
-// record is whole if it ends a transaction or notes a write to a catalog. Of any other, only the header is sure to be there.
+// record is whole if its scanner keeps that sort. Of any other, only the header is sure to be there.
 type record []byte
 
 func (r record) transaction() uint32 { return order.Uint32(r[transactionAt:]) }
@@ -53,6 +53,8 @@ func headerBytes(page []byte) int {
 type scanner struct {
 	// visit is given each record, which is valid during the call, and its end.
 	visit func(r record, end lsn.Position) error
+	// keepsRows is set if the records that a Scribe reads are to be whole too.
+	keepsRows bool
 	// at is the position of the next byte.
 	at lsn.Position
 	// The records that end after from, and by to, have been visited. Both are zero until a record's start is known.
@@ -67,6 +69,10 @@ type scanner struct {
 	partial         record
 	left            int
 	start, previous lsn.Position
+}
+
+func (s *scanner) keepsWhole(r record) bool {
+	return r.endsTransaction() || r.writesCatalog() || s.keepsRows && r.isPublishable() && order.Uint32(r) <= maxRowRecord
 }
 
 // scan takes the next bytes.
@@ -140,7 +146,7 @@ func (s *scanner) takeRecord(chunk []byte) (used int, err error) {
 		return used, nil
 	}
 	if s.left > 0 || len(s.partial) > 0 {
-		if len(s.partial) < recordHeader || s.partial.keptWhole() {
+		if len(s.partial) < recordHeader || s.keepsWhole(s.partial) {
 			s.partial = append(s.partial, r...)
 		}
 		r = s.partial
@@ -152,7 +158,7 @@ func (s *scanner) takeRecord(chunk []byte) (used int, err error) {
 }
 
 func (s *scanner) finish(r record, end lsn.Position) error {
-	if s.previous != 0 && lsn.Position(order.Uint64(r[previousAt:])) != s.previous || r.keptWhole() && !r.intact() {
+	if s.previous != 0 && lsn.Position(order.Uint64(r[previousAt:])) != s.previous || s.keepsWhole(r) && !r.intact() {
 		return errMalformed
 	}
 	if cap(s.partial) > keptBytes {

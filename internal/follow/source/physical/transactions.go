@@ -1,6 +1,12 @@
 package physical
 
-// This file reads the two sorts of record that matter. PostgreSQL's xact.h and heapam_xlog.h define them.
+import (
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+)
+
+// This file reads the two sorts of record that matter to any witness. PostgreSQL's xact.h and heapam_xlog.h define them.
 
 const (
 	transactionManager, secondHeapManager = 1, 9
@@ -10,11 +16,10 @@ const (
 	// catalogWriteKind is logged, for logical decoding, with each row that is added to a catalog, changed or deleted.
 	catalogWriteKind = 0x70
 
-	// Tags lie between a record's header and its data. One of the last two ends them.
-	topTransactionTag, originTag, longDataTag, shortDataTag = 252, 253, 254, 255
-
 	// The flags say which parts follow the time.
-	hasDatabase, hasSubtransactions, hasFiles, hasInvalidations, hasPreparedID, hasStatistics = 1 << 0, 1 << 1, 1 << 2, 1 << 3, 1 << 4, 1 << 8
+	hasDatabase, hasSubtransactions, hasFiles, hasInvalidations, hasPreparedID, hasOrigin, hasStatistics = 1 << 0, 1 << 1, 1 << 2, 1 << 3, 1 << 4, 1 << 5, 1 << 8
+	// An invalidation starts with its kind. These are for a whole catalog, a relation, and how a relation is published.
+	invalidationBytes, staleCatalog, staleRelation, stalePublishing = 16, -1, -2, -6
 
 	// wideStatisticsSince is the version of the log from which a dropped statistic takes 16 bytes, and not 12.
 	wideStatisticsSince = 0xD117
@@ -32,110 +37,95 @@ func (r record) writesCatalog() bool {
 	return r[managerAt] == secondHeapManager && r[kindAt]&kindMask == catalogWriteKind
 }
 
-func (r record) keptWhole() bool { return r.endsTransaction() || r.writesCatalog() }
+// Ending is how a transaction has ended. Only a rollback can be a subtransaction's.
+type Ending struct {
+	Transaction uint32
+	Committed   bool
+	// Replicated is set if it came from another server, whose time it then has.
+	Replicated bool
+	// Database is zero for a rollback.
+	Database uint32
+	// Micros is the time, on PostgreSQL's scale.
+	Micros int64
+	// Its record lies between Start and End.
+	Start, End lsn.Position
 
-// fields reads a record's bytes in order. Past their end it gives zeros, and is short.
-type fields struct {
-	rest  []byte
-	short bool
-}
-
-func (f *fields) skip(n int) {
-	f.short = f.short || n > len(f.rest)
-	f.rest = f.rest[min(n, len(f.rest)):]
-}
-
-func (f *fields) number() (n uint32) {
-	if len(f.rest) >= 4 {
-		n = order.Uint32(f.rest)
-	}
-	f.skip(4)
-	return n
-}
-
-// data gives that of a record which names no page.
-func (r record) data() fields {
-	f := fields{rest: r[recordHeader:]}
-	for len(f.rest) > 0 {
-		switch f.rest[0] {
-		case topTransactionTag:
-			f.skip(1 + 4)
-		case originTag:
-			f.skip(1 + 2)
-		case longDataTag:
-			f.skip(1 + 4)
-			return f
-		case shortDataTag:
-			f.skip(1 + 1)
-			return f
-		default:
-			return fields{short: true}
-		}
-	}
-	return f
-}
-
-// outcome is how a transaction has ended. Only a rollback can be a subtransaction's.
-type outcome struct {
-	transaction uint32
-	committed   bool
 	// invalidates is set if sessions must forget something that they have read from the catalogs.
-	invalidates bool
+	invalidates                    bool
+	subtransactions, invalidations []byte
 }
 
-// outcome reads a record that ends a transaction, in a version of the log.
-func (r record) outcome(version uint16) (outcome, error) {
-	kind, f := r[kindAt]&kindMask, r.data()
-	f.skip(8) // the time
-	var flags uint32
-	if r[kindAt]&hasFlags != 0 {
-		flags = f.number()
+// Transactions gives its own ID, and those of the subtransactions that end with it.
+func (e *Ending) Transactions(yield func(uint32) bool) {
+	more := yield(e.Transaction)
+	for at := 0; more && at < len(e.subtransactions); at += 4 {
+		more = yield(order.Uint32(e.subtransactions[at:]))
 	}
-	o := outcome{r.transaction(), kind == commitKind || kind == commitPreparedKind, flags&hasInvalidations != 0}
-	if kind == commitPreparedKind || kind == abortPreparedKind {
-		o.transaction = f.preparedID(flags, version)
-	}
-	if f.short || o.transaction == 0 {
-		return o, errMalformed
-	}
-	return o, nil
 }
 
-// preparedID passes over the lists that come before it. It is zero if there is none.
-func (f *fields) preparedID(flags uint32, version uint16) uint32 {
-	if flags&hasDatabase != 0 {
-		f.skip(8)
-	}
-	statisticBytes := 12
-	if version >= wideStatisticsSince {
-		statisticBytes = 16
-	}
-	for _, list := range []struct {
-		flag      uint32
-		itemBytes int
-	}{{hasSubtransactions, 4}, {hasFiles, 12}, {hasStatistics, statisticBytes}, {hasInvalidations, 16}} {
-		if flags&list.flag != 0 {
-			f.skip(int(f.number()) * list.itemBytes)
+// Stale lists the relations that sessions must describe again. Zero stands for all of them.
+func (e *Ending) Stale() (relations []uint32) {
+	for message := range slices.Chunk(e.invalidations, invalidationBytes) {
+		switch int8(message[0]) {
+		case staleRelation, stalePublishing:
+			relations = append(relations, order.Uint32(message[8:]))
+		case staleCatalog:
+			relations = append(relations, 0)
 		}
 	}
-	if flags&hasPreparedID == 0 {
-		return 0
+	return relations
+}
+
+// ending reads a record that ends a transaction, in a version of the log.
+func (r record) ending(version uint16) (Ending, error) {
+	kind, body := r[kindAt]&kindMask, r.body()
+	f := &body.data
+	e := Ending{Transaction: r.transaction(), Committed: kind == commitKind || kind == commitPreparedKind, Micros: int64(f.number(8))}
+	var flags uint64
+	if r[kindAt]&hasFlags != 0 {
+		flags = f.number(4)
 	}
-	return f.number()
+	list := func(flag uint64, itemBytes int) []byte {
+		if flags&flag == 0 {
+			return nil
+		}
+		return f.take(int(f.number(4)) * itemBytes)
+	}
+	if flags&hasDatabase != 0 {
+		e.Database = uint32(f.number(8)) // The tablespace follows it.
+	}
+	e.subtransactions = list(hasSubtransactions, 4)
+	list(hasFiles, 12)
+	if version >= wideStatisticsSince {
+		list(hasStatistics, 16)
+	} else {
+		list(hasStatistics, 12)
+	}
+	e.invalidations = list(hasInvalidations, invalidationBytes)
+	e.invalidates, e.Replicated = flags&hasInvalidations != 0, flags&hasOrigin != 0 || body.hasOrigin
+	if kind == commitPreparedKind || kind == abortPreparedKind {
+		if e.Transaction = 0; flags&hasPreparedID != 0 {
+			e.Transaction = uint32(f.number(4))
+		}
+	}
+	if f.short || e.Transaction == 0 {
+		return e, errMalformed
+	}
+	return e, nil
 }
 
-// catalogWrite is a transaction's, even if a subtransaction made it.
-type catalogWrite struct {
-	transaction uint32
-	// database is zero for a catalog that all share.
-	database, file uint32
+// CatalogWrite is a transaction's, even if a subtransaction made it.
+type CatalogWrite struct {
+	Transaction uint32
+	// Database is zero for a catalog that all share.
+	Database, File uint32
 }
 
-func (r record) catalogWrite() (catalogWrite, error) {
-	f := r.data()
-	w := catalogWrite{transaction: f.number()}
-	f.skip(3*4 + 4) // the commands, and the tablespace
-	w.database, w.file = f.number(), f.number()
+func (r record) catalogWrite() (CatalogWrite, error) {
+	f := r.body().data
+	w := CatalogWrite{Transaction: uint32(f.number(4))}
+	f.take(3*4 + 4) // the commands, and the tablespace
+	w.Database, w.File = uint32(f.number(4)), uint32(f.number(4))
 	if f.short {
 		return w, errMalformed
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -36,10 +37,12 @@ type Interest struct {
 	Database uint32
 	// InertFiles has the numbers of their files. These must be fixed in PostgreSQL's source, so that no other catalog can get one.
 	InertFiles []uint32
+	// Scribe, if set, is also told of that database's rows.
+	Scribe Scribe
 }
 
-func (i Interest) covers(w catalogWrite) bool {
-	return (w.database == 0 || w.database == i.Database) && !slices.Contains(i.InertFiles, w.file)
+func (i Interest) covers(w CatalogWrite) bool {
+	return (w.Database == 0 || w.Database == i.Database) && !slices.Contains(i.InertFiles, w.File)
 }
 
 // Testimony is what a witness has seen. All its testimonies together list the changes that end after From, and by To.
@@ -96,6 +99,7 @@ func (w *Witness) Follow(ctx context.Context, conn *pgconn.PgConn, from lsn.Posi
 	finder := newChangeFinder(from-from%PageBytes, interest)
 	for log := open(ctx, conn, finder.at, 0); ; {
 		data, err := log.take()
+		readAt := time.Now()
 		if err == nil {
 			err = finder.scan(data)
 		}
@@ -107,6 +111,9 @@ func (w *Witness) Follow(ctx context.Context, conn *pgconn.PgConn, from lsn.Posi
 		}
 		if err != nil {
 			return err
+		}
+		if interest.Scribe != nil && finder.to != 0 {
+			interest.Scribe.Pause(finder.to, Arrival{log.sentAt, readAt})
 		}
 	}
 }
@@ -134,27 +141,41 @@ type changeFinder struct {
 	// That shows even a direct edit of a catalog that no session caches.
 	writers map[uint32]bool
 	changes []Change
+	// write and ending are lent to the scribe.
+	write Write
+	ending Ending
 }
 
 func newChangeFinder(page lsn.Position, interest Interest) *changeFinder {
 	f := &changeFinder{interest: interest, writers: map[uint32]bool{}}
-	f.scanner = scanner{at: page, visit: f.take}
+	f.scanner = scanner{at: page, visit: f.take, keepsRows: interest.Scribe != nil}
 	return f
 }
 
-func (f *changeFinder) take(r record, end lsn.Position) error {
+func (f *changeFinder) take(r record, end lsn.Position) (err error) {
+	scribe := f.interest.Scribe
 	switch {
 	case r.writesCatalog():
 		write, err := r.catalogWrite()
-		f.writers[write.transaction] = f.writers[write.transaction] || f.interest.covers(write)
+		f.writers[write.Transaction] = f.writers[write.Transaction] || f.interest.covers(write)
+		if scribe != nil && err == nil && write.Database == f.interest.Database {
+			scribe.WroteCatalog(write)
+		}
 		return err
 	case r.endsTransaction():
-		o, err := r.outcome(f.version)
-		if matters, wrote := f.writers[o.transaction]; o.committed && (o.invalidates || wrote) {
-			f.changes = append(f.changes, Change{end, o.transaction, wrote && !matters && len(r) < floodBytes})
+		e := &f.ending
+		if *e, err = r.ending(f.version); err != nil {
+			return err
 		}
-		delete(f.writers, o.transaction)
-		return err
+		if matters, wrote := f.writers[e.Transaction]; e.Committed && (e.invalidates || wrote) {
+			f.changes = append(f.changes, Change{end, e.Transaction, wrote && !matters && len(r) < floodBytes})
+		}
+		delete(f.writers, e.Transaction)
+		if e.Start, e.End = f.start, end; scribe != nil && (!e.Committed || e.Database == f.interest.Database) {
+			scribe.End(e)
+		}
+	case scribe != nil && r.isPublishable():
+		f.dictate(r, end)
 	}
 	return nil
 }

@@ -52,21 +52,28 @@ func (q *Queue[T]) Announce() {
 // Add is Put for items that more will follow at once. It leaves the taker asleep until Announce, or
 // until the queue is full.
 func (q *Queue[T]) Add(ctx context.Context, bytes int, items ...T) error {
+	q.Push(bytes, items...)
+	return q.AwaitRoom(ctx)
+}
+
+// Push is the first half of Add, and never waits. Any goroutine may call it.
+func (q *Queue[T]) Push(bytes int, items ...T) {
 	q.mu.Lock()
-	q.items = append(q.items, items...)
-	q.bytes += bytes
-	full := q.bytes >= MaxBytes
-	q.mu.Unlock()
-	if !full {
-		return nil
+	defer q.mu.Unlock()
+	q.items, q.bytes = append(q.items, items...), q.bytes+bytes
+}
+
+// AwaitRoom is the second half.
+func (q *Queue[T]) AwaitRoom(ctx context.Context) error {
+	for q.Bytes() >= MaxBytes {
+		Signal(q.filled)
+		select {
+		case <-q.drained:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
 	}
-	Signal(q.filled)
-	select {
-	case <-q.drained:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	return nil
 }
 
 // End makes Poll and Take return err once the items are used up.
