@@ -23,7 +23,7 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 	tx.begin(before, e.Position)
 	defer tx.end()
 	if len(e.Parts) > 0 {
-		defer tx.stage.tidy()
+		defer func() { tx.stage.tidy(s.Head()) }()
 	}
 	if err := s.prepare(e); err != nil {
 		tx.endRewriting(before)
@@ -91,6 +91,10 @@ func (s *Store) write(d *draft) *view {
 		horizon = tx.position // No earlier position has the table, so its entries need no intervals.
 	}
 	tx.sharedBytes += v.writeVersions(d.changes, tx.position, horizon)
+	for _, g := range d.staged {
+		g.written = true
+		s.committed.push(g)
+	}
 	s.writeIndexes(v, d.changes, d.same(), horizon)
 	if s.hasImage && !isNew { // A new table is saved whole.
 		s.noteUnsaved(v, d)

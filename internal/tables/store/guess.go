@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/prefetch"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -28,6 +29,9 @@ type guesses struct {
 	sum changeSum
 	// renewed lists the guesses that mend has made again. Their rows are not claimed yet.
 	renewed []int
+	// failed has what those were before, and written is set once the table has the changes.
+	failed  []change
+	written bool
 }
 
 // changeSum says enough of some changes to spare a commit most passes over them. It leaves out the empty ones.
@@ -107,6 +111,16 @@ func (g *guesses) appendExpected(dst []entry.TableChange) []entry.TableChange {
 	return dst
 }
 
+// abandon takes back the versions that no commit has used.
+func (g *guesses) abandon(head lsn.Position) {
+	if g.view == nil {
+		return
+	}
+	if g.view.unlink(g.failed, head); !g.written {
+		g.view.unlink(g.changes, head)
+	}
+}
+
 // mend makes again the guesses that no longer hold, and copies all changes to dst. None may be mixed.
 func (g *guesses) mend(dst []change) {
 	otherKeys := false
@@ -117,11 +131,9 @@ func (g *guesses) mend(dst []change) {
 		c := &g.changes[i]
 		if h == nil || h.version() == none {
 			hadEffect := c.old != ""
+			g.failed = append(g.failed, *c)
 			g.guess(i, i+1)
 			g.renewed, otherKeys = append(g.renewed, i), otherKeys || hadEffect != (c.old != "")
-		}
-		if c.loose != nil && c.loose.joined() {
-			c.loose = nil
 		}
 		if c.old != "" {
 			g.sum.add(changeSum{1, len(c.old), ^c.same, c.unreadable})

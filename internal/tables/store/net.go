@@ -154,6 +154,9 @@ func (v *view) find(keys []tree.Entry, changes []change) {
 	}
 	for i := range changes {
 		if c := &changes[i]; c.slot != none {
+			if newest := v.versions.at(c.oldVersion); newest.begin() == uncommitted {
+				c.oldVersion = newest.older
+			}
 			c.oldPlace = place(v.versions.at(c.oldVersion).place.Load())
 		}
 	}

@@ -118,7 +118,9 @@ func (q *queue[T]) popIf(due func(T) bool) (item T, found bool) {
 	if len(q.chunks) == 0 || len(q.chunks[0]) == 0 || !due(q.chunks[0][0]) {
 		return item, false
 	}
-	item, q.chunks[0] = q.chunks[0][0], q.chunks[0][1:]
+	item = q.chunks[0][0]
+	clear(q.chunks[0][:1]) // Or its chunk would keep alive what it points to.
+	q.chunks[0] = q.chunks[0][1:]
 	if cap(q.chunks[0]) == 0 {
 		q.chunks[0], q.chunks = nil, q.chunks[1:]
 	}

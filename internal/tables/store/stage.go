@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
@@ -21,6 +22,8 @@ const (
 // it commits. Apply checks each, and makes the few others again.
 type stage struct {
 	parts map[*entry.Part]*stagedPart
+	// taken has the guesses of the commit in hand.
+	taken []*guesses
 	// claimed has the rows that are guessed at. A second op on one of them gets no guess.
 	claimed map[*header]struct{}
 	// ops counts all that have come, and endedOps those whose commit has too.
@@ -28,7 +31,6 @@ type stage struct {
 	// bytes is about what their new rows take, and full is set once either is too much.
 	bytes  int64
 	full   bool
-	loose  map[*table]*looseRows
 	usedAt int64 // Store.seconds at the last part
 }
 
@@ -41,7 +43,7 @@ type stagedPart struct {
 }
 
 // Stage does the lookups and the copying for parts whose transaction has not committed yet, so that later commits
-// wait less for Apply. It changes no table, and it does no harm if the transaction never commits.
+// wait less for Apply. No reader sees any of it, and it does no harm if the transaction never commits.
 // It gives the changes that it expects of those parts that are new to it.
 func (s *Store) Stage(parts []*entry.Part) (expected []entry.TableChange) {
 	entry.Unpack(parts)
@@ -50,7 +52,7 @@ func (s *Store) Stage(parts []*entry.Part) (expected []entry.TableChange) {
 	st, current := &s.tx.stage, s.schema.Load()
 	st.usedAt = s.seconds.Load()
 	if st.parts == nil {
-		st.parts, st.claimed, st.loose = map[*entry.Part]*stagedPart{}, map[*header]struct{}{}, map[*table]*looseRows{}
+		st.parts, st.claimed = map[*entry.Part]*stagedPart{}, map[*header]struct{}{}
 	}
 	var fresh []*guesses
 	count := 0
@@ -66,6 +68,7 @@ func (s *Store) Stage(parts []*entry.Part) (expected []entry.TableChange) {
 		st.parts[part] = current.byTable(ops)
 		fresh, count = append(fresh, st.parts[part].tables...), count+len(ops)
 	}
+	s.retireReplaced(count) // So no more rows wait for that than a stage holds.
 	onEveryCore(len(fresh), func(i int) { fresh[i].guessAll() })
 	expected = slices.Grow(expected, count)
 	for _, g := range fresh {
@@ -107,27 +110,14 @@ func (sc *schema) updatedBytes(ops []entry.Op) (bytes int64) {
 	return bytes
 }
 
-func (st *stage) looseRowsOf(t *table) *looseRows {
-	rows := st.loose[t]
-	if rows == nil {
-		rows = &looseRows{}
-		st.loose[t] = rows
-	}
-	return rows
-}
-
 // keep claims the rows of new guesses, and withdraws those that cannot have theirs.
 func (st *stage) keep(g *guesses) {
-	var loose *looseRows
 	for i, h := range g.headers {
-		if !st.claim(h) {
+		if c := &g.changes[i]; !st.claim(h) {
 			g.headers[i] = nil
-			continue
+		} else if c.old != "" && !g.mixed {
+			g.view.link(c)
 		}
-		if loose == nil {
-			loose = st.looseRowsOf(g.view.table)
-		}
-		loose.put(&g.changes[i])
 	}
 }
 
@@ -150,21 +140,34 @@ func (st *stage) take(parts []*entry.Part) (all []*guesses, ops int) {
 			return nil, 0
 		}
 		delete(st.parts, part)
-		all, ops, ordered = append(all, p.tables...), ops+p.ops, ordered || p.ordered
+		st.taken, ops, ordered = append(st.taken, p.tables...), ops+p.ops, ordered || p.ordered
 	}
 	st.endedOps += ops
 	if ordered {
 		return nil, 0
 	}
-	return all, ops
+	return st.taken, ops
 }
 
 // tidy follows a commit that had parts. The guesses for others stay while they are most of all, since their transactions
 // may be open. But they may also have been rolled back, and then they keep their rows from being guessed at again.
-func (st *stage) tidy() {
-	if st.full || 2*st.endedOps >= st.ops {
-		*st = stage{}
+func (st *stage) tidy(head lsn.Position) {
+	for _, g := range st.taken {
+		g.abandon(head)
 	}
+	if st.taken = nil; st.full || 2*st.endedOps >= st.ops {
+		st.drop(head)
+	}
+}
+
+// drop ends the guesses of all open transactions.
+func (st *stage) drop(head lsn.Position) {
+	for _, p := range st.parts {
+		for _, g := range p.tables {
+			g.abandon(head)
+		}
+	}
+	*st = stage{taken: st.taken}
 }
 
 // draftStaged starts the drafts of an entry with its guesses in place of its ops, and reports whether it could.

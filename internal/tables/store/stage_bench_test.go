@@ -19,7 +19,7 @@ func BenchmarkStagedBulk(b *testing.B) {
 	}
 	s.hasImage = true
 	otherWork := make([]byte, 128<<20)
-	var staging time.Duration
+	var staging, afterwards time.Duration
 	for b.Loop() {
 		b.StopTimer()
 		ops := make([]entry.Op, changed)
@@ -41,6 +41,12 @@ func BenchmarkStagedBulk(b *testing.B) {
 		if _, err := s.Apply(e); err != nil {
 			b.Fatal(err)
 		}
+		b.StopTimer()
+		began = time.Now()
+		s.retireReplaced(changed)
+		afterwards += time.Since(began)
+		b.StartTimer()
 	}
+	b.ReportMetric(afterwards.Seconds()*1000/float64(b.N), "ms-afterwards")
 	b.ReportMetric(staging.Seconds()*1000/float64(b.N), "ms-staging")
 }

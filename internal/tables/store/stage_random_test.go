@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -31,6 +32,8 @@ type twins struct {
 	open            [3][]*entry.Part
 	unchanged       [3][]int
 	guessed         int
+	// past is a pin in each store, at one position.
+	past [2]*Pin
 }
 
 // row is often the one that a job has already.
@@ -152,6 +155,34 @@ func (w *twins) compareRows() {
 	}
 }
 
+// comparePast reads at the position of its last call.
+func (w *twins) comparePast() {
+	if w.past[0] != nil {
+		if !sameRows(readAll(w.t, w.past[0].Snapshot(), allJobs), readAll(w.t, w.past[1].Snapshot(), allJobs)) {
+			w.t.Fatalf("at %s, guesses have changed the rows of %s", w.plain.Head(), w.past[0].Position())
+		}
+		w.past[0].Release()
+		w.past[1].Release()
+	}
+	w.past = [2]*Pin{w.guessing.PinHead(), w.plain.PinHead()}
+}
+
+// checkNothingIsLeft ends the stage, after which slabs must count only the rows of the head.
+func (w *twins) checkNothingIsLeft() {
+	s := w.guessing
+	s.writer.Lock()
+	defer s.writer.Unlock()
+	s.tx.stage.drop(s.Head())
+	s.retireReplaced(math.MaxInt)
+	v, bytes := s.schema.Load().views[jobs], 0
+	for slot := range v.primary.slots(s.Head()) {
+		bytes += headerBytes + len(v.stored(v.versions.at(v.slots.at(slot).Load())))
+	}
+	if v.slabs.currentBytes != bytes {
+		w.t.Errorf("slabs count %d bytes, and the rows have %d", v.slabs.currentBytes, bytes)
+	}
+}
+
 func (w *twins) restart() {
 	w.guessing = load(w.t, w.saved, w.options)
 	w.guessing.wasteBytes = 0
@@ -197,7 +228,11 @@ func TestGuessesAmidEvictionsMigrationsAndRestarts(t *testing.T) {
 			w.restart()
 			for range 300 {
 				w.step(w.IntN(1 + seed%2*2))
+				if maxBytes == 0 && w.IntN(4) == 0 { // A restart takes the image from a store that has rows only there.
+					w.comparePast()
+				}
 			}
+			w.checkNothingIsLeft()
 			t.Logf("%d commits were taken from their guesses", w.guessed)
 			if seed == 0 && w.guessed == 0 {
 				t.Error("no guess was used")

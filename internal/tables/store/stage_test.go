@@ -110,7 +110,7 @@ func TestTheVacuumOfALargeCommitIsSpreadOverTime(t *testing.T) {
 	}
 }
 
-// Two open transactions share loose slabs, and only one commits. Some of its guesses have failed by then.
+// Two open transactions share slabs, and only one commits. Some of its guesses have failed by then.
 func TestRowsThatWereCopiedEarlyAreReadAndMovedLikeOthers(t *testing.T) {
 	const rows = 16_000
 	s := seeded(t, rows, 0)
@@ -132,11 +132,12 @@ func TestRowsThatWereCopiedEarlyAreReadAndMovedLikeOthers(t *testing.T) {
 			commit(t, s, update(job(first, "open", 2)))
 		}
 	}
-	loose := s.tx.stage.loose[v.table].last
 	e.Position = s.Head() + 1
-	if _, err := s.Apply(e); err != nil || loose.number == none {
-		t.Fatalf("the last loose slab has not joined the table: %v", err)
+	if _, err := s.Apply(e); err != nil {
+		t.Fatal(err)
 	}
+	s.tx.stage.drop(s.Head())
+	s.retireReplaced(rows)
 	verify := func() {
 		t.Helper()
 		if !slices.Equal(readAll(t, s.PinHead().Snapshot(), allJobs), want) {
@@ -156,7 +157,7 @@ func TestRowsThatWereCopiedEarlyAreReadAndMovedLikeOthers(t *testing.T) {
 	}
 }
 
-// The small transaction's rows share a loose slab with the large one's. The table takes that slab, retires it and reuses its number.
+// The small transaction's rows share a slab with the large one's, and are soon replaced.
 func TestGuessesOutlastTheCommitOfASmallerTransaction(t *testing.T) {
 	const rows, few = 12_000, 100
 	s, want := seeded(t, rows, 0), make([]value.Row, rows)

@@ -64,11 +64,12 @@ type Store struct {
 	history         history
 	tx              transaction
 	prefetcher      prefetcher
-	wasteBytes      int   // a field so that tests can move rows all the time
-	wholeBytes      int   // and write small entries in slices
-	indexBytes      int64 // and crowd automatic indexes
-	commitBytes     int64 // and rewrite small tables
-	filedSpareBytes int64 // and crowd them on the disk
+	committed       queue[*guesses] // for retireReplaced
+	wasteBytes      int             // a field so that tests can move rows all the time
+	wholeBytes      int             // and write small entries in slices
+	indexBytes      int64           // and crowd automatic indexes
+	commitBytes     int64           // and rewrite small tables
+	filedSpareBytes int64           // and crowd them on the disk
 	// These are fields so that tests need few rows.
 	firstPageRows, runBytes, sortBytes int
 	// broken is why no entry can be applied any more.

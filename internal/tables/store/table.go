@@ -52,9 +52,8 @@ type change struct {
 	slot                   uint32
 	oldVersion, newVersion uint32
 	unreadable             bool // whether new has such a value
+	linked                 bool // whether newVersion is written already, but for its beginning
 	oldPlace, newPlace     place
-	// loose is set if new lies there already, at the offset of newPlace.
-	loose *looseSlab
 	// same spares each index a look at both rows of an update. It is empty for other changes.
 	same entry.ColumnSet
 }

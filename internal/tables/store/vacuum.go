@@ -203,6 +203,7 @@ func (s *Store) vacuum(e *entry.Entry, commitOps, changes int) {
 	if ops == 0 {
 		return
 	}
+	s.retireReplaced(ops)
 	s.moveHorizon()
 	s.history.forget(s.horizon)
 	newest := s.schema.Load()
@@ -216,7 +217,7 @@ func (s *Store) vacuum(e *entry.Entry, commitOps, changes int) {
 		s.seconds.Store(seconds)
 		s.dropIdleIndexes(unusedSeconds)
 		if seconds-s.tx.stage.usedAt > stagedSeconds {
-			s.tx.stage = stage{}
+			s.tx.stage.drop(s.Head())
 		}
 	}
 }

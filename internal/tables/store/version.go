@@ -95,6 +95,9 @@ func (t *table) placeVersions(changes []change, at, horizon lsn.Position) (rows,
 	for i := range changes {
 		c := &changes[i]
 		switch {
+		case c.linked:
+			bytes += c.newPlace.size() - c.oldPlace.size()
+			continue
 		case c.old == "":
 			c.slot, c.oldVersion = t.slots.take(), none
 			rows++
@@ -105,7 +108,7 @@ func (t *table) placeVersions(changes []change, at, horizon lsn.Position) (rows,
 			t.retired.push(retirement{at, c.oldVersion, none})
 		}
 		if c.new != "" {
-			c.newVersion, c.newPlace = t.versions.take(), t.slabs.placeFor(c)
+			c.newVersion, c.newPlace = t.versions.take(), t.slabs.reserve(len(c.new))
 		}
 		if c.old != "" {
 			t.slabs.supersede(c.oldPlace, at)
@@ -117,7 +120,7 @@ func (t *table) placeVersions(changes []change, at, horizon lsn.Position) (rows,
 		p.addMarks(t)
 	}
 	inPieces(len(changes), versionWrite{t, changes, at, horizon}, versionWrite.run)
-	return rows, t.slabs.currentBytes - before - rows*headerBytes, sharedBytes
+	return rows, bytes + t.slabs.currentBytes - before - rows*headerBytes, sharedBytes
 }
 
 // share keeps a large value that updates leave alone from being held once for each of them.
@@ -143,6 +146,10 @@ const lookAhead = 8
 
 // prefetch asks for the memory that a later change names, and for what that of a sooner one leads to.
 func (w *versionWrite) prefetch(soon, later *change) {
+	if later.linked {
+		prefetch.Of(w.versions.at(later.newVersion)).Fetch()
+		return
+	}
 	if later.old != "" {
 		prefetch.Of(w.slabs.header(later.oldPlace)).Fetch()
 		prefetch.Of(w.versions.at(later.oldVersion)).Fetch()
@@ -151,11 +158,7 @@ func (w *versionWrite) prefetch(soon, later *change) {
 	if later.new != "" {
 		prefetch.Of(w.versions.at(later.newVersion)).Fetch()
 	}
-	if later.loose != nil {
-		prefetch.Of(w.slabs.header(later.newPlace)).Fetch()
-	} else {
-		prefetch.Text(later.new).Fetch()
-	}
+	prefetch.Text(later.new).Fetch()
 	if soon.old != "" {
 		if skipTo := w.versions.at(soon.oldVersion).far; skipTo != none {
 			prefetch.Of(w.versions.at(skipTo)).Fetch()
@@ -169,6 +172,10 @@ func (w versionWrite) run(start, end int) {
 			w.prefetch(&w.changes[i+lookAhead], &w.changes[i+2*lookAhead])
 		}
 		c := &w.changes[i]
+		if c.linked {
+			w.versions.at(c.newVersion).since.Store(uint64(w.at))
+			continue
+		}
 		if c.old != "" {
 			w.slabs.header(c.oldPlace).disown()
 		}
