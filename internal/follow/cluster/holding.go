@@ -134,11 +134,11 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 		c.consumer.Advance(commits)
 		c.metrics.delays.NoteCommits(stages.Advanced, time.Now(), commits)
 		c.metrics.countCommits(commits)
-		h.brake.slow(h.ctx, tables.Strain)
 	}
+	brake := func() { h.brake.slow(h.ctx, tables.Strain) }
 	receipts := ledger.New(tables.Head(), c.config.ledgerLimits())
 	h.receipts.Store(receipts)
-	applier := replica.Applier{Spill: advance, Read: receipts.Add}
+	applier := replica.Applier{Spill: advance, Brake: brake, Read: receipts.Add}
 	replayed := c.newMeter("catching up with the log")
 	return cursor.Each(h.ctx, func(batches []*chain.Batch) error {
 		last := batches[len(batches)-1]
@@ -155,6 +155,7 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 			return err
 		}
 		advance(commits)
+		brake()
 		h.applied.Store(uint64(last.Last.Position))
 		if h.caughtUp.Load() {
 			return nil

@@ -285,3 +285,32 @@ func BenchmarkPage(b *testing.B) {
 		})
 	}
 }
+
+// Routing takes a table's changes in groups only if they were foreseen, and are together.
+func TestTheChangesOfAPartitionedTableAreForeseenAndTogether(t *testing.T) {
+	cat, s := family(true), store.New(store.Options{})
+	apply(t, s, set(cat))
+	var inserts, updates []entry.Op
+	for id := range int64(200) {
+		leaf := cat.Table(leafOf(id, id%days))
+		inserts = append(inserts, entry.Op{Kind: entry.Insert, Table: leaf.ID, New: rowOf(leaf, id, id%days, value.Null)})
+		updates = append(updates, entry.Op{Kind: entry.Update, Table: leaf.ID, New: rowOf(leaf, id, id%days, value.Int(1))})
+	}
+	apply(t, s, inserts...)
+	parts := []*entry.Part{entry.NewPart(updates[:90]), entry.NewPart(updates[90:])}
+	expected := slices.Concat(s.Stage(parts[:1]), s.Stage(parts[1:]))
+	commit, err := s.Apply(&entry.Entry{Position: s.Head() + 1, Parts: parts, Unjoined: true})
+	testkit.Check(t, err)
+	runs := map[catalog.TableID][]int{}
+	for _, run := range entry.TableRuns(commit.Changes) {
+		runs[run[0].Table] = append(runs[run[0].Table], len(run))
+		for _, c := range run {
+			if !slices.Contains(expected, c) {
+				t.Fatalf("%+v was not foreseen", c)
+			}
+		}
+	}
+	if !slices.Equal(runs[root], []int{len(updates)}) || len(runs[5]) != 1 {
+		t.Errorf("the tables' changes came in runs of %v", runs)
+	}
+}

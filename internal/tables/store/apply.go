@@ -270,7 +270,7 @@ func (s *Store) draftOps(e *entry.Entry) error {
 
 // settle gives a draft its changes and its tally.
 func (tx *transaction) settle(d *draft) (err error) {
-	if d.staged != nil && !tx.rewrites(d) && tx.stage.net(tx.schema.views[d.table], d) {
+	if d.staged != nil && !tx.rewrites(d) && tx.stage.net(tx.schema.views[d.table], d, tx.position) {
 		return tx.assess(d)
 	}
 	if err := tx.unstage(d); err != nil {

@@ -121,8 +121,8 @@ func (g *guesses) abandon(head lsn.Position) {
 	}
 }
 
-// mend makes again the guesses that no longer hold, and copies all changes to dst. None may be mixed.
-func (g *guesses) mend(dst []change) {
+// mend readies the guesses for a commit: it makes again those that no longer hold, and copies all changes to dst. None may be mixed.
+func (g *guesses) mend(dst []change, at lsn.Position) {
 	otherKeys := false
 	for i, h := range g.headers {
 		if i+2*lookAhead < len(g.headers) {
@@ -142,5 +142,6 @@ func (g *guesses) mend(dst []change) {
 	if otherKeys {
 		g.listKeys()
 	}
+	g.keys.stamp(at)
 	copy(dst, g.changes)
 }

@@ -75,7 +75,7 @@ func (s *Store) Stage(parts []*entry.Part) (expected []entry.TableChange) {
 		st.keep(g)
 		expected = g.appendExpected(expected)
 	}
-	return expected
+	return current.partitioned().CompleteChanges(expected)
 }
 
 func (sc *schema) byTable(ops []entry.Op) *stagedPart {
@@ -201,7 +201,7 @@ func (tx *transaction) unstage(d *draft) error {
 
 // net gives a draft its changes from its guesses. It reports whether each op had one, for a row of its own. If not, the
 // draft is left with no changes.
-func (st *stage) net(v *view, d *draft) (guessed bool) {
+func (st *stage) net(v *view, d *draft, at lsn.Position) (guessed bool) {
 	starts, ops := make([]int, len(d.staged)), 0
 	for i, g := range d.staged {
 		if g.view != v || g.mixed {
@@ -210,7 +210,7 @@ func (st *stage) net(v *view, d *draft) (guessed bool) {
 		starts[i], ops = ops, ops+len(g.ops)
 	}
 	d.changes = slices.Grow(d.changes, ops)[:ops]
-	onEveryCore(len(starts), func(i int) { d.staged[i].mend(d.changes[starts[i]:]) })
+	onEveryCore(len(starts), func(i int) { d.staged[i].mend(d.changes[starts[i]:], at) })
 	d.sum = changeSum{}
 	for _, g := range d.staged {
 		for _, i := range g.renewed {

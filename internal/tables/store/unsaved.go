@@ -29,14 +29,12 @@ func (u *unsaved) add(at lsn.Position, key string) {
 	*last = append(binary.AppendUvarint(binary.LittleEndian.AppendUint64(*last, uint64(at)), uint64(len(key))), key...)
 }
 
-// addAll adds the keys of another list, whose own positions it overwrites.
-func (u *unsaved) addAll(at lsn.Position, other unsaved) {
-	for _, chunk := range other.chunks {
+// stamp gives all keys one position. The list must not be shared yet.
+func (u unsaved) stamp(at lsn.Position) {
+	for _, chunk := range u.chunks {
 		for rest := chunk; len(rest) > 0; _, _, rest = nextUnsaved(rest) {
 			binary.LittleEndian.PutUint64(rest, uint64(at))
 		}
-		last := u.roomFor(len(chunk))
-		*last = append(*last, chunk...)
 	}
 }
 
@@ -109,7 +107,7 @@ func (s *Store) noteUnsaved(v *view, d *draft) {
 	}
 	if d.staged != nil {
 		for _, g := range d.staged {
-			v.unsaved.addAll(tx.position, g.keys)
+			v.unsaved.chunks = append(v.unsaved.chunks, g.keys.chunks...)
 		}
 		return
 	}

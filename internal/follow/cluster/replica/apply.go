@@ -17,23 +17,40 @@ var ErrDiverged = errors.New("the log does not fit the tables")
 
 // Applier applies batches to tables. The zero Applier is ready to use.
 type Applier struct {
-	// Spill, if set, takes the commits so far whenever their rows pass spillBytes. A few bytes of log can
-	// change a large row, so the size of a batch says little.
+	// Spill, if set, takes the commits so far whenever their rows pass spillBytes, and before a large commit. So their
+	// readers get to work while the rest is applied.
 	Spill func([]entry.Commit)
+	// Brake, if set, follows a Spill once for every brakeBytes. A few bytes of log can change a large row, so the
+	// size of a batch says little.
+	Brake func()
 	// Read, if set, sees each entry before the tables do. It must not keep them.
 	Read func([]*entry.Entry)
 
 	arena   entry.Arena
 	commits []entry.Commit
-	bytes   int
+	// bytes is that of commits, and spilledBytes of those before them since the last Brake.
+	bytes, spilledBytes int
 }
 
-// A change counts changeBytes beside its row.
-const spillBytes, changeBytes = 16 << 20, 128
+// A change counts changeBytes beside its row. Applying spillBytes of narrow rows takes about a millisecond.
+const spillBytes, brakeBytes, changeBytes = 32 << 10, 16 << 20, 128
 
 func (a *Applier) reset() {
 	clear(a.commits)
 	a.commits, a.bytes = a.commits[:0], 0
+}
+
+func (a *Applier) spill() {
+	if a.Spill == nil || len(a.commits) == 0 {
+		return
+	}
+	a.Spill(a.commits)
+	a.spilledBytes += a.bytes
+	a.reset()
+	if a.spilledBytes > brakeBytes && a.Brake != nil {
+		a.spilledBytes = 0
+		a.Brake()
+	}
 }
 
 func (a *Applier) add(commit entry.Commit) {
@@ -48,6 +65,7 @@ func (a *Applier) add(commit entry.Commit) {
 // spilled. The next call reuses the slice.
 func (a *Applier) Apply(tables *store.Store, batches []*chain.Batch) ([]entry.Commit, error) {
 	a.reset()
+	a.spilledBytes = 0
 	for _, batch := range batches {
 		if err := a.apply(tables, batch); errors.Is(err, spool.ErrDisk) {
 			return nil, err
@@ -68,10 +86,9 @@ func (a *Applier) apply(tables *store.Store, batch *chain.Batch) error {
 	if batch.Prev.Position != head && applied == 0 {
 		return fmt.Errorf("they are at %s, and it continues from %s", head, batch.Prev.Position)
 	}
-	decode := batch.Entries
-	if applied == 0 && len(batch.Parts) > 0 && entry.Joinable(batch.Parts) {
+	decode, staged := batch.Entries, applied == 0 && len(batch.Parts) > 0 && entry.Joinable(batch.Parts)
+	if staged {
 		tables.FetchParts(batch.Parts)
-		tables.Stage(batch.Parts) // The last ones come with their commit.
 		decode = batch.UnjoinedEntries
 	}
 	defer a.arena.Reset()
@@ -85,12 +102,14 @@ func (a *Applier) apply(tables *store.Store, batch *chain.Batch) error {
 	}
 	tables.Fetch(entries)
 	for i, e := range entries {
+		if a.bytes > spillBytes || len(e.Parts) > 0 {
+			a.spill()
+		}
+		if staged && len(e.Parts) > 0 {
+			tables.Stage(e.Parts) // The last ones come with their commit.
+		}
 		if i%store.PrefetchEntries == 0 {
 			tables.Prefetch(entries[i:min(i+store.PrefetchEntries, len(entries))])
-		}
-		if a.Spill != nil && a.bytes > spillBytes {
-			a.Spill(a.commits)
-			a.reset()
 		}
 		commit, err := tables.Apply(e)
 		if err != nil {

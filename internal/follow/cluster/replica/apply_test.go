@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -28,16 +29,38 @@ func TestASmallBatchOfLargeRowsIsPassedOnInPieces(t *testing.T) {
 	run, _, err := chain.NewRun(entries, nil)
 	testkit.Check(t, err)
 	var last lsn.Position
+	brakes := 0
 	take := func(piece []entry.Commit) {
 		for _, commit := range piece {
-			if last++; commit.Position != last || len(piece) > spillBytes/rowBytes+1 {
+			if last++; commit.Position != last || len(piece) > 1 {
 				t.Fatalf("got %s in place of %s, among %d", commit.Position, last, len(piece))
 			}
 		}
 	}
-	rest, err := (&Applier{Spill: take}).Apply(tables, []*chain.Batch{run.Link(chain.Origin(7, 0))})
+	rest, err := (&Applier{Spill: take, Brake: func() { brakes++ }}).Apply(tables, []*chain.Batch{run.Link(chain.Origin(7, 0))})
 	testkit.Check(t, err)
-	if take(rest); last != commits {
-		t.Errorf("the commits end at %s", last)
+	if take(rest); last != commits || brakes != commits*rowBytes/brakeBytes {
+		t.Errorf("the commits end at %s, after %d brakes", last, brakes)
+	}
+}
+
+func TestALargeCommitIsPassedOnApartFromItsNeighbours(t *testing.T) {
+	c := &catalog.Catalog{Version: catalog.Version, Tables: []*catalog.Table{{ID: 1, Key: []int{0}, Columns: []*catalog.Column{{}}}}}
+	tables, err := store.NewLoader(c, 0, store.Options{}).Finish()
+	testkit.Check(t, err)
+	var entries []*entry.Entry
+	for n, rows := range []int{1, 1, 10_000, 1, 1} {
+		e := &entry.Entry{Position: lsn.Position(n + 1)}
+		for i := range rows {
+			e.Ops = append(e.Ops, entry.Op{Kind: entry.Insert, Table: 1, New: value.NewRow(value.Int(int64(n<<20 + i)))})
+		}
+		entries = append(entries, e)
+	}
+	run, _, err := chain.NewRun(entries, nil)
+	testkit.Check(t, err)
+	var heads []lsn.Position
+	rest, err := (&Applier{Spill: func([]entry.Commit) { heads = append(heads, tables.Head()) }}).Apply(tables, []*chain.Batch{run.Link(chain.Origin(7, 0))})
+	if err != nil || !slices.Equal(heads, []lsn.Position{2, 3}) || len(rest) != 2 {
+		t.Errorf("commits were passed on at %v, and %d at the end: %v", heads, len(rest), err)
 	}
 }
