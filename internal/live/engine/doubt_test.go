@@ -206,10 +206,10 @@ func TestAMigrationCostsNothingForThoseThatItDoesNotTouch(t *testing.T) {
 	h.eventually("its runner has gone", func() bool {
 		sc.mu.Lock()
 		defer sc.mu.Unlock()
-		return !sc.running
+		return sc.runner == noRunner
 	})
 	sc.mu.Lock()
-	sc.running = true // No runner can start from here on.
+	sc.runner = runnerDone // No runner can start from here on.
 	sc.mu.Unlock()
 	plans := h.engine.plans.len()
 	h.commit(`ALTER TABLE numbers ADD square int`, `CREATE ROLE other`, `INSERT INTO notes VALUES (2, 1)`)

@@ -235,7 +235,7 @@ func TestAnExpensiveCommitLeavesThePoolAndLosesNoStep(t *testing.T) {
 // allSeated reports whether so many scopes rest, with all their routes in their shards.
 func (h *harness) allSeated(scopes int) func() bool {
 	return func() bool {
-		return h.countScopes(func(sc *scope) bool { return !sc.running && !sc.driven && !sc.owed && sc.set.Inbox.Seated() }) == scopes
+		return h.countScopes(func(sc *scope) bool { return sc.runner == noRunner && sc.state == stateIdle && sc.set.Inbox.Seated() }) == scopes
 	}
 }
 
@@ -252,7 +252,9 @@ func (h *harness) countScopes(picks func(*scope) bool) (n int) {
 	return n
 }
 
-func (h *harness) runners() int { return h.countScopes(func(sc *scope) bool { return sc.running }) }
+func (h *harness) runners() int {
+	return h.countScopes(func(sc *scope) bool { return sc.runner != noRunner })
+}
 
 func TestANewStoreSendsConnectionsAway(t *testing.T) {
 	h := newNotes(t, time.Hour)
