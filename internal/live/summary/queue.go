@@ -3,6 +3,7 @@ package summary
 import (
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/format/entry"
@@ -17,35 +18,39 @@ type queue struct {
 
 	mu    sync.Mutex
 	items []queued
+	// last is where the last change that was offered lay. That tells its repeats from equal changes of its commit.
+	last uintptr
 }
 
-// queued has either a change or a stretch.
+// queued has either a change or a stretch. It may wait for a minute, so the change is a copy: the original lies among
+// those of a thousand commits, which the collector would have to go through.
 type queued struct {
 	position lsn.Position
-	change   *entry.TableChange
+	change   entry.TableChange
 	stretch  *match.Stretch
 }
 
 // Offer implements match.Target.
 func (q *queue) Offer(position lsn.Position, c *entry.TableChange) {
-	if !c.Same.Covers(q.reads) {
-		q.add(queued{position: position, change: c})
+	if c.Same.Covers(q.reads) {
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	at := uintptr(unsafe.Pointer(c))
+	if n := len(q.items); n == 0 || q.items[n-1].position != position || q.last != at {
+		q.items, q.last = append(q.items, queued{position: position, change: *c}), at
 	}
 }
 
 // OfferMany implements match.Target.
 func (q *queue) OfferMany(position lsn.Position, s match.Stretch) {
-	if !s.Same().Covers(q.reads) {
-		q.add(queued{position: position, stretch: &s})
+	if s.Same().Covers(q.reads) {
+		return
 	}
-}
-
-func (q *queue) add(item queued) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if last := len(q.items) - 1; last < 0 || q.items[last] != item {
-		q.items = append(q.items, item)
-	}
+	q.items = append(q.items, queued{position: position, stretch: &s})
 }
 
 // takeCommit takes the changes of the first commit, unless that is after a position.
