@@ -131,7 +131,8 @@ func (f *Fence) findVersions(ctx context.Context, a *alarm, found *finding) (_ g
 	b.Queue(ownSnapshotSQL).QueryRow(scan(&snapshot, (*uint64)(&found.seenUpTo)))
 	b.Queue(versionedSQL).QueryRow(scan(&w.versioned))
 	b.exec(anyPlan)
-	found.versions, found.shares = askDigests(&b, versionsSQL)
+	found.others = others{}
+	found.versions, found.shares = askDigestsAndOthers(&b, found.others, versionsSQL)
 	b.exec(letGoOfLocks)
 	b.Queue(untoldSQL).QueryRow(scan(&untold))
 	if found.slots.ask(&b); touches {

@@ -46,6 +46,7 @@ type finding struct {
 	// earlier is the inventory of the last look, if that still holds. This look takes one if it has anything to learn.
 	earlier, inventory *inventory
 	shares             map[share]int64
+	others             others
 	// files is an inventory's Files, and slots the latest answer about those.
 	files string
 	slots slots
@@ -129,7 +130,8 @@ func (f *finding) scope() scope {
 	details, detailNames := f.changed(kindDetail)
 	changed := slices.Concat(relationNames, c[kindName], c[kindCast], c[kindRoleName], f.affected)
 	for _, name := range c[kindOther] {
-		if _, was := f.stamp.Versions[kindOther+" "+name]; was { // It may have been renamed or moved, and be printed in a constant.
+		// It may have been renamed or moved, and be printed in a constant. A new tenant's namesake changes no other's.
+		if version, was := f.stamp.Versions[kindOther+" "+name]; was && !f.others.onlyGained(name, version) {
 			changed = append(changed, name)
 		}
 	}

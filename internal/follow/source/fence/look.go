@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -65,14 +66,39 @@ func readDigests(ctx context.Context, conn *pgx.Conn, sql string, args ...any) (
 
 // askDigests gives maps that the batch fills: for versionsSQL, a stamp's Versions and each relation's shares of them.
 func askDigests(b *batch, sql string, args ...any) (versions map[string]int64, shares map[share]int64) {
+	return askDigestsAndOthers(b, others{}, sql, args...)
+}
+
+// others has the parts of the versions of kindOther: by name, and then by OID.
+type others map[string]map[uint32]int64
+
+// onlyGained reports whether a name's version was one that its oldest objects still add up to. Those are then as they were.
+func (o others) onlyGained(name string, was int64) bool {
+	var sum int64
+	for _, id := range slices.Sorted(maps.Keys(o[name])) {
+		sum ^= o[name][id]
+		if sum == was {
+			return true
+		}
+	}
+	return false
+}
+
+func askDigestsAndOthers(b *batch, o others, sql string, args ...any) (versions map[string]int64, shares map[share]int64) {
 	versions, shares = map[string]int64{}, map[share]int64{}
 	var s share
 	var name string
 	var version int64
 	b.Queue(sql, args...).Query(forEach([]any{&s.Kind, &name, &s.Relation, &version}, func() {
 		versions[s.Kind+" "+name] ^= version
-		if s.Kind == kindRelation || s.Kind == kindDetail {
+		switch s.Kind {
+		case kindRelation, kindDetail:
 			shares[s] = version
+		case kindOther:
+			if o[name] == nil {
+				o[name] = map[uint32]int64{}
+			}
+			o[name][s.Relation] = version
 		}
 	}))
 	return versions, shares

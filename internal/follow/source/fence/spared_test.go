@@ -132,3 +132,27 @@ func TestARowThatTheSlotOnlyJustKeepsIsCountedAcrossARewrite(t *testing.T) {
 	r.wantDoubted(false, query, "VACUUM FULL teams, pg_class")
 	r.wantDoubted(true, query, "REVOKE SELECT ON teams FROM authenticated", "GRANT SELECT ON teams TO authenticated", "VACUUM FULL pg_class")
 }
+
+func TestANewNamesakeOfASequenceHasNoOtherTableDescribed(t *testing.T) {
+	r, ctx := parallelRig(t), t.Context()
+	r.exec("CREATE TABLE orders (id serial PRIMARY KEY); GRANT SELECT ON orders TO authenticated",
+		"CREATE POLICY counted ON orders USING ('orders_id_seq'::regclass IS NOT NULL)")
+	r.settle()
+	for _, c := range []struct {
+		sql       string
+		described bool
+	}{{"CREATE TABLE early.orders (id serial PRIMARY KEY)", false}, {"ALTER SEQUENCE orders_id_seq RENAME TO numbers", true}} {
+		r.exec(c.sql)
+		seen, err := r.watch.tick(ctx)
+		check(t, err)
+		found, err := r.find(ctx, &seen.alarm, false)
+		check(t, err)
+		check(t, r.learn(ctx, found, false))
+		r.inventory = found.inventory
+		if got := found.scope().has(r.account.catalog.TableNamed("public", "orders").Place()); got != c.described {
+			t.Errorf("after %s, the older table is described: %v", c.sql, got)
+		}
+		r.findings()
+		r.wantTruth()
+	}
+}
