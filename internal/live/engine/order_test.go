@@ -45,3 +45,16 @@ func TestAMoveTakesNoSubscribePastARefresh(t *testing.T) {
 		c.want(id, "initial 1")
 	})
 }
+
+// On a starved node, any amount of time may pass before a runner's first command.
+func TestARunnerThatStartsLateCatchesUpBeforeItServesThoseWhoWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newNotes(t, time.Hour)
+		h.engine.pace.serveTime = -1
+		c := h.connect(user(1))
+		id := c.request(delivery.Subscription{SQL: myNotes, After: h.db.Store.Head() + 1})
+		synctest.Wait()
+		h.commit(`INSERT INTO numbers VALUES (1)`)
+		c.want(id, "initial 1")
+	})
+}
