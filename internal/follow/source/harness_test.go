@@ -47,6 +47,7 @@ type mirror struct {
 	offer   func(*entry.Part)
 	// resumeSender ends the last holdSender.
 	resumeSender func()
+	senderHeld   bool
 }
 
 func must[T any](v T, err error) func(*testing.T) T {
@@ -171,7 +172,25 @@ func (m *mirror) tryBeat(ctx context.Context) (changed []*entry.Entry, err error
 			return nil, err
 		}
 	}
-	return changed, nil
+	more, err := m.awaitProof(ctx)
+	return append(changed, more...), err
+}
+
+// awaitProof goes on until the logical stream has brought all that is applied. The physical log may be ahead of it by any
+// time, so a test could not otherwise rely on what that stream has seen.
+func (m *mirror) awaitProof(ctx context.Context) (changed []*entry.Entry, err error) {
+	for head := m.tables.Head(); err == nil && !m.senderHeld && m.stream.merge != nil && m.stream.merge.Unproven(head); {
+		moment, cancel := context.WithTimeout(ctx, time.Millisecond)
+		var entries []*entry.Entry
+		if entries, err = m.next(moment); errors.Is(err, context.DeadlineExceeded) && moment.Err() != nil {
+			err = ctx.Err()
+		}
+		if cancel(); err == nil {
+			entries, err = m.apply(entries)
+			changed = append(changed, entries...)
+		}
+	}
+	return changed, err
 }
 
 // next opens the stream again if it asks for that.

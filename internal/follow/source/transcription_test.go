@@ -31,7 +31,8 @@ func (m *mirror) holdSender() {
 	st, released := m.stream, make(chan struct{})
 	var holding atomic.Bool
 	before := st.socket.UsedUp.Swap(new(func() { st.announce(); holding.Store(true); <-released }))
-	m.resumeSender = sync.OnceFunc(func() { st.socket.UsedUp.Store(before); close(released) })
+	m.senderHeld = true
+	m.resumeSender = sync.OnceFunc(func() { st.socket.UsedUp.Store(before); close(released); m.senderHeld = false })
 	m.t.Cleanup(m.resumeSender)
 	eventually(m.t, "the stream to be held", func() bool {
 		m.beat.Number++

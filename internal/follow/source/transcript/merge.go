@@ -101,6 +101,13 @@ func (m *Merge) Sent(c *decode.Commit, arrival physical.Arrival) error {
 	return nil
 }
 
+// Unproven reports whether a commit up to the position has been passed on, and the logical stream has yet to bear it out.
+func (m *Merge) Unproven(position lsn.Position) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.claims) > 0 && m.claims[0].position <= position
+}
+
 // Led reports whether a scribe has left nothing to the stream for a while, so that the next commits will probably come from it too.
 func (m *Merge) Led() bool { return m.led.Load() }
 
