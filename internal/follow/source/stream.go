@@ -227,7 +227,6 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder, reached 
 			slog.Info("reading a large transaction", "mib", bytes>>20)
 		}
 		c, err := decoder.Feed(data)
-		st.noteCost(decoder, c)
 		if c != nil && err == nil {
 			st.heard.Store(true)
 			st.growth.noteCommit(decoder.OpenBytes(), st.socket.Born.Add(st.socket.ReadAt))
@@ -242,12 +241,18 @@ func (st *Stream) receive(ctx context.Context, decoder *decode.Decoder, reached 
 		if err != nil {
 			return err
 		}
+		if open := decoder.OpenBytes() >= st.source.costlyBytes; open != st.costlyOpen.Load() {
+			st.costlyOpen.Store(open)
+		}
 	}
 }
 
 // noteArrival takes each commit once, from whichever log had it first.
 func (st *Stream) noteArrival(c *decode.Commit, arrival physical.Arrival, transcribed bool) {
 	st.passage.arrived.Store(uint64(c.Position))
+	if c.Bytes() >= st.source.costlyBytes {
+		st.costlyAt.Store(uint64(c.Position))
+	}
 	if transcribed {
 		st.source.transcription.commits.Inc()
 	}
@@ -255,15 +260,6 @@ func (st *Stream) noteArrival(c *decode.Commit, arrival physical.Arrival, transc
 		delays.NoteEntries(stages.Sent, arrival.SentAt, c.Entry)
 		delays.NoteEntries(stages.Read, arrival.ReadAt, c.Entry)
 		delays.NoteEntries(stages.Decoded, time.Now(), c.Entry)
-	}
-}
-
-func (st *Stream) noteCost(decoder *decode.Decoder, c *decode.Commit) {
-	if c != nil && c.Bytes() >= st.source.costlyBytes {
-		st.costlyAt.Store(uint64(c.Position))
-	}
-	if open := decoder.OpenBytes() >= st.source.costlyBytes; open != st.costlyOpen.Load() {
-		st.costlyOpen.Store(open)
 	}
 }
 
