@@ -1,12 +1,33 @@
 package main
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
 
 	"github.com/alecthomas/kong"
 )
+
+// BeforeApply refuses a flag that takes one value and is given several, since kong would keep only the last.
+func (*cli) BeforeApply(parsed *kong.Context) error {
+	given := map[*kong.Flag]int{}
+	for _, step := range parsed.Path {
+		if flag := step.Flag; flag != nil && !step.Resolved {
+			given[flag]++
+			switch value := parsed.FlagValue(flag); {
+			case flag.IsMap() && given[flag] > reflect.ValueOf(value).Len():
+				return fmt.Errorf("--%s is given twice for one name", flag.Name)
+			case given[flag] == 1 || flag.IsMap() || flag.IsBool() || flag.IsSlice() && flag.Tag.Type != "filecontent":
+			case flag.Group != nil && flag.Group.Key == "Tokens":
+				return fmt.Errorf("--%s is given twice, and takes one value: list further issuers in --issuers", flag.Name)
+			default:
+				return fmt.Errorf("--%s is given twice, and takes one value", flag.Name)
+			}
+		}
+	}
+	return nil
+}
 
 // AfterApply removes the spaces around the commas of each flag that is a list, and its empty items.
 func (*cli) AfterApply(parsed *kong.Context) error { //nolint:unparam // kong requires the result.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -23,6 +24,39 @@ func TestListsAreTrimmed(t *testing.T) {
 		}
 		if got == nil || !slices.Equal(got, c.want) {
 			t.Errorf("%q gave %#v", c.args, got)
+		}
+	}
+}
+
+func TestNoRepeatedFlagIsDropped(t *testing.T) {
+	for args, want := range map[string]string{
+		"node --jwks-url=a --jwks-url=b":               "--jwks-url is given twice, and takes one value: list further issuers",
+		"revoke --claim a=1 --claim b=2":               "--claim is given twice",
+		"token --jwt-secret=s --claim a=1 --claim a=2": "--claim is given twice for one name",
+		"token --jwt-secret=s --claim a=1 --claim b=2": "",
+		"setup --leave-out a --leave-out b":            "",
+		"status --json --json":                         "",
+	} {
+		_, err := newParser(t.Context()).Parse(strings.Fields(args))
+		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gave %v, want %q", args, err, want)
+		}
+	}
+}
+
+func TestTheFileOfIssuersIsStrict(t *testing.T) {
+	for text, want := range map[string]string{
+		`[{"jwt-issuer":"a","jwt-audience":"x","roles":["r"],"sub-prefix":""}]`: "",
+		`[{"jwt-issuer":"a"}]`:                            "needs a sub-prefix",
+		`[{"audience":"a"}]`:                              `"audience"`,
+		`[{"jwt-issuer":"a","jwt-issuer":"b"}]`:           "duplicate",
+		`[{"jwt-secret":"short","sub-prefix":"a"}]`:       "short enough to guess",
+		`[{"jwt-issuer":"a","roles":[],"sub-prefix":""}]`: "must name a role",
+		`[]`: "no issuer",
+	} {
+		_, err := parseIssuers(strings.NewReader(text), true)
+		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gave %v, want %q", text, err, want)
 		}
 	}
 }

@@ -9,14 +9,14 @@ import (
 func TestCommandsShareAVariableOnlyIfTheyMeanTheSame(t *testing.T) {
 	shared := map[string][]string{
 		"FANLIGHT_ACCEPT":          {"setup", "check", "types", "explain"},
-		"FANLIGHT_ADMIN":           {"node", "status", "follow"},
-		"FANLIGHT_ADMIN_PASSWORD":  {"node", "status", "follow", "explain"},
-		"FANLIGHT_CA":              {"watch", "status", "follow", "explain", "bench"},
+		"FANLIGHT_ADMIN":           {"node", "status", "revoke", "follow"},
+		"FANLIGHT_ADMIN_PASSWORD":  {"node", "status", "revoke", "follow", "explain"},
+		"FANLIGHT_CA":              {"watch", "status", "revoke", "follow", "explain", "bench"},
 		"FANLIGHT_CLAIM":           {"token", "explain"},
 		"FANLIGHT_CLAIMS":          {"token", "explain"},
 		"FANLIGHT_DB":              {"node", "check", "types", "explain"},
 		"FANLIGHT_ENGINE_PASSWORD": {"setup", "primary"},
-		"FANLIGHT_JSON":            {"dev", "watch", "status", "check", "explain", "bench"},
+		"FANLIGHT_JSON":            {"dev", "watch", "status", "revoke", "check", "explain", "bench"},
 		"FANLIGHT_JWT_SECRET":      {"token", "node", "bench"},
 		"FANLIGHT_MAX_SQL_BYTES":   {"node", "check", "types", "explain"},
 		"FANLIGHT_NODES":           {"dev", "bench"},
@@ -50,13 +50,13 @@ func TestCommandsShareAVariableOnlyIfTheyMeanTheSame(t *testing.T) {
 
 func TestBadFlagsAreRefusedByName(t *testing.T) {
 	secret := strings.Repeat("s", minSecretBytes)
-	node := []string{"node", "--db=x", "--dir=x", "--jwt-secret", secret, "--cluster-secret", secret, "--origins=https://a.example:8443"}
+	node := []string{"node", "--db=x", "--dir=x", "--jwt-secret=" + secret, "--cluster-secret=" + secret, "--origins=https://a.example:8443"}
 	for _, test := range []struct{ command, flags []string }{
 		{node, []string{
 			"--history=0s", "--max-query-time=-1s", "--max-log-mib=0", "--max-sql-bytes=0", "--max-subscriptions=-1", "--max-result-rows=0",
 			"--max-result-mib=9000000000000000", "--max-user-mib=0", "--max-windows-mib=0", "--max-examined-rows=0", "--jwt-secret=short", "--previous-jwt-secret=short",
 			"--cluster-secret=short", "--alternate-cluster-secret=short", "--max-user-connections=0", "--max-user-subscriptions=0",
-			"--drain-time=0s", "--admin-tls", "--log-format=xml", "--log-level=loud", "--roles=", "--origins=a.example", "--origins=https://a.example/",
+			"--drain-time=0s", "--admin-tls", "--log-format=xml", "--log-level=loud", "--roles=", "--jwks-max-age=10s", "--issuers=absent.json", "--origins=a.example", "--origins=https://a.example/",
 		}},
 		{[]string{"primary", "--dir=x", "--password=x"}, []string{"--history=0s", "--max-slot-mib=0"}},
 		{[]string{"bench", "--workload=."}, []string{"--duration=0s", "--node-cores=-1", "--url=ws://a", "--worker-listen=:1"}},
@@ -66,7 +66,8 @@ func TestBadFlagsAreRefusedByName(t *testing.T) {
 		}
 		for _, flag := range test.flags {
 			name, _, _ := strings.Cut(flag, "=")
-			if _, err := newParser(t.Context()).Parse(append(test.command, flag)); err == nil || !strings.Contains(err.Error(), name) {
+			others := slices.DeleteFunc(slices.Clone(test.command), func(given string) bool { return strings.HasPrefix(given, name+"=") })
+			if _, err := newParser(t.Context()).Parse(append(others, flag)); err == nil || !strings.Contains(err.Error(), name) {
 				t.Errorf("%s %s: got the error %v", test.command[0], flag, err)
 			}
 		}

@@ -16,7 +16,6 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/cluster"
 	"github.com/fanlight/fanlight/internal/live/summary"
 	"github.com/fanlight/fanlight/internal/live/window"
-	"github.com/fanlight/fanlight/internal/serve/auth"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
 	"github.com/fanlight/fanlight/internal/serve/node"
 )
@@ -45,14 +44,7 @@ type nodeCommand struct {
 	// Turn it on if nobody can do both. See journal/bugs/known-33.md.
 	Compress bool `group:"Clients" help:"Compress large results. Whoever can write into one and watch its packets can then guess its other text."`
 
-	JWTSecret         string   `group:"Tokens" name:"jwt-secret" placeholder:"SECRET" help:"Verifies HMAC tokens, and has 32 bytes or more. Give this, --jwks-url or both."`
-	PreviousJWTSecret string   `group:"Tokens" name:"previous-jwt-secret" placeholder:"SECRET" help:"Is accepted too, while a secret is being replaced."`
-	JWKSURL           string   `group:"Tokens" name:"jwks-url" placeholder:"URL" help:"Serves the public keys that verify tokens. It needs --jwt-issuer and --jwt-audience."`
-	JWTIssuer         string   `group:"Tokens" name:"jwt-issuer" placeholder:"ISS" help:"What a token's iss claim must be, or any."`
-	JWTAudience       []string `group:"Tokens" name:"jwt-audience" placeholder:"AUD" help:"A token's aud claim must hold one of these. Without that claim, its client_id or azp must."`
-	JWTDefaultRole    string   `group:"Tokens" name:"jwt-default-role" placeholder:"ROLE" help:"The role of a token that has a sub claim and no role claim, if not anon. It must be among --roles."`
-	TenantClaim       string   `group:"Tokens" placeholder:"CLAIM" help:"The claim that names a user's tenant, such as org or app_metadata.org_id. Tenants then take turns at costly work."`
-	Roles             []string `group:"Tokens" default:"anon,authenticated" placeholder:"ROLE" help:"The database roles that a token may claim (${default})."`
+	tokenFlags
 
 	Peer                   string   `group:"Cluster" default:"127.0.0.1:7402" placeholder:"HOST:PORT" help:"The address for other nodes (${default})."`
 	Zone                   string   `group:"Cluster" placeholder:"NAME" help:"This node's availability zone or region. The log enters each once, and the standby is in another than the reader."`
@@ -75,7 +67,7 @@ type nodeCommand struct {
 	MaxTablesMiB *int64        `group:"Limits" name:"max-tables-mib" placeholder:"INT" help:"The rows and indexes that stay in memory. Others are read from the disk. The default is about a third of the node's memory."`
 	sqlLimitFlag
 	MaxSubscriptions     int           `group:"Limits" default:"1000" help:"The subscriptions of one connection."`
-	MaxUserConnections   int           `group:"Limits" default:"100" help:"The connections of one user to this node. A user is a role and a sub claim."`
+	MaxUserConnections   int           `group:"Limits" default:"100" help:"The connections of one user to this node. A user is a role and the claims iss and sub."`
 	MaxUserSubscriptions int           `group:"Limits" default:"10000" help:"The subscriptions of one user on this node."`
 	MaxResultRows        int           `group:"Limits" default:"10000" help:"The rows of a result."`
 	MaxResultMiB         int           `group:"Limits" name:"max-result-mib" default:"16" help:"The size of a result."`
@@ -110,7 +102,7 @@ const (
 
 // checkSecret refuses a secret that is given and too short.
 func checkSecret(flag, value string) error {
-	if value != "" && len(value) < minSecretBytes {
+	if value != "" && len(strings.TrimRight(value, "\r\n")) < minSecretBytes {
 		return fmt.Errorf("--%s is short enough to guess: give %d bytes or more, as from openssl rand -hex 32", flag, minSecretBytes)
 	}
 	return nil
@@ -144,14 +136,12 @@ func (c *nodeCommand) Validate() error {
 	secret("previous-jwt-secret", c.PreviousJWTSecret)
 	secret("cluster-secret", c.ClusterSecret)
 	secret("alternate-cluster-secret", c.AlternateClusterSecret)
+	problems = append(problems, c.readIssuers())
 	if c.Listen == "" || c.Peer == "" || c.Admin == "" { // That would mean any port, on every interface.
 		problems = append(problems, errors.New("--listen, --peer and --admin must not be empty"))
 	}
 	if c.AdminTLS && c.TLSCert == "" {
 		problems = append(problems, errors.New("--admin-tls needs --tls-cert and --tls-key"))
-	}
-	if len(c.Roles) == 0 {
-		problems = append(problems, errors.New("--roles must name a role"))
 	}
 	if u, err := url.Parse(c.PublicURL); c.PublicURL != "" && (err != nil || u.Host == "" || u.Scheme != "ws" && u.Scheme != "wss") {
 		problems = append(problems, fmt.Errorf("--public-url is %q: want ws://HOST:PORT or wss://HOST:PORT", c.PublicURL))
@@ -169,10 +159,13 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	hugepages.Request(cluster.MemoryLimit())
 	go memory.PaceCollector(ctx)
 	slog.SetLogLoggerLevel(c.LogLevel)
+	if c.LogFormat == "json" {
+		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})))
+	}
+	c.nameLineBreaks()
 	if c.LogFormat == "text" {
 		return node.Run(ctx, c.config())
 	}
-	slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})))
 	if err := node.Run(ctx, c.config()); err != nil {
 		slog.Error("the node failed", "error", withoutLogin(err)) // Returning it would add a line that is not JSON.
 		os.Exit(1)
@@ -180,15 +173,30 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	return nil
 }
 
+// nameLineBreaks warns of secrets that came from echo or from a file, with a line break that nobody sees.
+func (c *nodeCommand) nameLineBreaks() {
+	const either, part = "so tokens may be signed with it or without", "which counts as a part of it"
+	for _, secret := range []struct{ flag, value, effect string }{
+		{"jwt-secret", c.JWTSecret, either}, {"previous-jwt-secret", c.PreviousJWTSecret, either},
+		{"cluster-secret", c.ClusterSecret, part}, {"alternate-cluster-secret", c.AlternateClusterSecret, part},
+		{"admin-password", c.AdminPassword, part}, {"alternate-db-password", c.AlternateDBPassword, part},
+	} {
+		if strings.TrimRight(secret.value, "\r\n") != secret.value {
+			slog.Warn("a secret ends in a line break, "+secret.effect, "flag", secret.flag)
+		}
+	}
+}
+
 func (c *nodeCommand) config() node.Config {
+	tokens := c.authConfig()
 	config := node.Config{
 		Listen: c.Listen, PublicURL: c.PublicURL, Admin: c.Admin, AdminPassword: c.AdminPassword, Origins: c.Origins, History: c.History, Inherit: c.Inherit,
 		TLSCert: c.TLSCert, TLSKey: c.TLSKey, AdminTLS: c.AdminTLS, AllowedQueries: c.AllowedQueries, Compress: c.Compress, Version: version,
 		Cluster: cluster.Config{
-			DB: c.DB, Fenced: c.DBFenced, LogicalOnly: c.DBLogicalOnly, AlternateDBPassword: c.AlternateDBPassword, Roles: c.Roles, Dir: c.Dir, PeerListen: c.Peer, Advertise: c.Advertise, Join: c.Join, Zone: c.Zone, MaxLogBytes: c.MaxLogMiB << 20,
+			DB: c.DB, Fenced: c.DBFenced, LogicalOnly: c.DBLogicalOnly, AlternateDBPassword: c.AlternateDBPassword, Roles: tokens.AllRoles(), Dir: c.Dir, PeerListen: c.Peer, Advertise: c.Advertise, Join: c.Join, Zone: c.Zone, MaxLogBytes: c.MaxLogMiB << 20,
 			Secret: c.ClusterSecret, AlternateSecret: c.AlternateClusterSecret,
 		},
-		Auth: auth.Config{JWKSURL: c.JWKSURL, Issuer: c.JWTIssuer, Audiences: c.JWTAudience, DefaultRole: c.JWTDefaultRole, TenantClaim: c.TenantClaim, Roles: c.Roles},
+		Auth: tokens,
 		WindowLimits: window.Limits{
 			ResultRows: c.MaxResultRows, ResultBytes: c.MaxResultMiB << 20, HeldBytes: c.MaxUserMiB << 20, ExaminedRows: c.MaxExaminedRows,
 			Time: c.MaxQueryTime, NodeBytes: max(c.MaxWindowsMiB, 2*c.MaxUserMiB) << 20,
@@ -200,11 +208,6 @@ func (c *nodeCommand) config() node.Config {
 	}
 	if c.Share {
 		config.Summaries = summary.Limits{MinRows: c.ShareFromRows, MaxBytes: config.WindowLimits.NodeBytes / 8}
-	}
-	for _, secret := range []string{c.JWTSecret, c.PreviousJWTSecret} {
-		if secret != "" {
-			config.Auth.Secrets = append(config.Auth.Secrets, secret)
-		}
 	}
 	if c.MaxTablesMiB != nil {
 		config.Cluster.MaxTablesBytes = *c.MaxTablesMiB << 20

@@ -67,7 +67,8 @@ type Cluster struct {
 		sync.Mutex
 		lsn.Timeline
 	}
-	options setupOptions
+	options     setupOptions
+	revocations revocations
 
 	// ctx ends when the node stops, with the reason as its cause.
 	ctx     context.Context
@@ -118,6 +119,9 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 		}
 	}()
 	if c.network, err = peer.New(listener, config.Secret, config.AlternateSecret, handler{c}, config.Logger); err != nil {
+		return nil, err
+	}
+	if err = c.loadRevocations(); err != nil {
 		return nil, err
 	}
 	timeline, err := c.storedTimeline()
@@ -233,6 +237,7 @@ func (c *Cluster) run() {
 func (c *Cluster) tick(m *member.Member, now time.Duration) {
 	used := c.usesDatabase
 	m.Tick(now)
+	c.tickRevocations()
 	if c.usesDatabase = m.UsesDatabase(); used && !c.usesDatabase {
 		c.workers.Go(c.database.StandDown)
 	}

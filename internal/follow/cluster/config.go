@@ -13,6 +13,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/format/revocation"
 )
 
 // Limits on a node's log.
@@ -45,6 +46,8 @@ type Config struct {
 	Secret, AlternateSecret string
 	// Answer, if set, answers the questions that peers put with Ask.
 	Answer func(ctx context.Context, question []byte) []byte
+	// Revocations, if set, is kept on disk and equal to the peers'.
+	Revocations *revocation.Register
 	// Retain is how long past versions of the tables can be read.
 	Retain time.Duration
 	// MaxLogBytes bounds the log on disk. Zero means DefaultMaxLogBytes.
@@ -65,6 +68,7 @@ type Config struct {
 func (c *Config) listen() (net.Listener, error) {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.Memory = cmp.Or(c.Memory, new(memory.Node))
+	c.Revocations = cmp.Or(c.Revocations, new(revocation.Register))
 	if c.memoryUsed == nil {
 		c.memoryUsed = memoryUsed
 	}

@@ -28,6 +28,7 @@ func (h host) Send(to string, status member.Status) {
 	status.Record = h.database.Timeline()
 	status.Timeline = status.Record.Flat()
 	h.tellOptions(&status)
+	status.Revocations = h.config.Revocations.List().Digest()
 	h.network.Send(to, status)
 }
 

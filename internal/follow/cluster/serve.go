@@ -22,7 +22,9 @@ func (h handler) Receive(status member.Status) {
 	if !h.hearTimeline(status) {
 		return
 	}
-	h.tell(func(m *member.Member, now time.Duration) { m.Receive(now, status) })
+	h.tell(func(m *member.Member, now time.Duration) {
+		h.hearRevocations(&status, func() { m.Receive(now, status) })
+	})
 }
 
 func (h handler) Gone(address string) {
@@ -32,6 +34,9 @@ func (h handler) Gone(address string) {
 func (h handler) Serve(ctx context.Context, request peer.Request, sender *peer.Sender) (err error) {
 	if request.Kind == peer.Question {
 		return h.answer(ctx, request.Question, sender)
+	}
+	if request.Kind == peer.Revocations {
+		return h.serveRevocations(request.Question, sender)
 	}
 	held := h.holding.Load()
 	if held == nil || held.History() != request.History {

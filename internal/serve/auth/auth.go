@@ -14,6 +14,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"github.com/fanlight/fanlight/internal/format/revocation"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
@@ -35,35 +36,42 @@ var timeClaims = []string{"exp", "iat", "nbf", "jti"}
 // commonClaims are alike in all tokens of a role, and so tell nothing about who bears one.
 var commonClaims = []string{"role", "iss", "aud"}
 
-// Config says which tokens are good. It needs Secrets, a JWKSURL, or both.
+// Config says which tokens are good.
 type Config struct {
-	// Secrets verify HMAC signatures. List two while one replaces the other.
-	Secrets []string
-	// JWKSURL serves the public keys that verify all other signatures.
-	JWKSURL string
-	// OutlastOutage lets a Verifier start while the JWKS's server is down. Its tokens are told to come back.
+	// Issuer judges every token whose iss claim is none of More's. If there are More, it may have no keys, and refuses those.
+	Issuer
+	More []Issuer
+	// MaxKeyAge is how long a JWKS's keys are trusted after their fetch began. Zero means DefaultMaxKeyAge.
+	MaxKeyAge time.Duration
+	// OutlastOutage lets a Verifier start while a JWKS's server is down. Its tokens are told to come back.
 	OutlastOutage bool
-	// Issuer, if set, must be the iss claim of every token but a visitor's. A JWKSURL needs one, or AnyIssuer.
-	Issuer string
-	// Audiences, if set, are those whom such a token may be for. A JWKSURL needs one.
-	Audiences []string
-	// DefaultRole is the role of a token that has a sub claim and names no role. Empty means AnonymousRole.
-	DefaultRole string
-	// TenantClaim, if set, names the claim that gives Identity.Tenant. Dots lead into objects, unless a claim has that very name.
-	TenantClaim string
-	// Roles may be claimed. Empty means DefaultRoles.
-	Roles []string
+	// Revocations may be nil.
+	Revocations *revocation.Register
+}
+
+// AllRoles lists the roles that some token may have.
+func (c *Config) AllRoles() (all []string) {
+	for _, issuer := range append([]Issuer{c.Issuer}, c.More...) {
+		if len(issuer.Roles) == 0 {
+			issuer.Roles = DefaultRoles
+		}
+		for _, role := range issuer.Roles {
+			if issuer.hasKeys() && !slices.Contains(all, role) {
+				all = append(all, role)
+			}
+		}
+	}
+	return all
 }
 
 // Verifier checks tokens. It may be used from any goroutine.
 type Verifier struct {
-	keys        *keys
-	parser      *jwt.Parser
-	parties     parties
-	roles       []string
-	tenantClaim string
-	// defaultRole is that of a token that names a user and no role.
-	defaultRole string
+	parser *jwt.Parser
+	// first is Config.Issuer or nil, and named has Config.More.
+	first       *issuer
+	named       map[string]*issuer
+	all         []*issuer
+	revocations *revocation.Register
 }
 
 // Grant is what a good token gives.
@@ -75,79 +83,82 @@ type Grant struct {
 	Expires time.Time
 }
 
-// NewVerifier fetches the JWKS, if there is one, and keeps it current until ctx ends.
+// NewVerifier fetches each JWKS, and keeps it current until ctx ends.
 func NewVerifier(ctx context.Context, config Config) (*Verifier, error) {
-	parties, err := newParties(config)
-	if err != nil {
+	v := &Verifier{parser: jwt.NewParser(jwt.WithJSONNumber(), jwt.WithLeeway(clockSkew)), named: map[string]*issuer{}, revocations: config.Revocations}
+	config.MaxKeyAge = cmp.Or(config.MaxKeyAge, DefaultMaxKeyAge)
+	if config.hasKeys() || config.More == nil {
+		first, err := newIssuer(ctx, config.Issuer, config.MaxKeyAge, config.OutlastOutage)
+		if err != nil {
+			return nil, err
+		}
+		v.first, v.all = first, []*issuer{first}
+	}
+	if err := v.addIssuers(ctx, &config); err != nil {
 		return nil, err
 	}
-	if len(config.Roles) == 0 {
-		config.Roles = DefaultRoles
-	}
-	if config.DefaultRole != "" && !slices.Contains(config.Roles, config.DefaultRole) {
-		return nil, fmt.Errorf("--jwt-default-role is %q: want one of --roles, which are %s", config.DefaultRole, strings.Join(config.Roles, ", "))
-	}
-	keys, err := newKeys(ctx, config)
-	if err != nil {
-		return nil, err
-	}
-	parser := jwt.NewParser(jwt.WithJSONNumber(), jwt.WithLeeway(clockSkew))
-	return &Verifier{keys: keys, parser: parser, parties: parties, roles: config.Roles, tenantClaim: config.TenantClaim, defaultRole: cmp.Or(config.DefaultRole, AnonymousRole)}, nil
-}
-
-// KeySetFailing reports whether the last fetch of the JWKS failed.
-func (v *Verifier) KeySetFailing() bool { return v.keys.jwks != nil && v.keys.jwks.failing.Load() }
-
-// Keyless reports whether no token can be verified until the JWKS's server is back.
-func (v *Verifier) Keyless() bool {
-	return len(v.keys.secrets.Keys) == 0 && v.keys.jwks.youngerThan(jwksMaxAge) == nil
+	return v, nil
 }
 
 var errOtherSecret = errors.New("signature is invalid: the token was not signed with this node's secret")
 
 // Verify checks a token. It fails with a *delivery.Refusal if the token's key cannot be looked up
-// for now, and otherwise with SQLSTATE 28000.
+// for now, and otherwise with SQLSTATE 28000. With ErrRevoked, the grant says whose token it was.
 func (v *Verifier) Verify(ctx context.Context, text string) (Grant, error) {
-	claims := jwt.MapClaims{}
-	token, err := v.keys.parse(ctx, v.parser, text, &boundedClaims{claims})
+	grant, err := v.verify(ctx, text)
 	if refusal, ok := errors.AsType[*delivery.Refusal](err); ok {
 		return Grant{}, refusal
 	}
-	if err == nil && !isVisitor(token, claims) {
-		err = v.parties.check(claims)
-	}
-	var grant Grant
 	switch {
+	case err == nil && v.Revoked(grant.AllClaims):
+		return grant, ErrRevoked
 	case err == nil:
-		grant, err = v.grant(claims)
+		return grant, nil
 	case errors.Is(err, jwt.ErrTokenExpired):
 		err = jwt.ErrTokenExpired
 	case errors.Is(err, jwt.ErrSignatureInvalid):
 		err = errOtherSecret
 	}
-	if err != nil {
-		return Grant{}, sqlerr.New(sqlerr.InvalidAuthorization, "invalid JWT: %v", err)
-	}
-	return grant, nil
+	return Grant{}, sqlerr.New(sqlerr.InvalidAuthorization, "invalid JWT: %v", err)
 }
 
-func (v *Verifier) grant(claims jwt.MapClaims) (Grant, error) {
-	var grant Grant
-	switch role := claims["role"].(type) {
-	case nil:
-		grant.Role = AnonymousRole
-		if namesUser(claims) {
-			grant.Role = v.defaultRole
+func (v *Verifier) verify(ctx context.Context, text string) (grant Grant, err error) {
+	signer := v.first
+	if len(v.named) > 0 {
+		claimed, err := Unverified(text)
+		if err != nil {
+			return grant, err
 		}
-		claims["role"] = grant.Role // PostgREST too shows policies the role that it chose.
-	case string:
-		grant.Role = role
-	default:
-		return grant, errors.New("the role claim is not a string")
+		if signer = v.issuerOf(claimed); signer == nil {
+			return grant, errors.New("its iss claim is none of this node's issuers")
+		}
 	}
-	if !slices.Contains(v.roles, grant.Role) {
-		return grant, fmt.Errorf("role %q may not be claimed: this node allows %s", grant.Role, strings.Join(v.roles, ", "))
+	claims := jwt.MapClaims{}
+	token, err := signer.keys.parse(ctx, v.parser, text, &boundedClaims{claims})
+	if err != nil {
+		return grant, err
 	}
+	role := AnonymousRole // No party binds a visitor, so no other claim may give it a role.
+	if !isVisitor(token, claims) {
+		if err = signer.parties.check(claims); err == nil {
+			role, err = signer.roleOf(claims)
+		}
+	}
+	if err == nil {
+		err = v.prefixSub(signer, claims)
+	}
+	if err != nil {
+		return grant, err
+	}
+	return signer.grant(role, claims)
+}
+
+func (i *issuer) grant(role string, claims jwt.MapClaims) (Grant, error) {
+	var grant Grant
+	if !slices.Contains(i.roles, role) {
+		return grant, fmt.Errorf("role %q may not be claimed: this node allows %s", role, strings.Join(i.roles, ", "))
+	}
+	grant.Role, claims["role"] = role, role // PostgREST too shows policies the role that it chose.
 	expires, err := (&boundedClaims{claims}).GetExpirationTime()
 	if err != nil {
 		return grant, err
@@ -169,29 +180,20 @@ func (v *Verifier) grant(claims jwt.MapClaims) (Grant, error) {
 	if namesUser(claims) {
 		grant.Subject = fmt.Sprintf("%#v %#v", claims["iss"], claims["sub"])
 	}
-	grant.User, grant.Tenant = userOf(grant.Identity, claims), tenantOf(claims, v.tenantClaim)
+	grant.User = userOf(grant.Identity, claims)
+	if tenant := claimAt(claims, i.tenantClaim); i.tenantClaim != "" && tenant != nil {
+		grant.Tenant = i.subPrefix + fmt.Sprint(tenant)
+	}
 	return grant, err
-}
-
-func tenantOf(claims map[string]any, name string) string {
-	if name == "" {
-		return ""
-	}
-	if tenant, found := claims[name]; found {
-		return fmt.Sprint(tenant)
-	}
-	outer, inner, _ := strings.Cut(name, ".")
-	object, _ := claims[outer].(map[string]any)
-	return tenantOf(object, inner)
 }
 
 func namesUser(claims jwt.MapClaims) bool { return claims["sub"] != nil && claims["sub"] != "" }
 
-// userOf is the role and the sub claim. Without that claim, a token that says anything of its bearer
+// userOf is the role and the claims iss and sub. Without a sub, a token that says anything of its bearer
 // is a user of its own. Its times count, because the other claims may be those of a whole tenant.
 func userOf(who delivery.Identity, claims jwt.MapClaims) string {
 	if namesUser(claims) {
-		return fmt.Sprintf("%q %v", who.Role, claims["sub"])
+		return fmt.Sprintf("%q %#v %v", who.Role, claims["iss"], claims["sub"])
 	}
 	for name := range claims {
 		if who.Role != AnonymousRole && name != "sub" && !slices.Contains(commonClaims, name) {

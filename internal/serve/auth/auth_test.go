@@ -39,7 +39,17 @@ func hs256(t *testing.T, secret, claims string) string {
 	return signText(t, jwt.SigningMethodHS256, []byte(secret), "", claims)
 }
 
-func verifier(t *testing.T, config Config) *Verifier {
+func verifier(t *testing.T, issuer Issuer) *Verifier {
+	t.Helper()
+	return verifierOf(t, Config{Issuer: issuer})
+}
+
+func lastingVerifier(t *testing.T, issuer Issuer) *Verifier {
+	t.Helper()
+	return verifierOf(t, Config{Issuer: issuer, OutlastOutage: true})
+}
+
+func verifierOf(t *testing.T, config Config) *Verifier {
 	t.Helper()
 	v, err := NewVerifier(t.Context(), config)
 	if err != nil {
@@ -49,7 +59,7 @@ func verifier(t *testing.T, config Config) *Verifier {
 }
 
 func TestNoDefaultSecret(t *testing.T) {
-	for _, config := range []Config{{}, {Secrets: []string{""}}} {
+	for _, config := range []Config{{}, {Issuer: Issuer{Secrets: []string{""}}}} {
 		if _, err := NewVerifier(t.Context(), config); err == nil {
 			t.Errorf("%+v was accepted", config)
 		}
@@ -60,7 +70,7 @@ func TestNoDefaultSecret(t *testing.T) {
 }
 
 func TestClaimsAreCanonicalAndExact(t *testing.T) {
-	v := verifier(t, Config{Secrets: []string{"new", "old"}})
+	v := verifier(t, Issuer{Secrets: []string{"new", "old"}})
 	grant, err := v.Verify(t.Context(), hs256(t, "old", `{"sub": 9007199254740993, "role": "authenticated", "jti": "j", "iat": 1, "nbf": 2,
 		"exp": 4000000000, "org": {"name": "<\u0041>", "exp": 1.50}}`))
 	if err != nil {
@@ -78,7 +88,7 @@ func TestClaimsAreCanonicalAndExact(t *testing.T) {
 }
 
 func TestPoliciesReadTheRoleOfATokenThatNamesNone(t *testing.T) {
-	v := verifier(t, Config{Secrets: []string{"s"}})
+	v := verifier(t, Issuer{Secrets: []string{"s"}})
 	for _, claims := range []string{`{"sub": "1"}`, `{"sub": "1", "role": null}`} {
 		grant, err := v.Verify(t.Context(), hs256(t, "s", claims))
 		if want := `{"role":"anon","sub":"1"}`; err != nil || grant.Claims != want || grant.AllClaims != want {
@@ -88,8 +98,8 @@ func TestPoliciesReadTheRoleOfATokenThatNamesNone(t *testing.T) {
 }
 
 func TestWhichTokensAreGood(t *testing.T) {
-	plain := verifier(t, Config{Secrets: []string{"s"}})
-	strict := verifier(t, Config{Secrets: []string{"s"}, Issuer: "us", Audiences: []string{"app"}, Roles: []string{"staff"}})
+	plain := verifier(t, Issuer{Secrets: []string{"s"}})
+	strict := verifier(t, Issuer{Secrets: []string{"s"}, Name: "us", Audiences: []string{"app"}, Roles: []string{"staff"}})
 	for name, test := range map[string]struct {
 		verifier      *Verifier
 		token         string
@@ -135,7 +145,7 @@ func TestJWKSRotation(t *testing.T) {
 		_ = json.NewEncoder(w).Encode(map[string]any{"keys": []any{jwk}})
 	}))
 	defer server.Close()
-	v := verifier(t, Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audiences: []string{"app"}})
+	v := verifier(t, Issuer{JWKSURL: server.URL, Name: AnyIssuer, Audiences: []string{"app"}})
 	for _, claims := range []string{`{}`, `{"aud":"another"}`} {
 		if _, err := v.Verify(t.Context(), signText(t, jwt.SigningMethodEdDSA, key("first"), "first", claims)); err == nil {
 			t.Errorf("a token with %s was accepted", claims)
@@ -158,13 +168,13 @@ func TestJWKSRotation(t *testing.T) {
 	}
 
 	server.Close()
-	if _, err := NewVerifier(t.Context(), Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audiences: []string{"app"}}); err == nil {
+	if _, err := NewVerifier(t.Context(), Config{Issuer: Issuer{JWKSURL: server.URL, Name: AnyIssuer, Audiences: []string{"app"}}}); err == nil {
 		t.Error("a JWKS that cannot be fetched was accepted")
 	}
 }
 
 func TestAnIssuersClockMayBeALittleAhead(t *testing.T) {
-	v, now := verifier(t, Config{Secrets: []string{"s"}}), time.Now().Unix()
+	v, now := verifier(t, Issuer{Secrets: []string{"s"}}), time.Now().Unix()
 	for claims, good := range map[string]bool{
 		fmt.Sprintf(`{"iat":%d,"nbf":%[1]d}`, now+10): true,
 		fmt.Sprintf(`{"nbf":%d}`, now+600):            false,
@@ -194,7 +204,7 @@ func TestAKeyWithAThumbprintInHexadecimal(t *testing.T) {
 		}}})
 	}))
 	defer server.Close()
-	v := verifier(t, Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audiences: []string{"app"}})
+	v := verifier(t, Issuer{JWKSURL: server.URL, Name: AnyIssuer, Audiences: []string{"app"}})
 	if _, err := v.Verify(t.Context(), signText(t, jwt.SigningMethodRS256, private, thumbprint, `{"aud":["app","userinfo"]}`)); err != nil {
 		t.Error(err)
 	}

@@ -17,7 +17,7 @@ func FuzzVerify(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		v := verifier(t, Config{Secrets: []string{"secret"}})
+		v := verifier(t, Issuer{Secrets: []string{"secret"}})
 		if _, err := v.Verify(t.Context(), text); err == nil || sqlerr.From(err).Code != sqlerr.InvalidAuthorization {
 			t.Errorf("as a token it gave %v", err)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -20,8 +21,8 @@ type keys struct {
 	jwks    *keySet
 }
 
-func newKeys(ctx context.Context, config Config) (*keys, error) {
-	if len(config.Secrets) == 0 && config.JWKSURL == "" {
+func newKeys(ctx context.Context, config Issuer, maxAge time.Duration, outlastOutage bool) (*keys, error) {
+	if !config.hasKeys() {
 		return nil, errors.New("nothing to verify tokens with: set a JWT secret or a JWKS URL")
 	}
 	k := &keys{}
@@ -30,12 +31,16 @@ func newKeys(ctx context.Context, config Config) (*keys, error) {
 			return nil, errEmptySecret
 		}
 		k.secrets.Keys = append(k.secrets.Keys, []byte(secret))
+		// The issuer may have read the same file with or without its line break.
+		if line := strings.TrimRight(secret, "\r\n"); line != secret && line != "" {
+			k.secrets.Keys = append(k.secrets.Keys, []byte(line))
+		}
 	}
 	if config.JWKSURL == "" {
 		return k, nil
 	}
 	var err error
-	if k.jwks, err = followKeySet(ctx, config.JWKSURL, config.OutlastOutage); err != nil {
+	if k.jwks, err = followKeySet(ctx, config.JWKSURL, maxAge, outlastOutage); err != nil {
 		return nil, fmt.Errorf("fetch the JWKS: %w", err)
 	}
 	return k, nil

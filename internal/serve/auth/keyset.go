@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,9 +25,11 @@ import (
 )
 
 const (
-	// jwksMaxAge is how long keys are trusted after their fetch began, and so the longest that a withdrawn one is.
-	jwksMaxAge = 5 * time.Minute
-	// jwksRefresh is the age at which they are fetched again. The rest of jwksMaxAge is for outages of the provider.
+	// DefaultMaxKeyAge is how long keys are trusted after their fetch began, and so the longest that a withdrawn one is.
+	DefaultMaxKeyAge = 5 * time.Minute
+	// LeastMaxKeyAge leaves time for a fetch to fail and be repeated.
+	LeastMaxKeyAge = time.Minute
+	// jwksRefresh is the age at which they are fetched again. The rest of their life is for outages of the provider.
 	jwksRefresh = 30 * time.Second
 	// jwksLookupGap is the least time between fetches for tokens that no known key verifies, which anyone can
 	// cause. A fetch that failed is repeated after it too.
@@ -41,6 +44,7 @@ const (
 // keySet follows the public keys at a URL.
 type keySet struct {
 	url     string
+	maxAge  time.Duration
 	lookups *rate.Limiter
 	client  *http.Client
 	// keys is nil until a fetch has worked.
@@ -52,6 +56,8 @@ type keySet struct {
 	latest *attempt
 	// asOf is when the last fetch that worked began, unless that was the start's.
 	asOf time.Time
+	// cause is why the last fetch that failed did.
+	cause error
 	// sought names the key for which a token last had a fetch of its own.
 	sought string
 }
@@ -98,8 +104,8 @@ type outageError struct{ error }
 func (e outageError) Unwrap() error { return e.error }
 
 // followKeySet fetches the keys, and keeps them current until ctx ends.
-func followKeySet(ctx context.Context, address string, outlastOutage bool) (*keySet, error) {
-	s := &keySet{url: address, client: newKeyClient(), lookups: rate.NewLimiter(rate.Every(jwksLookupGap), 1)}
+func followKeySet(ctx context.Context, address string, maxAge time.Duration, outlastOutage bool) (*keySet, error) {
+	s := &keySet{url: address, maxAge: maxAge, client: newKeyClient(), lookups: rate.NewLimiter(rate.Every(jwksLookupGap), 1)}
 	timeout := jwksPatience
 	if outlastOutage {
 		timeout = jwksTimeout // The node need not wait, since it tries again.
@@ -110,8 +116,9 @@ func followKeySet(ctx context.Context, address string, outlastOutage bool) (*key
 	case err == nil:
 		s.keys.Store(&fetchedKeys{keys, began})
 	case outage && outlastOutage:
+		s.cause = err
 		s.failing.Store(true)
-		slog.Error("the JWKS cannot be fetched, so its tokens cannot sign in yet", "error", err)
+		slog.Error("the JWKS cannot be fetched, so its tokens cannot sign in yet", "host", s.host(), "error", err)
 	default:
 		return nil, err
 	}
@@ -131,6 +138,23 @@ func (s *keySet) youngerThan(age time.Duration) *fetchedKeys {
 		return keys
 	}
 	return nil
+}
+
+func (s *keySet) trusted() *fetchedKeys { return s.youngerThan(s.maxAge) }
+
+func (s *keySet) host() string {
+	address, _ := url.Parse(s.url) // The first fetch has parsed it.
+	return address.Host
+}
+
+func (s *keySet) outage() KeyOutage {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	outage := KeyOutage{Host: s.host(), Cause: s.cause}
+	if keys := s.trusted(); keys != nil {
+		outage.Left = max(s.maxAge-time.Since(keys.began), 0)
+	}
+	return outage
 }
 
 func (s *keySet) begin(ctx context.Context) *attempt {
@@ -165,11 +189,15 @@ func (s *keySet) beginLocked(ctx context.Context) *attempt {
 		if began.Before(s.asOf) {
 			return // A later fetch has answered.
 		}
+		s.cause = cmp.Or(a.err, s.cause)
 		if failed := s.failing.Swap(a.err != nil); a.err == nil {
 			s.keys.Store(&fetchedKeys{keys, began})
 			s.asOf = began
+			if failed {
+				slog.Info("the JWKS can be fetched again", "host", s.host())
+			}
 		} else if !failed {
-			slog.Error("the JWKS cannot be fetched, so its keys will soon be too old to trust", "max_age", jwksMaxAge.String(), "error", a.err)
+			slog.Error("the JWKS cannot be fetched, so its keys will soon be too old to trust", "host", s.host(), "max_age", s.maxAge.String(), "error", a.err)
 		}
 	}()
 	return a
@@ -243,7 +271,7 @@ func (s *keySet) find(ctx context.Context, token *jwt.Token) (any, error) {
 // knows reports whether there are keys to trust, and among them the one that a token names, if it names one.
 func (s *keySet) knows(token *jwt.Token) bool {
 	_, named := token.Header[jwkset.HeaderKID]
-	keys := s.youngerThan(jwksMaxAge)
+	keys := s.trusted()
 	return keys != nil && (!named || slices.ContainsFunc(keys.all, func(key jwkset.JWK) bool { return mayName(token, key) }))
 }
 
@@ -285,7 +313,7 @@ func (s *keySet) recheck(ctx context.Context, token *jwt.Token, arrived time.Tim
 // postdates reports whether the keys were fetched after a token was issued, as far as that says.
 // The bearers of a withdrawn key's tokens must hear that they need new ones, without a fetch for each.
 func (s *keySet) postdates(token *jwt.Token) bool {
-	if s.failing.Load() || s.youngerThan(jwksMaxAge) == nil {
+	if s.failing.Load() || s.trusted() == nil {
 		return false
 	}
 	issued, _ := token.Claims.GetIssuedAt()

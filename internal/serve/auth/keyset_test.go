@@ -54,8 +54,8 @@ func provide(t *testing.T, entries ...string) *provider {
 		}
 	}))
 	t.Cleanup(server.Close)
-	p.verifier = verifier(t, Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audiences: []string{"app"}, OutlastOutage: true})
-	p.verifier.keys.jwks.lookups.SetLimit(rate.Inf)
+	p.verifier = lastingVerifier(t, Issuer{JWKSURL: server.URL, Name: AnyIssuer, Audiences: []string{"app"}})
+	p.verifier.first.keys.jwks.lookups.SetLimit(rate.Inf)
 	return p
 }
 
@@ -92,21 +92,21 @@ func TestAKeyIsRefusedForGoodOnlyAfterAFetchThatWorked(t *testing.T) {
 	p.publish()
 	p.expect("new", "later")
 	p.expect("old", "accepted")
-	failing := p.verifier.KeySetFailing()
+	failing := len(p.verifier.KeyOutages()) > 0
 	p.publish(entry("new", ""))
 	p.expect("new", "accepted")
 	if !failing {
 		t.Error("the failure was not reported")
 	}
 	p.expect("unknown", "refused")
-	if p.verifier.KeySetFailing() {
+	if len(p.verifier.KeyOutages()) > 0 {
 		t.Error("the failure is still reported")
 	}
 }
 
 func TestEachBearerOfAWithdrawnKeyHearsSoAtOnce(t *testing.T) {
 	p := provide(t, entry("new", ""))
-	p.verifier.keys.jwks.lookups = rate.NewLimiter(rate.Every(time.Hour), 1)
+	p.verifier.first.keys.jwks.lookups = rate.NewLimiter(rate.Every(time.Hour), 1)
 	issued := func(id string, at time.Time) string {
 		return signText(t, jwt.SigningMethodEdDSA, privateKey(id), id, fmt.Sprintf(`{"aud":"app","iat":%d}`, at.Unix()))
 	}
@@ -134,13 +134,13 @@ func TestACriticalHeaderIsRefused(t *testing.T) {
 	token := jwt.New(jwt.SigningMethodHS256)
 	token.Header["crit"], token.Header["bound"] = []string{"bound"}, true
 	signed, _ := token.SignedString([]byte("s"))
-	if _, err := verifier(t, Config{Secrets: []string{"s"}}).Verify(t.Context(), signed); err == nil || !strings.Contains(err.Error(), "crit") {
+	if _, err := verifier(t, Issuer{Secrets: []string{"s"}}).Verify(t.Context(), signed); err == nil || !strings.Contains(err.Error(), "crit") {
 		t.Errorf("got %v", err)
 	}
 }
 
 func TestHugeTimesAreFarOff(t *testing.T) {
-	v := verifier(t, Config{Secrets: []string{"s"}})
+	v := verifier(t, Issuer{Secrets: []string{"s"}})
 	for _, far := range []string{"9223372036854775807", "9223372036854775808", "1e30", "1e999"} {
 		for claims, good := range map[string]bool{`{"nbf":%s}`: false, `{"nbf":-%s}`: true, `{"exp":%s}`: true, `{"exp":-%s}`: false} {
 			claims = fmt.Sprintf(claims, far)
@@ -156,7 +156,7 @@ func TestAFailedFetchShowsNoSecret(t *testing.T) {
 	server := httptest.NewServer(http.NotFoundHandler())
 	address := strings.Replace(server.URL, "//", "//user:hunter2@", 1) + "/keys?key=hunter2"
 	fails := func(address string) {
-		if _, err := NewVerifier(t.Context(), Config{JWKSURL: address, Issuer: AnyIssuer, Audiences: []string{"app"}}); err == nil || strings.Contains(err.Error(), "hunter2") {
+		if _, err := NewVerifier(t.Context(), Config{Issuer: Issuer{JWKSURL: address, Name: AnyIssuer, Audiences: []string{"app"}}}); err == nil || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("got %v", err)
 		}
 	}
@@ -168,10 +168,10 @@ func TestAFailedFetchShowsNoSecret(t *testing.T) {
 
 func TestARestartOutlastsAnOutageOfTheKeySetButNotAWrongURL(t *testing.T) {
 	p := provide(t)
-	if p.expect("key", "later"); !p.verifier.Keyless() || !p.verifier.KeySetFailing() {
+	if p.expect("key", "later"); !p.verifier.Keyless() || p.verifier.KeyOutages() == nil {
 		t.Error("a verifier without keys does not say so")
 	}
-	if _, err := NewVerifier(t.Context(), Config{JWKSURL: p.verifier.keys.jwks.url, Issuer: AnyIssuer, Audiences: []string{"app"}}); err == nil {
+	if _, err := NewVerifier(t.Context(), Config{Issuer: Issuer{JWKSURL: p.verifier.first.keys.jwks.url, Name: AnyIssuer, Audiences: []string{"app"}}}); err == nil {
 		t.Error("a first start passed with no keys")
 	}
 	p.publish(entry("key", ""))
@@ -180,7 +180,7 @@ func TestARestartOutlastsAnOutageOfTheKeySetButNotAWrongURL(t *testing.T) {
 	}
 	missing := httptest.NewServer(http.NotFoundHandler())
 	defer missing.Close()
-	if _, err := NewVerifier(t.Context(), Config{JWKSURL: missing.URL, Issuer: AnyIssuer, Audiences: []string{"app"}, OutlastOutage: true}); err == nil {
+	if _, err := NewVerifier(t.Context(), Config{Issuer: Issuer{JWKSURL: missing.URL, Name: AnyIssuer, Audiences: []string{"app"}}, OutlastOutage: true}); err == nil {
 		t.Error("a wrong URL passed for an outage")
 	}
 }
@@ -189,10 +189,10 @@ func TestARestartOutlastsAnAnswerThatIsNoKeySet(t *testing.T) {
 	for _, body := range []string{"", `{"keys":[`, "<h1>Back soon</h1>", `{"message":"back soon"}`} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, body) }))
 		t.Cleanup(server.Close)
-		if !verifier(t, Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audiences: []string{"app"}, OutlastOutage: true}).Keyless() {
+		if !lastingVerifier(t, Issuer{JWKSURL: server.URL, Name: AnyIssuer, Audiences: []string{"app"}}).Keyless() {
 			t.Errorf("%q gave keys", body)
 		}
-		if _, err := NewVerifier(t.Context(), Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audiences: []string{"app"}}); err == nil {
+		if _, err := NewVerifier(t.Context(), Config{Issuer: Issuer{JWKSURL: server.URL, Name: AnyIssuer, Audiences: []string{"app"}}}); err == nil {
 			t.Errorf("a first start passed with %q", body)
 		}
 	}
@@ -203,7 +203,7 @@ func TestAKeySetMayStartWithAByteOrderMark(t *testing.T) {
 		fmt.Fprintf(w, "\ufeff"+`{"keys":[%s]}`, entry("a", ""))
 	}))
 	defer server.Close()
-	p := provider{t: t, verifier: verifier(t, Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audiences: []string{"app"}})}
+	p := provider{t: t, verifier: verifier(t, Issuer{JWKSURL: server.URL, Name: AnyIssuer, Audiences: []string{"app"}})}
 	p.expect("a", "accepted")
 }
 
@@ -237,7 +237,7 @@ func TestAKeyMayBeReplacedUnderItsID(t *testing.T) {
 
 func TestForgedTokensShareOneFetchWithGoodOnes(t *testing.T) {
 	p := provide(t, underOneID("old", ""))
-	p.verifier.keys.jwks.lookups = rate.NewLimiter(rate.Every(time.Hour), 1)
+	p.verifier.first.keys.jwks.lookups = rate.NewLimiter(rate.Every(time.Hour), 1)
 	p.publish(underOneID("new", ""))
 	var clients sync.WaitGroup
 	for range 50 {
@@ -255,7 +255,7 @@ func TestForgedTokensShareOneFetchWithGoodOnes(t *testing.T) {
 
 func TestTokensThatArriveDuringTheFetchOfTheirKeyWaitForIt(t *testing.T) {
 	p := provide(t, entry("old", ""))
-	p.verifier.keys.jwks.lookups = rate.NewLimiter(rate.Every(time.Hour), 1)
+	p.verifier.first.keys.jwks.lookups = rate.NewLimiter(rate.Every(time.Hour), 1)
 	p.delay.Store(int64(100 * time.Millisecond))
 	p.publish(entry("old", ""), entry("new", ""))
 	var clients sync.WaitGroup
@@ -272,7 +272,7 @@ func TestTokensThatArriveDuringTheFetchOfTheirKeyWaitForIt(t *testing.T) {
 func TestKeysAreNotTrustedPastTheirAge(t *testing.T) {
 	p := provide(t, entry("old", ""), entry("kept", ""))
 	p.publish()
-	set := p.verifier.keys.jwks
+	set := p.verifier.first.keys.jwks
 	set.keys.Store(&fetchedKeys{set.keys.Load().all, time.Now().Add(-5 * time.Minute)})
 	if p.expect("old", "later"); !p.verifier.Keyless() {
 		t.Error("a verifier that trusts no key does not say so")
@@ -298,8 +298,8 @@ func TestNoFetchDependsOnAnEarlierConnection(t *testing.T) {
 	}
 	server.Start()
 	defer server.Close()
-	p := provider{t: t, verifier: verifier(t, Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audiences: []string{"app"}})}
-	p.verifier.keys.jwks.lookups.SetLimit(rate.Inf)
+	p := provider{t: t, verifier: verifier(t, Issuer{JWKSURL: server.URL, Name: AnyIssuer, Audiences: []string{"app"}})}
+	p.verifier.first.keys.jwks.lookups.SetLimit(rate.Inf)
 	id.Store("new")
 	p.expect("new", "accepted")
 	p.expect("old", "refused")
@@ -311,7 +311,7 @@ func TestASlowFetchGoesOnWithoutItsToken(t *testing.T) {
 	p.delay.Store(int64(jwksTimeout + 500*time.Millisecond))
 	p.publish(entry("new", ""))
 	_, _ = p.verifier.Verify(t.Context(), signText(t, jwt.SigningMethodEdDSA, privateKey("new"), "new", `{"aud":"app"}`))
-	set := p.verifier.keys.jwks
+	set := p.verifier.first.keys.jwks
 	set.mu.Lock()
 	fetch := set.latest
 	set.mu.Unlock()

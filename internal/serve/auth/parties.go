@@ -26,8 +26,8 @@ type parties struct {
 	audiences []string
 }
 
-func newParties(config Config) (parties, error) {
-	p := parties{issuer: config.Issuer}
+func newParties(config Issuer) (parties, error) {
+	p := parties{issuer: config.Name}
 	for _, audience := range config.Audiences {
 		// An empty one is what an unset variable gives, and must match no token.
 		if trimmed := strings.TrimSpace(audience); trimmed != "" {

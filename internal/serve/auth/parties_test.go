@@ -31,9 +31,9 @@ func TestIssuerAndAudienceBindAllButAVisitor(t *testing.T) {
 	defer server.Close()
 	byKey := func(claims string) string { return signText(t, jwt.SigningMethodEdDSA, key, "k", claims) }
 	bySecret := func(claims string) string { return hs256(t, "s", claims) }
-	ours := verifier(t, Config{Secrets: []string{"s"}, JWKSURL: server.URL, Issuer: "us", Audiences: []string{"app"}})
-	anyones := verifier(t, Config{Secrets: []string{"s"}, JWKSURL: server.URL, Issuer: AnyIssuer, Audiences: []string{"app"}})
-	noVisitors := verifier(t, Config{Secrets: []string{"s"}, Issuer: "us", Audiences: []string{"app"}, Roles: []string{"staff"}})
+	ours := verifier(t, Issuer{Secrets: []string{"s"}, JWKSURL: server.URL, Name: "us", Audiences: []string{"app"}})
+	anyones := verifier(t, Issuer{Secrets: []string{"s"}, JWKSURL: server.URL, Name: AnyIssuer, Audiences: []string{"app"}})
+	noVisitors := verifier(t, Issuer{Secrets: []string{"s"}, Name: "us", Audiences: []string{"app"}, Roles: []string{"staff"}})
 	for name, test := range map[string]struct {
 		verifier    *Verifier
 		token, role string

@@ -13,7 +13,7 @@ import (
 )
 
 func TestATokenMayBeForAnyOfTheAudiences(t *testing.T) {
-	v := verifier(t, Config{Secrets: []string{"s"}, Audiences: []string{"web", " phone", ""}})
+	v := verifier(t, Issuer{Secrets: []string{"s"}, Audiences: []string{"web", " phone", ""}})
 	for claims, good := range map[string]bool{
 		`{"aud":"web"}`:                     true,
 		`{"aud":["other","phone"]}`:         true,
@@ -33,13 +33,13 @@ func TestATokenMayBeForAnyOfTheAudiences(t *testing.T) {
 			t.Errorf("%s: %v", claims, err)
 		}
 	}
-	if _, err := NewVerifier(t.Context(), Config{JWKSURL: "never fetched", Issuer: "us", Audiences: []string{""}}); !errors.Is(err, errNoAudience) {
+	if _, err := NewVerifier(t.Context(), Config{Issuer: Issuer{JWKSURL: "never fetched", Name: "us", Audiences: []string{""}}}); !errors.Is(err, errNoAudience) {
 		t.Errorf("an empty audience: %v", err)
 	}
 }
 
 func TestTheDefaultRoleIsForUsersWhoClaimNone(t *testing.T) {
-	v := verifier(t, Config{Secrets: []string{"s"}, DefaultRole: "authenticated"})
+	v := verifier(t, Issuer{Secrets: []string{"s"}, DefaultRole: "authenticated"})
 	for claims, role := range map[string]string{
 		`{"sub":"u"}`:               "authenticated",
 		`{"sub":7,"role":null}`:     "authenticated",
@@ -53,7 +53,7 @@ func TestTheDefaultRoleIsForUsersWhoClaimNone(t *testing.T) {
 			t.Errorf("%s: %+v, %v", claims, grant, err)
 		}
 	}
-	if _, err := NewVerifier(t.Context(), Config{Secrets: []string{"s"}, DefaultRole: "staff"}); err == nil {
+	if _, err := NewVerifier(t.Context(), Config{Issuer: Issuer{Secrets: []string{"s"}, DefaultRole: "staff"}}); err == nil {
 		t.Error("a default role that may not be claimed was taken")
 	}
 }
@@ -77,13 +77,13 @@ func TestAFirstStartWaitsForASlowKeyServer(t *testing.T) {
 		_, _ = fmt.Fprintf(w, `{"keys":[%s]}`, entry("k", ""))
 	}))
 	defer server.Close()
-	if verifier(t, Config{JWKSURL: server.URL, Issuer: AnyIssuer, Audiences: []string{"app"}}).Keyless() {
+	if verifier(t, Issuer{JWKSURL: server.URL, Name: AnyIssuer, Audiences: []string{"app"}}).Keyless() {
 		t.Error("it started without keys")
 	}
 }
 
 func TestTheTenantClaimMayBeNestedOrHaveDotsInItsName(t *testing.T) {
-	v := verifier(t, Config{Secrets: []string{"s"}, TenantClaim: "app.org"})
+	v := verifier(t, Issuer{Secrets: []string{"s"}, TenantClaim: "app.org"})
 	for claims, tenant := range map[string]string{
 		`{"app":{"org":7}}`: "7", `{"app.org":"acme","app":{"org":7}}`: "acme", `{"app":"org"}`: "", `{"org":7}`: "",
 	} {

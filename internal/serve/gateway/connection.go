@@ -58,6 +58,9 @@ type connection struct {
 	// mu guards subscriptions too.
 	subscriptions subscriptions
 
+	// So it does borne.
+	borne borne
+
 	// Only the reader uses these. It is one goroutine at a time: see parking.
 	input       *input
 	session     delivery.Session

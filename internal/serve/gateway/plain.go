@@ -104,13 +104,16 @@ func connectionOf(ctx context.Context) *connection { return ctx.Value(connection
 // Serving gives the gateway that passed a request to Config.HTTP. It takes the request's context, as do SignIn and InPlace.
 func Serving(ctx context.Context) *Gateway { return connectionOf(ctx).gateway }
 
-// SignIn bounds a response by its token's expiry, and opens an account for what the handler holds.
+// SignIn bounds a response by its token's expiry or revocation, and opens an account for what the handler holds.
 func SignIn(ctx context.Context, grant auth.Grant) *Account {
 	c := connectionOf(ctx)
 	c.trust(grant.User)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.cutAt(grant.Expires)
+	if err := c.bear(grant.Identity, bearer{}); err != nil {
+		c.cutLocked(err)
+	}
 	return c.gateway.plainMemory.Open(c.payer)
 }
 

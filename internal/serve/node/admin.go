@@ -52,6 +52,8 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener, metrics pr
 	guarded.HandleFunc("GET /cluster", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, n.survey()) })
 	guarded.HandleFunc("POST /explain", n.serveExplain)
 	guarded.Handle("POST /follow", http.NewCrossOriginProtection().Handler(http.HandlerFunc(n.serveFollow)))
+	guarded.HandleFunc("GET /revocations", n.serveRevocations)
+	guarded.Handle("POST /revocations", http.NewCrossOriginProtection().Handler(http.HandlerFunc(n.serveRevoke)))
 	guarded.HandleFunc("GET /debug/pprof/", pprof.Index)
 	guarded.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	guarded.HandleFunc("GET /debug/pprof/trace", pprof.Trace)

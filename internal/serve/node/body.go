@@ -1,8 +1,10 @@
 package node
 
 import (
+	"bytes"
 	"encoding/json"
 	"io"
+	"net/http"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -21,4 +23,21 @@ func readJSON(from io.Reader, malformed func(error) error) (body json.RawMessage
 		return nil, errNotUnicode
 	}
 	return body, nil
+}
+
+// decodeBody refuses a field that it does not know, since that would go unheeded.
+func decodeBody(w http.ResponseWriter, r *http.Request, fields string, into any) error {
+	malformed := func(err error) error {
+		return sqlerr.New(sqlerr.ProtocolViolation, "want a JSON object with %s: %v", fields, err)
+	}
+	body, err := readJSON(http.MaxBytesReader(w, r.Body, maxBodyBytes), malformed)
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		return malformed(err)
+	}
+	return nil
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/cluster"
+	"github.com/fanlight/fanlight/internal/format/revocation"
 	"github.com/fanlight/fanlight/internal/live/engine"
 	"github.com/fanlight/fanlight/internal/live/summary"
 	"github.com/fanlight/fanlight/internal/live/window"
@@ -64,9 +65,10 @@ const historyMargin = 5 * time.Second
 
 // node is what the HTTP paths need of a running node.
 type node struct {
-	config   Config
-	verifier *auth.Verifier
-	memory   memory.Node
+	config      Config
+	verifier    *auth.Verifier
+	revocations revocation.Register
+	memory      memory.Node
 	// allow fails for a query that clients may not subscribe to.
 	allow         gateway.Allow
 	tls           *tls.Config
@@ -91,6 +93,7 @@ func Run(ctx context.Context, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	metrics, process := newRegistries(config.Version)
 	n := &node{config: config, started: make(chan struct{}), stopping: ctx.Done()}
+	n.config.Auth.Revocations, config.Cluster.Revocations = &n.revocations, &n.revocations
 	if err := n.loadGuards(ctx, metrics); err != nil {
 		return err
 	}
@@ -167,8 +170,8 @@ func (n *node) loadGuards(ctx context.Context, metrics prometheus.Registerer) (e
 	if n.verifier, err = auth.NewVerifier(ctx, n.config.Auth); err != nil {
 		return err
 	}
-	if n.config.Auth.JWKSURL != "" {
-		reportReload(metrics, "jwks-url", n.verifier.KeySetFailing)
+	if n.verifier.FetchesKeys() {
+		reportKeyOutages(metrics, n.verifier)
 	}
 	if n.allow, err = followAllowed(ctx, metrics, n.config.AllowedQueries); err != nil || n.config.TLSCert == "" {
 		return err
@@ -196,6 +199,7 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener, metrics 
 	if err != nil {
 		return err
 	}
+	n.enforceRevocations(front)
 	go func() {
 		defer close(handedOver)
 		n.watchLoad(ctx, front, metrics)

@@ -111,11 +111,12 @@ func (n *node) report() status.Report {
 		Address: view.Address, State: n.state(), Role: view.Role, Upstream: view.Upstream, Version: n.config.Version,
 		History: view.History, Position: view.Applied, Refused: view.Refused, Stalled: view.Stalled, Unbacked: view.Unbacked, Uncapped: n.member.SlotUncapped(),
 		Awaited: view.Awaited, CopyInS: view.CopyIn.Seconds(),
-		Undecided: n.member.Undecided(),
-		Waits:     n.member.Waits(),
-		Notes:     n.member.Notes(),
-		URL:       n.clientURL(view.Address),
-		Admin:     publicURL("http", n.config.AdminTLS, n.adminAddress, view.Address),
+		Undecided:  n.member.Undecided(),
+		Waits:      n.member.Waits(),
+		KeyOutages: n.keyOutages(),
+		Notes:      n.member.Notes(),
+		URL:        n.clientURL(view.Address),
+		Admin:      publicURL("http", n.config.AdminTLS, n.adminAddress, view.Address),
 	}, queries)
 	for _, t := range n.member.Tables() {
 		if t.Rows > 0 {

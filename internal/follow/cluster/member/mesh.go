@@ -33,6 +33,8 @@ type Status struct {
 	// OptionsNumber and Options pass in the same way. The second is sent only while some peer lacks it.
 	OptionsNumber int64
 	Options       string
+	// Revocations is the digest of the sender's list. It passes from Host to Host too.
+	Revocations uint64
 
 	History lsn.History
 	Head    lsn.Position
@@ -110,6 +112,9 @@ func (p *peer) silentSince() time.Duration { return max(p.metAt, p.heardAt) }
 
 // live reports whether a peer is part of this node's cluster, and in touch.
 func (m *Member) live(p *peer) bool { return m.heard(p) && p.kin }
+
+// InTouch reports whether the peer at an address is live.
+func (m *Member) InTouch(address string) bool { return m.live(m.peer(address)) }
 
 func (m *Member) heard(p *peer) bool {
 	return p != nil && !p.gone && !p.Leaving && m.awake-p.heardAt < silentAfter

@@ -44,6 +44,8 @@ const (
 	Checkpoint
 	// Question asks for an answer that is no business of the cluster's, such as a report for operators.
 	Question
+	// Revocations has the entries in its Question stored, or asks for all. Releases up to 0.3.0 refuse it.
+	Revocations
 )
 
 // Request opens a connection.

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/format/revocation"
 	"github.com/fanlight/fanlight/internal/serve/auth"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
 )
@@ -35,6 +36,8 @@ type Node struct {
 	Stop func()
 	// Behind makes the node say that it is not ready, and has never been fresh.
 	Behind atomic.Bool
+	// Revocations are enforced.
+	Revocations revocation.Register
 
 	t        testing.TB
 	engine   engine
@@ -45,7 +48,7 @@ type Node struct {
 func Start(t testing.TB, adjust ...func(*gateway.Config)) *Node {
 	t.Helper()
 	n := &Node{t: t, engine: engine{t: t, opened: make(chan *Session, 64)}, registry: prometheus.NewRegistry()}
-	verifier, err := auth.NewVerifier(t.Context(), auth.Config{Secrets: []string{Secret}})
+	verifier, err := auth.NewVerifier(t.Context(), auth.Config{Issuer: auth.Issuer{Secrets: []string{Secret}}, Revocations: &n.Revocations})
 	Check(t, err)
 	config := gateway.Config{
 		Engine: &n.engine, Verifier: verifier, CursorSecret: "cluster secret", Registerer: n.registry,
@@ -57,6 +60,7 @@ func Start(t testing.TB, adjust ...func(*gateway.Config)) *Node {
 	}
 	g, err := gateway.New(config)
 	Check(t, err)
+	n.Revocations.OnNews(g.Revoke)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	Check(t, err)
 	n.Gateway, n.Address = g, listener.Addr().String()

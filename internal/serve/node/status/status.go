@@ -76,6 +76,8 @@ type Node struct {
 	Undecided string `json:"undecided,omitempty"`
 	// Waits is what holds up results on the database's side, each with its remedy.
 	Waits []string `json:"waits,omitempty"`
+	// KeyOutages describes each key server that the node cannot fetch from.
+	KeyOutages []string `json:"key_outages,omitempty"`
 	// Notes is advice on what harms no result yet.
 	Notes    []string     `json:"notes,omitempty"`
 	Version  string       `json:"version,omitempty"`
@@ -264,6 +266,9 @@ func (c *Cluster) diagnose() {
 		}
 		if n.Refused {
 			problem("The database refuses the login of %s, so it cannot become the reader. See its log.", n.Address)
+		}
+		for _, outage := range n.KeyOutages {
+			problem("%s cannot fetch %s", n.Address, outage)
 		}
 		if n.Stalled {
 			problem("The disk of %s does not answer.", n.Address)

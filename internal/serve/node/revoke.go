@@ -1,0 +1,84 @@
+package node
+
+import (
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/follow/cluster"
+	"github.com/fanlight/fanlight/internal/format/revocation"
+	"github.com/fanlight/fanlight/internal/serve/auth"
+	"github.com/fanlight/fanlight/internal/serve/gateway"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+)
+
+const (
+	// maxRevocations bounds a list that each change writes whole.
+	maxRevocations = 50_000
+	maxTargetBytes = 1024
+)
+
+// Revoked answers a POST to /revocations.
+type Revoked struct {
+	revocation.Entry
+	cluster.Spread
+}
+
+func (n *node) serveRevocations(w http.ResponseWriter, _ *http.Request) {
+	writeJSON(w, http.StatusOK, slices.DeleteFunc(n.revocations.List().Entries(), func(e revocation.Entry) bool { return e.Undone }))
+}
+
+func (n *node) serveRevoke(w http.ResponseWriter, r *http.Request) {
+	var word revocation.Entry
+	err := decodeBody(w, r, "claim, value and any of issuer, newer_too and undone", &word)
+	if err == nil {
+		err = n.checkRevocation(&word)
+	}
+	if err != nil {
+		writeFailure(w, err)
+		return
+	}
+	entry := n.revocations.List().Next(word, time.Now())
+	spread := n.member.Revoke(r.Context(), entry)
+	if len(spread.Failed) > 0 || len(spread.Stored) <= len(spread.Away) {
+		writeFailure(w, sqlerr.New(codeCannotConnectNow, "the change is stored on [%s], and not on [%s]. Those take it from a peer once they can, unless they run an earlier release",
+			strings.Join(spread.Stored, ", "), strings.Join(slices.Concat(spread.Failed, spread.Away), ", ")))
+		return
+	}
+	writeJSON(w, http.StatusOK, Revoked{entry, spread})
+}
+
+// checkRevocation also spells "any" issuer as the list does.
+func (n *node) checkRevocation(word *revocation.Entry) error {
+	list, named := n.revocations.List(), word.Issuer
+	if word.Issuer == auth.AnyIssuer {
+		word.Issuer = ""
+	}
+	_, inForce := list.Find(word.Target)
+	switch {
+	case word.Claim == "" || word.Value == "":
+		return sqlerr.New(sqlerr.ProtocolViolation, "name a claim and its value, as in sub=42")
+	case len(word.Issuer)+len(word.Claim)+len(word.Value) > maxTargetBytes:
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the limit is %d bytes for the issuer, the claim and its value", maxTargetBytes)
+	case word.Undone && !inForce:
+		return sqlerr.New(codePrerequisiteUnmet, "%s is not revoked: see fanlight revoke --list", word.Target)
+	case word.Undone:
+		return nil
+	case !inForce && list.InForce() >= maxRevocations:
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the limit is %d revocations: undo those whose tokens have expired", maxRevocations)
+	}
+	if err := n.verifier.CheckIssuer(named); err != nil {
+		return sqlerr.New(codePrerequisiteUnmet, "%v", err)
+	}
+	return nil
+}
+
+// enforceRevocations has the gateway act on each change of the list.
+func (n *node) enforceRevocations(front *gateway.Gateway) {
+	n.revocations.OnNews(func(news []revocation.Entry) {
+		front.Revoke(news)
+		slog.Info("the revocations have changed", "changes", len(news), "in_force", n.revocations.List().InForce())
+	})
+}
