@@ -23,7 +23,7 @@ type revokeCommand struct {
 	Claim    string `env:"FANLIGHT_REVOKE_CLAIM" placeholder:"NAME=VALUE" help:"Revoke the tokens in which this claim has this value, or is a list that holds it. Dots lead into objects."`
 	Issuer   string `placeholder:"ISS" help:"Only this issuer's tokens. Nodes with several issuers need one, or any."`
 	NewerToo bool   `help:"Also refuse the tokens that are issued from now on."`
-	Undo     bool   `help:"Take the revocation back."`
+	Undo     bool   `env:"FANLIGHT_REVOKE_UNDO" help:"Take the revocation back."`
 	List     bool   `help:"Show the revocations that are in force."`
 	// JSON gives output that a program can read, so turn it on in scripts. It is off because people read the usual form.
 	// It gains nothing that was measured, and has no journal entry.

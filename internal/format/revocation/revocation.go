@@ -79,10 +79,10 @@ func (l *List) InForce() (count int) {
 	return count
 }
 
-// Find gives a target's entry, unless it has none or that is undone.
+// Find gives a target's entry, which may be undone.
 func (l *List) Find(target Target) (Entry, bool) {
 	entry, found := l.entries[target]
-	return entry, found && !entry.Undone
+	return entry, found
 }
 
 // Entries gives them all, the oldest first.
@@ -140,7 +140,7 @@ func (l *List) Refuses(issuer string, issued time.Time, values func(claim string
 	for claim := range l.inForce {
 		for _, value := range values(claim) {
 			for _, target := range [...]Target{{"", claim, value}, {issuer, claim, value}} {
-				if entry, found := l.Find(target); found && (entry.NewerToo || issued.Unix() <= entry.At.Unix()) {
+				if entry, found := l.Find(target); found && !entry.Undone && (entry.NewerToo || issued.Unix() <= entry.At.Unix()) {
 					return true
 				}
 			}

@@ -13,10 +13,10 @@ import (
 )
 
 func TestAKeySetNeedsAnIssuerAndAnAudience(t *testing.T) {
-	for _, config := range []Config{{}, {Issuer: "us"}, {Issuer: AnyIssuer}, {Audiences: []string{"app"}}} {
+	for _, config := range []Issuer{{}, {Name: "us"}, {Name: AnyIssuer}, {Audiences: []string{"app"}}} {
 		config.JWKSURL, config.Secrets = "never fetched", []string{"s"}
-		_, err := NewVerifier(t.Context(), config)
-		if errors.Is(err, errNoIssuer) != (config.Issuer == "") || errors.Is(err, errNoAudience) != (config.Audiences == nil) {
+		_, err := NewVerifier(t.Context(), Config{Issuer: config})
+		if errors.Is(err, errNoIssuer) != (config.Name == "") || errors.Is(err, errNoAudience) != (config.Audiences == nil) {
 			t.Errorf("%+v: %v", config, err)
 		}
 	}

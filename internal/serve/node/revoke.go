@@ -56,17 +56,17 @@ func (n *node) checkRevocation(word *revocation.Entry) error {
 	if word.Issuer == auth.AnyIssuer {
 		word.Issuer = ""
 	}
-	_, inForce := list.Find(word.Target)
+	last, found := list.Find(word.Target)
 	switch {
 	case word.Claim == "" || word.Value == "":
 		return sqlerr.New(sqlerr.ProtocolViolation, "name a claim and its value, as in sub=42")
 	case len(word.Issuer)+len(word.Claim)+len(word.Value) > maxTargetBytes:
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the limit is %d bytes for the issuer, the claim and its value", maxTargetBytes)
-	case word.Undone && !inForce:
+	case word.Undone && !found:
 		return sqlerr.New(codePrerequisiteUnmet, "%s is not revoked: see fanlight revoke --list", word.Target)
 	case word.Undone:
 		return nil
-	case !inForce && list.InForce() >= maxRevocations:
+	case (!found || last.Undone) && list.InForce() >= maxRevocations:
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the limit is %d revocations: undo those whose tokens have expired", maxRevocations)
 	}
 	if err := n.verifier.CheckIssuer(named); err != nil {
