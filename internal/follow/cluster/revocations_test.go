@@ -28,5 +28,5 @@ func TestANodeThatMissedARevocationIsNotReadyUntilItHasIt(t *testing.T) {
 	eventually(t, "its tables are fresh, and it is not ready", func() bool { return away.Staleness() < staleAfter/2 && !away.Ready() })
 
 	setFetching(false)
-	eventually(t, "it is ready, with the revocation", func() bool { return away.Ready() && away.config.Revocations.List().InForce() == 1 })
+	eventually(t, "it is ready, with the revocation", func() bool { return away.Ready() && away.Cluster.config.Revocations.List().InForce() == 1 })
 }

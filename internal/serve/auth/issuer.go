@@ -55,7 +55,7 @@ func newIssuer(ctx context.Context, config Issuer, maxKeyAge time.Duration, outl
 		return nil, err
 	}
 	i := &issuer{
-		parties: parties, roles: config.Roles, roleClaim: cmp.Or(config.RoleClaim, "role"), defaultRole: cmp.Or(config.DefaultRole, AnonymousRole),
+		parties: parties, roles: config.Roles, roleClaim: config.RoleClaim, defaultRole: cmp.Or(config.DefaultRole, AnonymousRole),
 		tenantClaim: config.TenantClaim, subPrefix: config.SubPrefix,
 	}
 	if len(i.roles) == 0 {
@@ -80,16 +80,20 @@ func (i *issuer) roleOf(claims jwt.MapClaims) (string, error) {
 	if i.roleClaim == NoRoleClaim {
 		return role, nil
 	}
-	switch claim := claimAt(claims, i.roleClaim).(type) {
+	path := cmp.Or(i.roleClaim, "role")
+	switch claim := claimAt(claims, path).(type) {
 	case nil:
 	case string:
 		role = claim
 	case []any:
+		if i.roleClaim == "" {
+			return "", errors.New("the role claim is not a string: with --jwt-role-claim role, a list would do")
+		}
 		if at := slices.IndexFunc(i.roles, func(own string) bool { return slices.Contains(claim, any(own)) }); at >= 0 {
 			role = i.roles[at]
 		}
 	default:
-		return "", fmt.Errorf("the %s claim is not a string", i.roleClaim)
+		return "", fmt.Errorf("the %s claim is not a string", path)
 	}
 	return role, nil
 }
