@@ -71,7 +71,7 @@ func TestMonitoringPage(t *testing.T) {
 	// The alerts and the list of metrics name only what a node has, and the list leaves nothing out.
 	metrics := sh.Run("curl -sf " + cluster.Nodes[0].Admin + "/metrics | tee metrics")
 	sh.Run("grep -E '^(# [A-Z]+ )?fanlight_' metrics | promtool check metrics")
-	served := append(matches(metrics, `# TYPE (\w+)`), "fanlight_reload_failed", "fanlight_certificate_expiry_timestamp_seconds", "fanlight_allowed_queries")
+	served := append(matches(metrics, `# TYPE (\w+)`), "fanlight_reload_failed", "fanlight_keys_trusted_seconds", "fanlight_certificate_expiry_timestamp_seconds", "fanlight_allowed_queries")
 	listed := readFile(t, "docs/reference/node.md")
 	for _, name := range matches(readFile(t, "deploy/alerts.yml")+readFile(t, "docs/operations/runbook.md")+listed, `\b((?:fanlight|process)_\w+)`) {
 		if !slices.Contains(served, strings.TrimSuffix(name, "_bucket")) {
@@ -100,8 +100,13 @@ func TestEachAlertFiresAndIsInTheRunbook(t *testing.T) {
 
 func TestSecurityPage(t *testing.T) {
 	t.Parallel()
-	sh, _ := operate(t)
-	wantPrinted(t, sh.Run(doctest.Open(t, "docs/operations/security.md").Take("queries")), "supported  queries/board.sql:2")
+	sh, cluster := operate(t)
+	page := doctest.Open(t, "docs/operations/security.md")
+	sh.Set("FANLIGHT_ADMIN", cluster.Nodes[0].Admin)
+	// It fails while one of two nodes is out of touch, as on a busy machine.
+	wantPrinted(t, sh.Run("until (\n"+page.Take("fanlight revoke")+"\n); do sleep 0.1; done"), "sub=42  any", "no longer refused")
+	sh.Run("unset FANLIGHT_ADMIN")
+	wantPrinted(t, sh.Run(page.Take("queries")), "supported  queries/board.sql:2")
 
 	// The nodes of another demo take the list from the shell.
 	sh.Run(`fanlight dev --port 0 --nodes 1 --json >second.json &

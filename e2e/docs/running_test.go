@@ -1,8 +1,12 @@
 package docs
 
 import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -47,6 +51,11 @@ func TestNodePage(t *testing.T) {
 	sh.Set("ENGINE_URL", preparedPostgres(t, sh))
 	relocateDefaults(t, sh)
 	relocate(t, sh, "127.0.0.1:7410", "127.0.0.1:7411", "127.0.0.1:7412")
+	keys := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"keys":[]}`) }))
+	t.Cleanup(keys.Close)
+	issuers := regexp.MustCompile(`https://[a-z.]+/keys`).ReplaceAllString(page.Take("sub-prefix"), keys.URL)
+	writeFiles(t, sh.Dir, map[string]string{"issuers.json": issuers})
+	sh.Set("FANLIGHT_ISSUERS", "issuers.json")
 	sh.Run(page.Take("data/b"))
 	sh.Run(waitReady)
 }
