@@ -153,7 +153,7 @@ func (f *feed) handle(event *Event) {
 			}
 			f.send(&RowChanges{Reset: change.Reason, Added: slices.Clone(f.rows)})
 		case ChangeUpdate:
-			f.send(f.apply(change.edits))
+			f.send(f.apply(change.Edits))
 		case ChangeRefused, ChangeStale: // A reset or an end follows.
 		}
 	}

@@ -55,6 +55,7 @@ type Config struct {
 type Client struct {
 	config Config
 	tls    *tls.Config
+	relays bool
 	stop   context.CancelFunc
 	done   chan struct{}
 	// wake makes the client's goroutine look again at offline and the clock, while it has no link.

@@ -132,7 +132,7 @@ func (c *Client) sayHello() {
 		}
 	}
 	c.send(&protocol.Request{
-		Kind: protocol.RequestHello, Token: c.tokens.forHello(), Merge: c.config.Merge,
+		Kind: protocol.RequestHello, Token: c.tokens.forHello(), Merge: c.config.Merge, Recall: c.relays,
 		History: c.history, Position: c.position, CommitMicros: c.commitMicros, Resumes: len(held),
 	})
 	for _, s := range held {

@@ -129,7 +129,7 @@ func (c *Client) applyItem(item *protocol.Item, before Position) {
 	change := Change{Subscription: s, Reason: item.Reason, Err: item.Err}
 	switch {
 	case item.Kind == protocol.ItemUpdate:
-		change.Kind, change.edits = ChangeUpdate, item.Edits
+		change.Kind, change.Edits = ChangeUpdate, item.Edits
 		for i := range item.Edits {
 			s.rows = applyEdit(s.rows, &item.Edits[i])
 		}

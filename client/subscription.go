@@ -25,6 +25,8 @@ type Subscription struct {
 	err     error
 	changed chan struct{} // made on demand
 	retry   *time.Timer   // set while a refusal is waited out
+	// recalled is set in a Relay, whose node sends the rows.
+	recalled *protocol.Claim
 	// lastStep is the number of the last step that named the subscription.
 	lastStep uint64
 }
@@ -125,6 +127,9 @@ func (s *Subscription) resume() {
 	request := &protocol.Request{Kind: protocol.RequestResume, ID: s.id, SQL: s.query.SQL, Params: s.query.Params}
 	if !s.client.wantReset {
 		request.Cursor, request.Hash = s.cursor, protocol.Hash(s.columns, s.rows)
+		if s.recalled != nil {
+			request.Hash = s.recalled.Hash
+		}
 	}
 	s.client.send(request)
 }

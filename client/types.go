@@ -33,6 +33,9 @@ type Row = protocol.Row
 // Column has a column's Name, and PostgreSQL's name for its Type, such as "bigint" or "text[]".
 type Column = protocol.Column
 
+// Edit takes the row at From out, unless it inserts, and puts one in at To, unless it removes.
+type Edit = protocol.Edit
+
 // Error is a failure that a node reported. Code is a SQLSTATE and Message is for people.
 // RetryAfter is set on a refusal for now, which the client retries by itself.
 type Error = protocol.Error
@@ -155,5 +158,6 @@ type Change struct {
 	Rows     []Row
 	Err      *Error
 
-	edits []protocol.Edit
+	// Edits turn the rows before a ChangeUpdate into Rows.
+	Edits []Edit
 }

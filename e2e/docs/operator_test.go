@@ -51,9 +51,13 @@ func matches(text, pattern string) (found []string) {
 func TestCurlPage(t *testing.T) {
 	t.Parallel()
 	sh, _ := operate(t)
-	sh.Start(doctest.Open(t, "docs/guide/curl.md").Take("curl -N"))
+	page := doctest.Open(t, "docs/guide/curl.md")
+	sh.Start(page.Take("curl -N"))
 	sh.WaitOutput(`"reason":"initial","columns":["count"]`)
 	sh.WaitOutput("event: update\ndata: {\"event\":\"update\"")
+	sh.Start("TOKEN=$(fanlight token --sub 10)\n" + page.Take("--json"))
+	sh.WaitOutput(`{"query":1,"reason":"initial","columns":[{"name":"n","type":"integer"}],"rows":[["7"]]}`)
+	sh.WaitOutput(`"edits":[[0,0,0,{"0":"`)
 }
 
 func TestMonitoringPage(t *testing.T) {

@@ -69,6 +69,9 @@ func (d *Decoder) Next(batch []byte) (record *Record, rest []byte, err error) {
 		r.Advice = Advice{From: Name(in.uint32()), To: Name(in.uint32()), Looks: in.place()}
 	case RecordFinding:
 		r.ID, r.Finding = in.uint32(), receipt.Finding{Outcome: receipt.Outcome(in.byte()), Position: lsn.Position(in.uint())}
+	case RecordHeld:
+		r.ID, r.Held.From = in.uint32(), in.place()
+		r.Held.Columns, r.Held.Rows = in.result()
 	default:
 		in.fail("unknown record %d", r.Kind)
 	}

@@ -74,6 +74,7 @@ type Record struct {
 	Standing Standing
 	Advice   Advice
 	Finding  receipt.Finding
+	Held     Held
 	// Lifetime is how long the accepted token still holds, or zero for ever.
 	Lifetime time.Duration
 	ID       uint32

@@ -14,7 +14,7 @@ type RequestKind byte
 
 // The requests, with the fields of Request that each uses.
 const (
-	RequestHello       RequestKind = 1 + iota // Token, Merge, History, Position, CommitMicros, Resumes
+	RequestHello       RequestKind = 1 + iota // Token, Merge, Recall, History, Position, CommitMicros, Resumes
 	RequestResume                             // ID, SQL, Params, Cursor, Hash, Summary
 	RequestSubscribe                          // ID, SQL, Params, Position, Summary
 	RequestUnsubscribe                        // ID
@@ -29,6 +29,8 @@ type Request struct {
 	Kind  RequestKind
 	Token string
 	Merge bool
+	// Recall asks for the rows of each resume whose hash is right, in RecordHeld.
+	Recall bool
 	// History is zero in the hello of a client that has no position yet.
 	History  lsn.History
 	Position lsn.Position
@@ -53,7 +55,7 @@ func (r *Request) Append(dst []byte) []byte {
 	switch r.Kind {
 	case RequestHello:
 		dst = AppendString(binary.AppendUvarint(dst, Version), r.Token)
-		dst = binary.LittleEndian.AppendUint64(append(dst, flag(r.Merge)), uint64(r.History))
+		dst = binary.LittleEndian.AppendUint64(append(dst, flag(r.Merge)|flag(r.Recall)<<1), uint64(r.History))
 		dst = binary.AppendVarint(binary.AppendUvarint(dst, uint64(r.Position)), r.CommitMicros)
 		return binary.AppendUvarint(dst, uint64(r.Resumes))
 	case RequestResume:
@@ -93,7 +95,9 @@ func ParseRequest(message []byte) (Request, error) {
 		if version := in.uint(); version != Version {
 			in.fail("the client speaks version %d, and this node speaks version %d", version, Version)
 		}
-		r.Token, r.Merge = in.string(), in.upTo(1) == 1
+		r.Token = in.string()
+		flags := in.upTo(3)
+		r.Merge, r.Recall = flags&1 != 0, flags&2 != 0
 		r.History, r.Position, r.CommitMicros, r.Resumes = lsn.History(in.fixed64()), lsn.Position(in.uint()), in.int(), in.place()
 	case RequestResume:
 		r.ID, r.SQL, r.Params = in.uint32(), in.string(), in.params()

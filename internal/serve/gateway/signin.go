@@ -146,7 +146,9 @@ func (c *connection) readResume(hello *protocol.Request) (*delivery.Resume, erro
 	}
 	defer func() { c.socket.onInput = nil }()
 	limits := &c.gateway.config.Limits
-	add := func(request protocol.Request, err error) error { return c.addResumed(resume, &request, err) }
+	add := func(request protocol.Request, err error) error {
+		return c.addResumed(resume, &request, hello.Recall, err)
+	}
 	for range hello.Resumes {
 		if err := c.expectInput(limits.Stall); err != nil {
 			return nil, err
@@ -159,7 +161,7 @@ func (c *connection) readResume(hello *protocol.Request) (*delivery.Resume, erro
 }
 
 // addResumed takes a request together with the error from reading it, as handle does.
-func (c *connection) addResumed(resume *delivery.Resume, request *protocol.Request, readErr error) error {
+func (c *connection) addResumed(resume *delivery.Resume, request *protocol.Request, recall bool, readErr error) error {
 	if request.Kind != protocol.RequestResume {
 		return cmp.Or(readErr, protocol.Violation("request %d came in place of a resume", request.Kind))
 	}
@@ -171,13 +173,19 @@ func (c *connection) addResumed(resume *delivery.Resume, request *protocol.Reque
 	if request.Summary != nil {
 		c.encoder.Summaries[request.ID] = request.Summary
 	}
-	hash, cursor := request.Hash, splitCursor(request.Cursor)
+	id, hash, cursor := request.ID, request.Hash, splitCursor(request.Cursor)
 	resume.Subscriptions = append(resume.Subscriptions, delivery.Resumed{
 		Subscription: subscriptionOf(request),
 		NewToken:     newToken,
 		Stale:        cursor.stale,
 		Binding:      cursor.binding,
-		Holds:        func(result *delivery.Result) bool { return encode.Hash(result) == hash },
+		Holds: func(result *delivery.Result) bool {
+			holds := encode.Hash(result) == hash
+			if holds && recall {
+				encode.Held(newBatch, id, result, c.reply)
+			}
+			return holds
+		},
 	})
 	return nil
 }

@@ -13,6 +13,8 @@ import (
 
 	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/format/protocol"
+	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/serve/auth"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -36,7 +38,21 @@ type call struct {
 	config  client.Config
 	queries []client.Query
 	memory  *streamMemory
+	who     delivery.Identity
 	expires time.Time
+	// edits is set for a stream of edits, and from if that goes on after an event.
+	edits bool
+	from  *eventID
+}
+
+func (c *call) expired() bool { return !c.expires.IsZero() && !time.Now().Before(c.expires) }
+
+func (c *call) statements() []protocol.Request {
+	statements := make([]protocol.Request, len(c.queries))
+	for i, query := range c.queries {
+		statements[i] = protocol.Request{SQL: query.SQL, Params: query.Params}
+	}
+	return statements
 }
 
 // decoder fills in a call's queries from its request.
@@ -61,7 +77,7 @@ func (n *node) serveAsClient(w http.ResponseWriter, r *http.Request, linger time
 		writeFailure(w, err)
 		return
 	}
-	c.memory, c.expires = &streamMemory{account: gateway.SignIn(ctx, grant)}, grant.Expires
+	c.memory, c.who, c.expires = &streamMemory{account: gateway.SignIn(ctx, grant)}, grant.Identity, grant.Expires
 	defer c.memory.release()
 	c.config = client.Config{URLs: []string{"ws://" + n.clientAddress}, Token: token, Dial: n.dialOnce(gateway.Serving(ctx), c.memory)}
 	err = c.read(r, decode)

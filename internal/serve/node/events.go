@@ -7,10 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"mime"
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
@@ -23,9 +23,13 @@ var (
 	errStreamExpired   = &client.Error{Code: string(sqlerr.InvalidAuthorization), Message: sqlerr.From(gateway.ErrExpired).Message}
 )
 
-// serveEvents streams one query's results as server-sent events, for trying a query with curl.
+// serveEvents streams server-sent events: one query's whole results, or the edits of several.
 func (n *node) serveEvents(w http.ResponseWriter, r *http.Request) {
 	n.serveAsClient(w, r, 0, readSubscription, func(ctx context.Context, call *call) {
+		if call.edits {
+			streamEdits(ctx, w, call, gateway.SealOf(ctx, call.who, call.statements()))
+			return
+		}
 		stream := &eventStream{response: w, lines: watch.NewJSON(w), call: call}
 		_ = watch.Run(ctx, call.config, call.queries[0], stream) // The stream has had any error.
 		if errors.Is(context.Cause(ctx), errInputEnded) {
@@ -36,6 +40,9 @@ func (n *node) serveEvents(w http.ResponseWriter, r *http.Request) {
 
 func readSubscription(r *http.Request, body []byte, call *call) (err error) {
 	var query client.Query
+	kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type"))
+	isJSON := kind == "application/json"
+	call.edits = isJSON
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	defer func() { r.Body, r.Form, r.PostForm = http.NoBody, nil, nil }() // The request lasts as long as its stream.
 	bad := func(format string, args ...any) error { return sqlerr.New(sqlerr.ProtocolViolation, format, args...) }
@@ -59,12 +66,27 @@ func readSubscription(r *http.Request, body []byte, call *call) (err error) {
 			if call.config.Merge, err = strconv.ParseBool(values[0]); err != nil {
 				return bad("merge is %q, and must be true or false", values[0])
 			}
+		case "edits":
+			if call.edits, err = strconv.ParseBool(values[0]); err != nil {
+				return bad("edits is %q, and must be true or false", values[0])
+			}
 		default:
-			return bad("%q is none of sql, param, after and merge", name)
+			return bad("%q is none of sql, param, after, merge and edits", name)
 		}
 	}
+	if id := r.Header.Get("Last-Event-ID"); id != "" && call.edits {
+		if call.from, err = parseEventID(id); err != nil {
+			return err
+		}
+	}
+	if isJSON {
+		if !call.edits || r.Form.Has("sql") || r.Form.Has("param") || r.Form.Has("after") {
+			return bad("a body of JSON holds the queries and after, and is answered with edits")
+		}
+		return readQueries(r, body, call)
+	}
 	if len(r.Form["sql"]) != 1 {
-		return bad("give one query, as sql")
+		return bad("give one query, as sql, or several as JSON")
 	}
 	call.queries = []client.Query{query}
 	return nil
@@ -85,7 +107,7 @@ func (*eventStream) Impatient() {}
 func (*eventStream) Remote() {}
 
 func (s *eventStream) Show(event *watch.Event) error {
-	if !s.expires.IsZero() && !time.Now().Before(s.expires) { // The client may hold steps from before.
+	if s.expired() { // The client may hold steps from before.
 		return s.fail(errStreamExpired)
 	}
 	if event.Rows != nil && !s.memory.keepRows(event.Rows) {
@@ -106,12 +128,16 @@ func (s *eventStream) write(event *watch.Event) error {
 	}
 	if !s.started {
 		s.started = true
-		s.response.Header().Set("Content-Type", "text/event-stream")
-		s.response.Header().Set("Cache-Control", "no-store")
-		s.response.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold events back.
+		setStreamHeaders(s.response)
 	}
 	fmt.Fprintf(s.response, "event: %s\ndata: ", event.Kind)
 	err := s.lines.Show(event)
 	fmt.Fprintln(s.response)
 	return cmp.Or(err, http.NewResponseController(s.response).Flush())
+}
+
+func setStreamHeaders(w http.ResponseWriter) {
+	w.Header().Set("Content-Type", "text/event-stream")
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold events back.
 }

@@ -37,7 +37,7 @@ type queryRequest struct {
 func (n *node) serveQuery(w http.ResponseWriter, r *http.Request) {
 	n.serveAsClient(w, r, lingerLimit, readQueries, func(ctx context.Context, call *call) {
 		history, results, err := askOnce(ctx, call.config, call.queries)
-		if err == nil && !call.expires.IsZero() && !time.Now().Before(call.expires) {
+		if err == nil && call.expired() {
 			err = errStreamExpired
 		}
 		if err != nil {

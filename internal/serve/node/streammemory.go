@@ -70,13 +70,18 @@ func (m *streamMemory) release() {
 	})
 }
 
-func (m *streamMemory) keepRows(rows []client.Row) bool {
+func resultBytes(rows []client.Row) int {
 	bytes := len(rows) * int(unsafe.Sizeof(client.Row{}))
 	for _, row := range rows {
 		bytes += rowBytes(row)
 	}
-	return m.change(func() { m.rows, m.input = bytes, 0 })
+	return bytes
 }
+
+func (m *streamMemory) keepRows(rows []client.Row) bool { return m.keep(resultBytes(rows)) }
+
+// keep counts the bytes of all rows, in place of the input that they came from.
+func (m *streamMemory) keep(bytes int) bool { return m.change(func() { m.rows, m.input = bytes, 0 }) }
 
 // Reserve implements protocol.Meter.
 func (m *streamMemory) Reserve(bytes int) error {

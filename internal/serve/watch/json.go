@@ -20,8 +20,8 @@ type line struct {
 	Message    string          `json:"message,omitzero"`
 }
 
-// timeLayout has a fixed width, so that a script can compare two times as text.
-const timeLayout = "2006-01-02T15:04:05.000Z"
+// TimeLayout has a fixed width, so that a script can compare two times as text.
+const TimeLayout = "2006-01-02T15:04:05.000Z"
 
 // pieceBytes is the size at which part of a line is written, since all of it can be many times its result.
 const pieceBytes = 32 << 10
@@ -34,7 +34,7 @@ func NewJSON(out io.Writer) View { return jsonView{out} }
 func (v jsonView) Show(event *Event) error {
 	l := line{Event: event.Kind, Position: event.Position, First: event.First, Reason: event.Reason}
 	if !event.FreshUntil.IsZero() {
-		l.FreshUntil = event.FreshUntil.UTC().Format(timeLayout)
+		l.FreshUntil = event.FreshUntil.UTC().Format(TimeLayout)
 	}
 	switch event.Kind {
 	case kindReset:
