@@ -54,7 +54,8 @@ const (
 type driver func(t *testing.T, emit func(report)) func(command)
 
 var drivers = map[string]driver{
-	"go": driveGo,
+	"go":     driveGo,
+	"kotlin": driveKotlin,
 	"typescript": func(t *testing.T, emit func(report)) func(command) {
 		return driveProgram(t, emit, "node", filepath.Join(jstest.Build(t), "dist", "test", "driver.js"))
 	},
@@ -94,14 +95,18 @@ func each(t *testing.T, test func(*testing.T, *subject)) {
 	for name, drive := range drivers {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := &subject{t: t, reports: map[topic]chan string{}}
-			for _, on := range []topic{steps, marks, drops, shown, reached, asks} {
-				s.reports[on] = make(chan string, 4096)
-			}
-			s.do = drive(t, func(r report) { s.reports[r.On] <- r.Text })
-			test(t, s)
+			test(t, newSubject(t, drive))
 		})
 	}
+}
+
+func newSubject(t *testing.T, drive driver) *subject {
+	s := &subject{t: t, reports: map[topic]chan string{}}
+	for _, on := range []topic{steps, marks, drops, shown, reached, asks} {
+		s.reports[on] = make(chan string, 4096)
+	}
+	s.do = drive(t, func(r report) { s.reports[r.On] <- r.Text })
+	return s
 }
 
 func (s *subject) start(urls ...string) {

@@ -1,0 +1,52 @@
+package fanlight
+
+import java.security.MessageDigest
+import java.util.Base64
+
+/** A security context: a token's role and other claims, unverified, without those that differ at each refresh. */
+internal class Claims(token: String) {
+    private val all = payload(token)
+
+    /** It is null for a visitor, who cannot write. */
+    val sub = all["sub"].let { it as? String ?: (it as? JsonWord)?.text }?.takeIf { it != "" && all["sub"] != JsonWord("null") }
+
+    // A token with no sub may have only its jti to tell two visitors apart.
+    private val lasting = all - setOfNotNull("exp", "iat", "nbf", sub?.let { "jti" })
+
+    /** Names the whole context. Names are hashes, since they reach the store and claims may be private. */
+    val context = digest(lasting)
+
+    /** Names all contexts of one person. */
+    val user = if (sub == null) context else digest(listOf(all["iss"], all["sub"]))
+
+    /** Names those within which a node lets earlier output keep coming after a refresh. */
+    val holder = digest(listOf(user, all["role"]))
+
+    /** Names as whom writes are made. By default all claims count, but those of one sign-in. */
+    fun writer(counted: Set<String>?): String = digest(listOf(user, lasting.filterKeys { counted?.contains(it) ?: (it !in sessionClaims) }))
+
+    private companion object {
+        val sessionClaims = "aal acr aio amr at_hash auth_time c_hash event_id fva nonce origin_jti rh session_id session_state sid uti".split(" ")
+
+        /** What is not a JWT shares its claims with no other text. */
+        fun payload(token: String): Map<String, Any?> {
+            val parsed = runCatching { JsonReader(String(Base64.getUrlDecoder().decode(token.split(".")[1]))).value() }.getOrNull()
+            return (parsed as? Map<*, *>)?.mapKeys { it.key as String } ?: mapOf("not a JWT" to token)
+        }
+    }
+}
+
+internal fun sha256(bytes: ByteArray): String = MessageDigest.getInstance("SHA-256").digest(bytes).toHexString()
+
+internal fun digest(json: Any?): String = sha256(encode { json(json) })
+
+/** No two values have the same bytes. */
+private fun Writer.json(value: Any?) {
+    when (value) {
+        null -> byte(0)
+        is String -> byte(1).also { string(value) }
+        is JsonWord -> byte(2).also { string(value.text) }
+        is List<*> -> byte(3).also { list(value, ::json) }
+        else -> byte(4).also { list((value as Map<*, *>).entries) { json(listOf(it.key, it.value)) } }
+    }
+}

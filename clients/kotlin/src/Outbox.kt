@@ -1,0 +1,144 @@
+package fanlight
+
+import kotlinx.coroutines.flow.MutableStateFlow
+import kotlinx.coroutines.flow.StateFlow
+import kotlinx.coroutines.flow.asStateFlow
+import kotlinx.coroutines.launch
+import kotlinx.coroutines.sync.Mutex
+import kotlinx.coroutines.sync.withLock
+import java.security.SecureRandom
+
+/** The writes of the client's user that have no receipt yet, or were refused. Its methods throw if the store fails. */
+public class Outbox internal constructor(
+    private val client: Client,
+    private val store: Store?,
+    private val cluster: String,
+    private val kinds: Set<String>,
+    private val writerClaims: Set<String>?,
+) {
+    private val turn = Mutex()
+
+    /** Those of the person [user] by their ids, with null for one that cannot be read. */
+    private var entries = mutableMapOf<String, Entry?>()
+    private var user: String? = null
+    private val shown = MutableStateFlow(emptyList<SavedWrite>())
+    private val others = MutableStateFlow(0)
+
+    /** The first write that waits, which is the only one that may be sent. */
+    internal val first = MutableStateFlow<Entry?>(null)
+
+    /** In the order of sending. At the start it is empty until [ready] returns. */
+    public val writes: StateFlow<List<SavedWrite>> = shown.asStateFlow()
+
+    /** How many more this user made under other claims or URLs, or that cannot be read. They are neither shown nor sent. */
+    public val held: StateFlow<Int> = others.asStateFlow()
+
+    public suspend fun ready(): Unit = edit {}
+
+    /** Sends a refused write again, under a new key and after those that wait. */
+    public suspend fun retry(id: String): Unit = edit { claims ->
+        val entry = own(claims).find { it.write.id == id && it.write.refusal != null }
+        if (entry != null) put(entry.copy(order = nextOrder(), key = newKey(claims), write = entry.write.copy(refusal = null, error = null)))
+    }
+
+    /** Erases a write. One that has been sent may have committed, or still commit. */
+    public suspend fun discard(id: String): Unit = edit { claims -> if (own(claims).any { it.write.id == id }) remove(id) }
+
+    /** Has the [held] writes shown and sent under the present claims and URLs. */
+    public suspend fun adopt(): Unit = edit { claims ->
+        for (entry in entries.values.filterNotNull().sortedBy { it.order }) put(entry.copy(owner = ownerOf(claims)))
+    }
+
+    internal suspend fun add(name: String, args: String): String = edit { claims ->
+        client.error?.let { throw it }
+        require(name in kinds) { "the client has no write named \"$name\"" }
+        check(entries.size < MAX_WRITES) { "the outbox is full: its limit is $MAX_WRITES writes" }
+        val write = SavedWrite("$WRITES${claims.user}-${randomHex()}", name, args, System.currentTimeMillis())
+        put(Entry(ownerOf(claims), nextOrder(), newKey(claims), write))
+        write.id
+    }
+
+    /** Takes an attempt's answer or error, unless the write has been discarded or the user has changed. */
+    internal suspend fun settle(sent: Entry, answer: Answer?, error: Exception? = null): Unit = edit {
+        val entry = entries[sent.write.id]?.takeIf { it.key == sent.key } ?: return@edit
+        when (answer) {
+            is Answer.Applied -> remove(entry.write.id)
+            is Answer.Refused -> put(entry.copy(write = entry.write.copy(refusal = answer.copy(receipt = null), error = null)))
+            null -> entries[entry.write.id] = entry.copy(write = entry.write.copy(error = error))
+        }
+    }
+
+    /** Gives how many are left. */
+    internal suspend fun leave(discard: Boolean): Int = edit {
+        if (discard) for (id in entries.keys.toList()) remove(id)
+        entries.size
+    }
+
+    internal fun ownerOf(claims: Claims) = digest(listOf(cluster, claims.writer(writerClaims)))
+
+    /** The last user's writes go out of sight at once. */
+    internal fun followClaims() {
+        publish()
+        if (store != null && kinds.isNotEmpty()) client.scope.launch { runCatching { ready() } } // The sender reads again if this fails.
+    }
+
+    /** The work is for whoever is the user at the call, also if another has come by its turn. */
+    private suspend fun <T> edit(work: suspend (Claims) -> T): T = client.confined {
+        if (client.tokens.claims == null) client.tokens.ensure()
+        val claims = checkNotNull(client.tokens.claims)
+        turn.withLock {
+            try {
+                if (user != claims.user) load(claims.user)
+                work(claims)
+            } finally {
+                publish()
+            }
+        }
+    }
+
+    private fun store() = checkNotNull(store) { "writes need a store" }
+
+    private suspend fun load(person: String) {
+        entries = onDisk {
+            val ids = store().keys().filter { it.startsWith("$WRITES$person-") }
+            ids.mapNotNull { id -> store().get(id)?.let { id to Entry.decode(id, it) } }.toMap(mutableMapOf())
+        }
+        user = person
+    }
+
+    private suspend fun put(entry: Entry) {
+        onDisk { store().put(entry.write.id, entry.encode()) }
+        entries[entry.write.id] = entry
+    }
+
+    private suspend fun remove(id: String) {
+        onDisk { store().remove(id) }
+        entries.remove(id)
+    }
+
+    private fun own(claims: Claims): List<Entry> {
+        val owner = ownerOf(claims)
+        return entries.values.filterNotNull().filter { it.owner == owner }.sortedBy { it.order }
+    }
+
+    private fun publish() {
+        val claims = client.tokens.claims?.takeIf { it.user == user }
+        val own = claims?.let(::own).orEmpty()
+        shown.value = own.map { it.write }
+        others.value = if (claims == null) 0 else entries.size - own.size
+        first.value = own.find { it.write.refusal == null }?.let { it.copy(write = it.write.copy(error = null)) }
+    }
+
+    private fun nextOrder() = (entries.values.maxOfOrNull { it?.order ?: 0 } ?: 0) + 1
+
+    /** Every key of one user begins alike, so that a server can turn away one that comes with the next user's cookie. */
+    private fun newKey(claims: Claims) = sha256(checkNotNull(claims.sub) { "a write needs a token with a sub" }.toByteArray()).take(32) + "-" + randomHex()
+
+    private companion object {
+        const val WRITES = "write-"
+        const val MAX_WRITES = 2000
+        val random = SecureRandom()
+
+        fun randomHex() = ByteArray(16).also(random::nextBytes).toHexString()
+    }
+}
