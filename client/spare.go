@@ -86,7 +86,8 @@ func (s *session) takeOffer(offer protocol.Offer) {
 func (s *session) tendSpare(now time.Time) {
 	switch sp, hushed := s.spare, now.Sub(s.hushed) < protocol.BusyFor; {
 	case sp != nil && sp.ended():
-		if s.spare = nil; sp.granted {
+		s.spare = nil
+		if sp.granted {
 			s.asks, s.askAt, s.triesLeft = 0, now.Add(jitter(firstAsk)), 0
 		} else if others := s.client.nodes.others(s.node, 2); others[0] != s.backup {
 			s.backup = others[0]
@@ -241,7 +242,8 @@ func (sp *spare) take(ctx context.Context) (*link, error) {
 	defer sp.close()
 	defer context.AfterFunc(ctx, sp.close)()
 	sp.mu.Lock()
-	if sp.wanted = true; sp.link != nil {
+	sp.wanted = true
+	if sp.link != nil {
 		sp.ask(&protocol.Request{Kind: protocol.RequestPing})
 	}
 	sp.mu.Unlock()

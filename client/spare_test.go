@@ -116,7 +116,8 @@ func (w *trio) play(t *testing.T, l *trioLink) {
 			case protocol.RequestSpare:
 				w.say(l, offer(w.grants))
 			case protocol.RequestWatch:
-				if l.spare = request.Node == 7; w.accuses {
+				l.spare = request.Node == 7
+				if w.accuses {
 					w.say(l, protocol.AppendWarning)
 				}
 				w.say(l, pong)
