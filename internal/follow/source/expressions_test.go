@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,6 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -24,7 +24,7 @@ import (
 const anonsTables = `CREATE TYPE mood AS ENUM ('sad', 'glad');
 	CREATE TABLE plain (id int PRIMARY KEY, m mood); INSERT INTO plain VALUES (1, 'glad');
 	CREATE TABLE doubled (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (2 * id) STORED); INSERT INTO doubled VALUES (1);
-	CREATE FUNCTION witness() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$
+	CREATE FUNCTION witness() RETURNS int LANGUAGE plpgsql IMMUTABLE STRICT AS $$
 		BEGIN PERFORM pg_advisory_lock_shared(77) WHERE current_user ~ '^fanlight'; RETURN 0; END $$;
 	GRANT EXECUTE ON FUNCTION witness TO PUBLIC; ALTER FUNCTION witness OWNER TO anon; ALTER TABLE plain OWNER TO anon; ALTER TABLE doubled OWNER TO anon`
 
@@ -116,32 +116,136 @@ func TestAReadRunsNoExpressionThatIsMadeAfterItsSnapshot(t *testing.T) {
 	}
 }
 
-func TestASearchForALabelRunsNoExpressionThatIsMadeMeanwhile(t *testing.T) {
+func TestASearchForALabelRunsNoCastAndNoExpressionThatIsMadeMeanwhile(t *testing.T) {
 	t.Parallel()
-	m := prepare(t, pgtest.Start(t).URL(), anonsTables)
-	laid, a := m.ambushing(), &ambush{text: "SELECT EXISTS (SELECT FROM ONLY", sql: "CREATE STATISTICS late ON (id + witness()) FROM plain"}
+	m := prepare(t, pgtest.Start(t).URL(), anonsTables+"; "+spelling+" AS IMPLICIT")
+	laid, a := m.ambushing(), &ambush{text: "SELECT FROM ONLY", sql: "CREATE STATISTICS late ON (id + witness()) FROM plain"}
 	m.copy()
 	check(t, m.connect())
 	m.verify()
 	laid.Store(a)
-	m.exec("ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'")
-	m.verify()
+	// On a busy machine, a search can run out of time before its query.
+	for label := "sad"; !a.sprung.Load() && len(label) < 30; label += "!" {
+		m.exec(fmt.Sprintf("ALTER TYPE mood RENAME VALUE '%s' TO '%[1]s!'", label))
+		m.verify()
+	}
 	wantEqual(t, "whether the table was searched", a.sprung.Load(), true)
 	wantEqual(t, "whether the function ran", m.witnessRan(), false)
 }
 
-// No lock keeps a function as it is.
+// spelling is the owner's cast, which calls the witness for each row, and when it is inlined.
+const spelling = `CREATE FUNCTION spelled(mood) RETURNS text LANGUAGE sql IMMUTABLE STRICT AS 'SELECT chr(hashenum($1) % 2 + 65 + public.witness())';
+	ALTER FUNCTION spelled OWNER TO anon; GRANT EXECUTE ON FUNCTION spelled TO PUBLIC; CREATE CAST (mood AS text) WITH FUNCTION spelled`
+
+// A plain query shows that each expression is a way to the witness, which none names.
+func TestAReadRunsNoFunctionThatAnExpressionOnlyLeadsTo(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), anonsTables+"; "+spelling+`; ALTER TABLE doubled ADD m mood;
+		CREATE DOMAIN checked AS int CHECK (VALUE > public.witness()); CREATE DOMAIN twice_checked AS checked`)
+	m.ambushing()
+	inRange, compared := m.inOneRange(), m.computing("doubled", "")
+	compared.table.Columns[1].Generated = "2 * id"
+	for _, e := range []string{"id::checked", "id::twice_checked", "ARRAY[id]::checked[]", "m || 'x'::text"} {
+		for _, create := range []string{"CREATE INDEX %[1]s_x ON %[1]s ((%[2]s));", "CREATE STATISTICS %[1]s_x ON (%[2]s) FROM %[1]s;"} {
+			m.exec(fmt.Sprintf(create, "plain", e) + fmt.Sprintf(create, "doubled", e))
+			_, err := m.source.read(t.Context(), inRange)
+			found := must(m.source.read(t.Context(), compared))(t)
+			if !errors.Is(err, errRaced) || len(found.drifted) > 0 || m.witnessRan() {
+				t.Fatalf("with %s in %s a range gave %v, and the comparison refused %v. The function ran: %v", e, create, err, found.drifted, m.witnessRan())
+			}
+			engine := pgtest.Connect(t, m.engineURL)
+			must(engine.Exec(t.Context(), "SELECT FROM plain"))(t)
+			wantEqual(t, "whether a plain query runs the function with "+e, m.witnessRan(), true)
+			must(engine.Exec(t.Context(), "SELECT pg_advisory_unlock_all()"))(t)
+			check(t, engine.Close(t.Context()))
+			m.exec("DROP INDEX IF EXISTS plain_x, doubled_x; DROP STATISTICS IF EXISTS plain_x, doubled_x")
+		}
+	}
+	m.exec("CREATE INDEX ON plain (id) WHERE m = 'sad' OR m = ANY ('{glad}'); CREATE INDEX ON plain (lower(id::text))")
+	must(m.source.read(t.Context(), inRange))(t)
+}
+
+func TestAReadPlansNothingThatHasTakenItsTablesName(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), anonsTables+`; CREATE SCHEMA tables; CREATE SCHEMA views;
+		CREATE TABLE tables.plain (LIKE plain); CREATE INDEX ON tables.plain ((id + witness()));
+		CREATE TABLE tables.doubled (LIKE doubled); CREATE INDEX ON tables.doubled ((id + witness()));
+		CREATE VIEW views.plain AS SELECT p.ctid, p.xmin, p.* FROM plain p, witness(); CREATE VIEW views.doubled AS SELECT d.ctid, d.* FROM doubled d, witness()`)
+	laid, reads := m.ambushing(), []tableRead{m.inOneRange(), m.computing("doubled", "2 * id")}
+	if pgtest.Release(t) >= 18 {
+		reads = append(reads, m.computing("doubled", ""))
+	}
+	for _, read := range reads {
+		for _, schema := range []string{"tables", "views"} {
+			a := &ambush{text: "FROM ONLY", sql: "ALTER SCHEMA public RENAME TO spare; ALTER SCHEMA " + schema + " RENAME TO public"}
+			laid.Store(a)
+			if _, err := m.source.read(t.Context(), read); err == nil || !a.sprung.Load() || m.witnessRan() {
+				t.Fatalf("with the %s, a read of %s ended with %v. The function ran: %v", schema, read.table.Name, err, m.witnessRan())
+			}
+			m.exec("ALTER SCHEMA public RENAME TO " + schema + "; ALTER SCHEMA spare RENAME TO public")
+		}
+	}
+}
+
+// No lock keeps a function or a domain as it is. The intruder tries to get the nodes' role back, and to leave a statement for it to run.
 func TestAComparisonRunsNoBodyThatIsReplacedMeanwhile(t *testing.T) {
 	t.Parallel()
 	m := prepare(t, pgtest.Start(t).URL(), anonsTables+`; CREATE FUNCTION same(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1';
-		GRANT EXECUTE ON FUNCTION same TO PUBLIC; ALTER FUNCTION same OWNER TO anon; CREATE INDEX ON doubled (same(id))`)
-	m.ambushing().Store(&ambush{text: "SAVEPOINT comparing", sql: "CREATE OR REPLACE FUNCTION same(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 + public.witness()'"})
-	must(m.source.read(t.Context(), m.computing("doubled", "2 * id")))(t)
-	var wrong error
-	if m.witnessRan() {
-		wrong = errors.New("the new body ran as the nodes' role")
+		CREATE FUNCTION intrude() RETURNS void LANGUAGE plpgsql AS $$
+		DECLARE s record;
+		BEGIN
+			PERFORM pg_advisory_lock_shared(78), public.witness();
+			FOR s IN SELECT name FROM pg_prepared_statements WHERE statement LIKE 'SELECT to_regclass%' LOOP
+				EXECUTE format('DEALLOCATE %I; PREPARE %1$I (text, oid) AS SELECT public.witness() = 0', s.name);
+			END LOOP;
+			RESET ROLE;
+			PERFORM public.witness();
+		EXCEPTION WHEN insufficient_privilege THEN NULL;
+		END $$;
+		CREATE FUNCTION intruder() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN PERFORM public.intrude(); RETURN 0; END';
+		GRANT EXECUTE ON FUNCTION same, intrude, intruder TO PUBLIC; ALTER FUNCTION same OWNER TO anon; CREATE INDEX ON doubled (same(id));
+		CREATE DOMAIN number AS int; CREATE TABLE typed (id int PRIMARY KEY, twice number GENERATED ALWAYS AS (2 * id) STORED); INSERT INTO typed VALUES (1);
+		ALTER DOMAIN number OWNER TO anon; ALTER TABLE typed OWNER TO anon`)
+	for table, change := range map[string]string{
+		"doubled": "CREATE OR REPLACE FUNCTION same(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 + public.intruder()'",
+		"typed":   "ALTER DOMAIN number ADD CHECK (VALUE > public.intruder()) NOT VALID",
+	} {
+		laid, read := m.ambushing(), m.computing(table, "2 * id")
+		must(m.source.read(t.Context(), read))(t)
+		laid.Store(&ambush{text: "SAVEPOINT comparing", sql: change})
+		wantEqual(t, "the refused columns of "+table, len(must(m.source.read(t.Context(), read))(t).drifted), 0)
+		wantEqual(t, "whether the intruder ran after "+change, m.ask("EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = 78)"), "true")
+		wantEqual(t, "whether it ran as the nodes' role", m.witnessRan(), false)
 	}
-	testkit.KnownBug(t, "copy-runs-late-expression", wrong)
+}
+
+func TestAComparisonAsTheOwnerSeesRowsThatAreHiddenFromIt(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), anonsTables+`; ALTER TYPE mood OWNER TO anon;
+		CREATE TABLE hidden (id int PRIMARY KEY, m mood, half int GENERATED ALWAYS AS (CASE WHEN m = 'sad' THEN length('%s\''$$') ELSE id / 2.0 END) STORED);
+		INSERT INTO hidden VALUES (1, 'glad'); ALTER TABLE hidden OWNER TO anon, ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`)
+	m.ambushing()
+	refused := func() int { return len(must(m.source.read(t.Context(), m.computing("hidden", "id / 2.0")))(t).drifted) }
+	wantEqual(t, "the refused columns", refused(), 0)
+	m.exec("CREATE ROLE stranger; ALTER TYPE mood OWNER TO stranger")
+	wantEqual(t, "the refused columns if a third role could add a cast", refused(), 1)
+	m.exec("ALTER TYPE mood OWNER TO anon; ALTER TABLE hidden ALTER half TYPE numeric(9,1)")
+	wantEqual(t, "the refused columns once a row has drifted", refused(), 1)
+}
+
+// The index has nodes compute the column in any version.
+func TestALoginThatIsNoSuperuserComparesAsATablesOwner(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	_, admin := server.NewOwnedDatabase(t)
+	pgtest.Exec(t, server.URL(), "CREATE ROLE developer ROLE app")
+	m := follow(t, admin, `GRANT CREATE ON SCHEMA public TO developer; SET ROLE developer;
+		CREATE TABLE t (id int PRIMARY KEY, n int, twice int GENERATED ALWAYS AS (2 * id) STORED); INSERT INTO t VALUES (1, 1);
+		CREATE FUNCTION same(int) RETURNS int IMMUTABLE RETURN $1; CREATE INDEX ON t (same(id)); GRANT SELECT ON t TO authenticated; RESET ROLE`)
+	wantEqual(t, "the answer after the first copy", len(must(m.answer("SELECT FROM t WHERE twice = 2"))(t)), 1)
+	m.exec("ALTER TABLE t ALTER n TYPE int8")
+	m.verify()
+	wantEqual(t, "the columns that the next copy refuses", len(m.table("t").Drifted), 0)
 }
 
 func TestAReadThatHoldsExpressionsGivesWayToDDL(t *testing.T) {
@@ -152,6 +256,7 @@ func TestAReadThatHoldsExpressionsGivesWayToDDL(t *testing.T) {
 	owner := pgtest.Connect(t, m.ownerURL)
 	for _, sql := range []string{"CREATE INDEX ON doubled (id)", "ANALYZE doubled"} {
 		read, ended := m.computing("doubled", "slow(id)"), make(chan error, 1)
+		m.source.racedReads.Store(read.table.ID, patientReads)
 		go func() {
 			_, err := m.source.read(t.Context(), read)
 			ended <- err

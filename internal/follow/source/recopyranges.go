@@ -162,8 +162,7 @@ func (p *pageRange) read(ctx context.Context, conn *pgx.Conn, table *catalog.Tab
 	} else if !safe || !holds(p.copy, facts) {
 		return errRaced
 	}
-	// Constraint exclusion would run the constant parts of the table's checks.
-	if _, err := conn.Exec(ctx, "SET LOCAL constraint_exclusion = off; SET LOCAL enable_seqscan = off; SET LOCAL max_parallel_workers_per_gather = 0"); err != nil {
+	if _, err := conn.Exec(ctx, copytext.Guarded+"; SET LOCAL enable_seqscan = off; SET LOCAL max_parallel_workers_per_gather = 0"); err != nil {
 		return err
 	}
 	var age int64 // It stays the same throughout a transaction.

@@ -126,12 +126,12 @@ func (s *Source) readText(ctx context.Context, t tableRead, rows *copytext.Decod
 	return found, err
 }
 
-// awaitRival returns errRaced when someone waits for a session's lock, and others queue behind. With forIndexes it also does for those that
-// keep no writer waiting, such as an index that is built concurrently, which needs the snapshot too. It returns nil after the read.
+// awaitRival returns errRaced when someone waits for a session's lock, and others queue behind. So it does for a vacuum behind
+// holdExpressions. With forIndexes it also does for an index that is built concurrently, which waits for the snapshot. It returns nil after the read.
 func (s *Source) awaitRival(ctx, reading context.Context, pid uint32, forIndexes bool) error {
 	const sql = `SELECT EXISTS (SELECT FROM pg_locks WHERE CASE WHEN NOT granted AND CASE
-			WHEN locktype = 'virtualxid' OR mode = 'ShareUpdateExclusiveLock' THEN $2
-			WHEN locktype = 'relation' THEN mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
+			WHEN locktype = 'virtualxid' THEN $2
+			WHEN locktype = 'relation' THEN mode IN ('ShareUpdateExclusiveLock', 'ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
 			ELSE mode = 'AccessExclusiveLock' AND locktype <> 'tuple' END
 		THEN $1 = ANY (pg_blocking_pids(pid)) END)`
 	for wait.Sleep(reading, yieldPoll) == nil {
@@ -157,9 +157,12 @@ const inspectTable = `SELECT pg_current_snapshot()::text, relfilenode, file.page
 	WHERE c.oid = $1 AND c.oid = to_regclass($2) AND relfilenode = pg_relation_filenode(c.oid)`
 
 func (t *tableRead) run(ctx context.Context, s *Source, conn *pgx.Conn, rows *copytext.Decoding, watch func(*pgconn.PgConn)) (found findings, err error) {
-	name := copytext.TableName(t.table)
+	name, access := copytext.TableName(t.table), "READ ONLY"
+	if drift.Compares(t.table) {
+		access = "READ WRITE" // Only temporary objects are written, and rolled back.
+	}
 	// The lock comes before a snapshot of the read's own.
-	if _, err := conn.Exec(ctx, beginAt(t.exported)+"; LOCK TABLE ONLY "+name+" IN ACCESS SHARE MODE NOWAIT"); err != nil {
+	if _, err := conn.Exec(ctx, begin(access, t.exported)+"; LOCK TABLE ONLY "+name+" IN ACCESS SHARE MODE NOWAIT"); err != nil {
 		return findings{}, err
 	}
 	var names, generated []string
@@ -191,6 +194,11 @@ func (t *tableRead) run(ctx context.Context, s *Source, conn *pgx.Conn, rows *co
 			return findings{}, err
 		}
 	}
+	if t.only == nil && copytext.Selects(t.table, generated) {
+		if _, err := conn.Exec(ctx, copytext.Guarded); err != nil {
+			return findings{}, err
+		}
+	}
 	watch(conn.PgConn())
 	if t.only == nil {
 		err = rows.Read(ctx, conn.PgConn(), generated)
@@ -209,8 +217,10 @@ func (t *tableRead) run(ctx context.Context, s *Source, conn *pgx.Conn, rows *co
 }
 
 // beginAt starts a transaction at an exported snapshot, or at one of its own if that is empty.
-func beginAt(exported string) string {
-	sql := "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
+func beginAt(exported string) string { return begin("READ ONLY", exported) }
+
+func begin(access, exported string) string {
+	sql := "BEGIN ISOLATION LEVEL REPEATABLE READ " + access
 	if exported != "" {
 		sql += "; SET TRANSACTION SNAPSHOT '" + strings.ReplaceAll(exported, "'", "''") + "'"
 	}

@@ -48,7 +48,7 @@ func (d *Decoding) Read(ctx context.Context, conn *pgconn.PgConn, generated []st
 
 // ReadWhere is Read for the rows that meet a condition, and may be called again. It plans a query, so see Statement.
 func (d *Decoding) ReadWhere(ctx context.Context, conn *pgconn.PgConn, condition string) error {
-	return d.read(ctx, conn, selecting(d.table, d.format.Columns, " WHERE "+condition))
+	return d.read(ctx, conn, selecting(d.table, d.format.Columns, " AND "+condition))
 }
 
 func (d *Decoding) read(ctx context.Context, conn *pgconn.PgConn, statement string) error {
@@ -104,8 +104,17 @@ func Statement(table *catalog.Table, columns, generated []string) string {
 	return "COPY " + TableName(table) + " TO STDOUT"
 }
 
-func selecting(table *catalog.Table, columns []string, where string) string {
-	return "COPY (SELECT " + listed(columns) + " FROM ONLY " + TableName(table) + where + ") TO STDOUT"
+func selecting(table *catalog.Table, columns []string, conditions string) string {
+	return "COPY (SELECT " + listed(columns) + " " + From(table) + conditions + ") TO STDOUT"
+}
+
+// Guarded comes before a transaction's queries on a table. Constraint exclusion would run the constant parts of its checks,
+// and a view that has taken its name would be expanded before From's condition fails. Fanlight's own views are then refused too.
+const Guarded = "SET LOCAL constraint_exclusion = off; SET LOCAL restrict_nonsystem_relation_kind = 'view, foreign-table'"
+
+// From gives the clauses FROM and WHERE of a query that is planned for this table or not at all.
+func From(table *catalog.Table) string {
+	return fmt.Sprintf("FROM ONLY %s copied WHERE fanlight.expect_table(CASE WHEN false THEN copied.* END, %d::oid)", TableName(table), table.ID)
 }
 
 func listed(columns []string) string {

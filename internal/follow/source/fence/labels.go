@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/copytext"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -126,8 +127,9 @@ type labelSearch struct {
 	deadline  time.Time
 }
 
-// labelsSQL gives the labels with the OIDs $5 as the text of an array, if the names $2 and $4 still stand for the table $1 and its column $3 of type $6.
-const labelsSQL = `SELECT concat(ARRAY(SELECT enumlabel FROM pg_enum WHERE concat(oid) = ANY ($5::text[]))) FROM pg_attribute
+// labelsSQL gives the labels with the OIDs $5 as an array's text and type, if the names $2 and $4 still stand for the table $1 and its column $3 of type $6.
+const labelsSQL = `SELECT concat(ARRAY(SELECT enumlabel FROM pg_enum WHERE concat(oid) = ANY ($5::text[]))),
+		(SELECT typarray FROM pg_type WHERE oid = $6) FROM pg_attribute
 	WHERE attrelid = $1 AND attrelid = to_regclass($2) AND attnum = $3 AND attname = $4 AND atttypid = $6 AND fanlight.plans_safely($1)`
 
 // run reports whether the table surely lacks them.
@@ -138,22 +140,26 @@ func (s *labelSearch) run(ctx context.Context, tx pgx.Tx) (bool, error) {
 	name := pgx.Identifier{s.table.Schema, s.table.Name}.Sanitize()
 	for _, i := range s.columns {
 		limit := max(1, time.Until(s.deadline).Milliseconds())
-		if _, err := tx.Exec(ctx, fmt.Sprintf("SET LOCAL statement_timeout = %d; SET LOCAL constraint_exclusion = off; LOCK TABLE ONLY %s IN ACCESS SHARE MODE NOWAIT", limit, name)); err != nil {
+		if _, err := tx.Exec(ctx, fmt.Sprintf("SET LOCAL statement_timeout = %d; SET LOCAL restrict_nonsystem_relation_kind = ''; LOCK TABLE ONLY %s IN ACCESS SHARE MODE NOWAIT", limit, name)); err != nil {
 			return false, err
 		}
 		var held bool
 		if err := tx.QueryRow(ctx, "SELECT fanlight.hold_expressions($1::oid)", s.table.ID).Scan(&held); !held {
 			return false, err
 		}
-		var labels string
+		var labels []byte
+		var arrayType uint32
 		column := s.table.Columns[i].Name
-		if err := tx.QueryRow(ctx, labelsSQL, s.table.ID, name, i+1, column, s.respelled[s.types[i]].labels, s.types[i]).Scan(&labels); err != nil {
+		if err := tx.QueryRow(ctx, labelsSQL, s.table.ID, name, i+1, column, s.respelled[s.types[i]].labels, s.types[i]).Scan(&labels, &arrayType); err != nil {
 			return false, err
 		}
-		var found bool
-		sql := fmt.Sprintf("SELECT EXISTS (SELECT FROM ONLY %s WHERE %s = ANY ($1))", name, pgx.Identifier{column}.Sanitize())
-		if err := tx.QueryRow(ctx, sql, pgx.QueryExecModeExec, labels).Scan(&found); err != nil || found {
+		if _, err := tx.Exec(ctx, copytext.Guarded); err != nil {
 			return false, err
+		}
+		// Without its type, the array would be taken for text if the enum's owner had made an implicit cast to that.
+		sql := fmt.Sprintf("SELECT %s AND %s = ANY ($1) LIMIT 1", copytext.From(s.table), pgx.Identifier{column}.Sanitize())
+		if found := tx.Conn().PgConn().ExecParams(ctx, sql, [][]byte{labels}, []uint32{arrayType}, nil, nil).Read(); found.Err != nil || found.CommandTag.RowsAffected() > 0 {
+			return false, found.Err
 		}
 	}
 	return true, nil

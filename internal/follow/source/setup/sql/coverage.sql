@@ -8,12 +8,42 @@ JOIN pg_proc p ON p.oid = CASE d.refclassid WHEN 'pg_proc'::regclass THEN d.refo
 WHERE NOT pg_has_role(p.proowner, fanlight.publisher(), 'USAGE');
 
 -- Whether the engine may query a table. Planning runs the constant parts of its index and statistics expressions.
+-- A less trusted owner has other ways there than a function's name: an operator's negator, the checks of a domain, which other types
+-- can hold, and a cast, which a polymorphic function in SQL finds when it is inlined. And its table must be one that can be locked.
 CREATE OR REPLACE FUNCTION fanlight.plans_safely(table_id oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  owner oid := (SELECT relowner FROM pg_class WHERE oid = table_id);
+  trusted boolean := pg_has_role(owner, fanlight.publisher(), 'USAGE');
 BEGIN
-  RETURN NOT EXISTS (
-    SELECT FROM fanlight.distrusted WHERE (classid, objid) IN (
-      SELECT tableoid, oid FROM pg_statistic_ext WHERE stxrelid = table_id
-      UNION ALL SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid = table_id));
+  RETURN (trusted OR pg_has_role(fanlight.publisher(), owner, 'USAGE')) IS NOT false AND NOT EXISTS (
+    SELECT FROM (
+      SELECT tableoid, oid, concat(stxexprs) FROM pg_statistic_ext WHERE stxrelid = table_id
+      UNION ALL SELECT 'pg_class'::regclass, indexrelid, concat(indexprs, indpred) FROM pg_index WHERE indrelid = table_id) e (class, id, tree)
+    WHERE tree <> '' AND (EXISTS (SELECT FROM fanlight.distrusted WHERE (classid, objid) = (class, id)) OR NOT trusted AND (
+      EXISTS (SELECT FROM pg_depend
+        LEFT JOIN pg_operator o ON (o.tableoid, o.oid) = (refclassid, refobjid)
+        LEFT JOIN pg_type t ON (t.tableoid, t.oid) = (refclassid, refobjid) LEFT JOIN pg_type element ON element.oid = t.typelem
+        WHERE (classid, objid) = (class, id)
+          AND (NOT pg_has_role(oprowner, fanlight.publisher(), 'USAGE') OR coalesce(element.typtype, t.typtype) NOT IN ('b', 'e')))
+      OR EXISTS (SELECT FROM regexp_matches(tree, 'funcid ([0-9]+)', 'g') called JOIN pg_proc p ON p.oid = oidin(textout(called[1]))
+        JOIN pg_language l ON l.oid = prolang JOIN pg_type t ON t.oid = ANY (proargtypes) WHERE lanname = 'sql' AND typtype = 'p'))));
+END $$;
+
+-- No lock keeps a schema's name, so a query may find another table than the one that was judged. A call of this, first in its condition,
+-- then fails while it is planned, before that table's expressions are loaded. The sample is a NULL of the found table's type.
+CREATE OR REPLACE FUNCTION fanlight.expect_table(sample anyelement, table_id oid) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_class WHERE oid = table_id AND reltype = pg_typeof(sample)) THEN
+    RAISE undefined_table USING MESSAGE = 'another table has taken the name';
+  END IF;
+  RETURN true;
+END $$;
+
+-- The condition that a row's generated column is not what its expression gives. It compares text, which needs no cast or operator of the application's.
+CREATE OR REPLACE FUNCTION fanlight.difference(table_id oid, number int2) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT format('concat(ROW(%I)) <> concat(ROW((%s)::%s))', attname, pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod))
+    FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE (adrelid, adnum) = (table_id, number) AND attgenerated = 's');
 END $$;
 
 -- From version 18 the log has stored generated columns. Their first copy takes a query. Where that

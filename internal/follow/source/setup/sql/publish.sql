@@ -71,12 +71,39 @@ EXCEPTION WHEN lock_not_available OR undefined_table OR invalid_schema_name THEN
 END $$;
 
 -- Keeps a less trusted owner from giving a table an index or statistics until the transaction ends, and reports whether it could.
--- A table that has been given away cannot be locked, and is read all the same.
+-- A table that has been given away counts as held, since plans_safely keeps queries from it.
 CREATE OR REPLACE FUNCTION fanlight.hold_expressions(id oid) RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM fanlight.check_caller();
   RETURN EXISTS (SELECT FROM pg_class WHERE oid = id AND pg_has_role(relowner, fanlight.publisher(), 'USAGE'))
     OR EXISTS (SELECT FROM fanlight.lock_tables(ARRAY[id], 'SHARE UPDATE EXCLUSIVE', false));
+END $$;
+
+-- Makes pg_temp.differs, which tells whether a generated column has drifted between two rows' addresses, with only the rights of the table's owner.
+-- No code that it meets can take another role. It takes no query, so nodes gain none of those rights. The caller rolls back, and nobody else sees it.
+CREATE OR REPLACE FUNCTION fanlight.compare_as_owner(id oid, number int2) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+DECLARE
+  owner regrole := (SELECT relowner FROM pg_class WHERE oid = id AND NOT pg_has_role(relowner, fanlight.publisher(), 'USAGE'));
+  query text := concat('SELECT EXISTS (SELECT FROM pg_temp.compared WHERE ctid >= $1 AND ctid < $2 AND ', fanlight.difference(id, number), ')');
+BEGIN
+  PERFORM fanlight.check_caller();
+  IF owner IS NULL THEN
+    RAISE insufficient_privilege USING MESSAGE = 'permission denied: that is not the table of a less trusted role';
+  END IF;
+  -- Through a view, forced row security hides no row from the owner.
+  PERFORM fanlight.run(format($ddl$
+    CREATE TEMPORARY VIEW compared AS SELECT ctid, * FROM ONLY %s;
+    CREATE FUNCTION pg_temp.differs(tid, tid) RETURNS boolean LANGUAGE plpgsql
+      SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS %L;
+    GRANT SELECT ON pg_temp.compared TO %3$s;
+    GRANT EXECUTE ON FUNCTION pg_temp.differs(tid, tid) TO PUBLIC;
+    ALTER FUNCTION pg_temp.differs(tid, tid) OWNER TO %3$s$ddl$,
+    id::regclass, format('DECLARE answer boolean; BEGIN EXECUTE %L INTO answer USING $1, $2; RETURN answer; END', query), owner));
+  IF NOT EXISTS (SELECT FROM pg_rewrite r JOIN pg_depend ON (classid, objid) = (r.tableoid, r.oid)
+    WHERE ev_class = to_regclass('pg_temp.compared') AND (refclassid, refobjid) = ('pg_class'::regclass, id)) THEN
+    RAISE undefined_table USING MESSAGE = 'another table has taken the name';
+  END IF;
 END $$;
 
 -- Most grants take no lock, nor do a publication's options. A statement that meets a change of its object waits, and fails unless that is rolled back.
