@@ -211,7 +211,7 @@ func TestAComparisonRunsNoBodyThatIsReplacedMeanwhile(t *testing.T) {
 		"typed":   "ALTER DOMAIN number ADD CHECK (VALUE > public.intruder()) NOT VALID",
 	} {
 		laid, read := m.ambushing(), m.computing(table, "2 * id")
-		must(m.source.read(t.Context(), read))(t)
+		must(m.source.read(t.Context(), m.inOneRange()))(t) // It prepares that statement. A session keeps an index as it first planned it.
 		laid.Store(&ambush{text: "SAVEPOINT comparing", sql: change})
 		wantEqual(t, "the refused columns of "+table, len(must(m.source.read(t.Context(), read))(t).drifted), 0)
 		wantEqual(t, "whether the intruder ran after "+change, m.ask("EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = 78)"), "true")
