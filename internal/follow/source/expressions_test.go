@@ -191,10 +191,11 @@ func TestAReadPlansNothingThatHasTakenItsTablesName(t *testing.T) {
 func TestAComparisonRunsNoBodyThatIsReplacedMeanwhile(t *testing.T) {
 	t.Parallel()
 	m := prepare(t, pgtest.Start(t).URL(), anonsTables+`; CREATE FUNCTION same(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1';
+		CREATE TABLE tracks (); GRANT SELECT ON tracks TO PUBLIC;
 		CREATE FUNCTION intrude() RETURNS void LANGUAGE plpgsql AS $$
 		DECLARE s record;
 		BEGIN
-			PERFORM pg_advisory_lock_shared(78), public.witness();
+			PERFORM count(*), public.witness() FROM public.tracks;
 			FOR s IN SELECT name FROM pg_prepared_statements WHERE statement LIKE 'SELECT to_regclass%' LOOP
 				EXECUTE format('DEALLOCATE %I; PREPARE %1$I (text, oid) AS SELECT public.witness() = 0', s.name);
 			END LOOP;
@@ -210,12 +211,13 @@ func TestAComparisonRunsNoBodyThatIsReplacedMeanwhile(t *testing.T) {
 		"doubled": "CREATE OR REPLACE FUNCTION same(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 + public.intruder()'",
 		"typed":   "ALTER DOMAIN number ADD CHECK (VALUE > public.intruder()) NOT VALID",
 	} {
-		laid, read := m.ambushing(), m.computing(table, "2 * id")
+		const scans = "SELECT seq_scan FROM pg_stat_user_tables WHERE relname = 'tracks'"
+		laid, read, before := m.ambushing(), m.computing(table, "2 * id"), m.ask(scans)
 		must(m.source.read(t.Context(), m.inOneRange()))(t) // It prepares that statement. A session keeps an index as it first planned it.
 		laid.Store(&ambush{text: "SAVEPOINT comparing", sql: change})
 		wantEqual(t, "the refused columns of "+table, len(must(m.source.read(t.Context(), read))(t).drifted), 0)
-		wantEqual(t, "whether the intruder ran after "+change, m.ask("EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = 78)"), "true")
-		wantEqual(t, "whether it ran as the nodes' role", m.witnessRan(), false)
+		wantEqual(t, "whether the intruder ran as the nodes' role after "+change, m.witnessRan(), false)
+		eventually(t, "the intruder's tracks", func() bool { return m.ask(scans) != before })
 	}
 }
 
