@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"maps"
+	"reflect"
 
 	"github.com/jackc/pgx/v5"
 
@@ -19,6 +20,8 @@ type deadRowSearch struct {
 	tables         []uint32
 	stirred, words []string
 	counted        buried
+	// confirmed is what an earlier search ended with, if any. A scan that finds just that is not repeated.
+	confirmed map[string]changes
 
 	// byCatalog is what the last scan found, and slots is from after that.
 	byCatalog map[string]changes
@@ -50,7 +53,7 @@ func (s *deadRowSearch) finish(ctx context.Context, conn *pgx.Conn) (map[string]
 		if kept := s.counted.kept(s.slots); len(kept.places()) != len(s.counted.places()) {
 			s.counted, repeated = kept, false
 			s.ask(&b)
-		} else if len(s.byCatalog) > 0 && !repeated {
+		} else if len(s.byCatalog) > 0 && !repeated && !reflect.DeepEqual(s.byCatalog, s.confirmed) {
 			repeated = true
 			s.ask(&b)
 		}
@@ -61,6 +64,7 @@ func (s *deadRowSearch) finish(ctx context.Context, conn *pgx.Conn) (map[string]
 			return nil, err
 		}
 	}
+	s.confirmed = maps.Clone(s.byCatalog)
 	maps.DeleteFunc(s.byCatalog, func(in string, _ changes) bool { return s.explained[in] })
 	return s.byCatalog, nil
 }

@@ -219,7 +219,7 @@ func (w *watch) uncommitted(ctx context.Context, stamp *catalog.Stamp, words []s
 	b.exec(indexPlans)
 	// A new row looks like one that came and went.
 	catalogs := namesOf(catalogsWhere(func(c *systemCatalog) bool { return c.stirs() && (locksAny || !c.locked) }))
-	search := &deadRowSearch{stamp: stamp, tables: tables, stirred: catalogs, words: words, counted: stamp.Buried}
+	search := &deadRowSearch{stamp: stamp, tables: tables, stirred: catalogs, words: words, counted: stamp.Buried, confirmed: w.uncommittedRows}
 	search.ask(&b)
 	if err := b.send(ctx, w.conn); err != nil {
 		return nil, err
@@ -232,6 +232,7 @@ func (w *watch) uncommitted(ctx context.Context, stamp *catalog.Stamp, words []s
 	if err != nil {
 		return nil, err
 	}
+	w.uncommittedRows = search.confirmed
 	for _, things := range added {
 		found.join(things)
 	}

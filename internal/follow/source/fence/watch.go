@@ -57,6 +57,8 @@ type watch struct {
 	late []uint32
 	// classesPlanned is when the probe of operator classes was last planned.
 	classesPlanned time.Time
+	// uncommittedRows is what the last search for those found.
+	uncommittedRows map[string]changes
 
 	// failed is set if a tick has failed since the last, and may have used up probes. rolesFailed is for those of roles.
 	failed, rolesFailed bool

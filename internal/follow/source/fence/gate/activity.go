@@ -71,7 +71,8 @@ func (a *Activity) EndedBy(later Activity) []uint32 {
 // clears reports whether a tick or a census answers for a commit.
 //
 // A commit's own changes to the catalog are noticed once it has wholly ended. The end of the log waits
-// for all others too, since the client of a later, asynchronous commit may be given that position.
+// for all others too, since the client of a later, asynchronous commit may be given that position. One that has
+// been searched for since is no different from one that begins later.
 func (g *Gate) clears(a *Activity, c *decode.Commit) bool {
 	switch {
 	case c.Position > a.complete || a.Runs(c.Transaction):
@@ -79,7 +80,7 @@ func (g *Gate) clears(a *Activity, c *decode.Commit) bool {
 	case a.UnseenFrom != 0:
 		return c.Position < a.Written && !g.MayChangeCatalog(c)
 	}
-	return c.Position < a.Written || len(a.Running) == 0
+	return c.Position < a.Written || g.migrations.allSearched(a)
 }
 
 // MayChangeCatalog judges by the size of a commit's record.

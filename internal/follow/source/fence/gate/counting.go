@@ -65,6 +65,9 @@ func (g *Gate) beginCensus(t *Tick, now time.Time) {
 			c.busyAt = now
 		}
 	}
+	if slices.ContainsFunc(t.Waiting, g.migrations.isOld) { // Only a tick shows that it still waits.
+		return
+	}
 	if (g.flows(now) || c.dammed(t.Running, now)) && !now.Before(c.restUntil) && g.mayCount() {
 		c.census, c.begunAt, c.idleGlances = newCensus(t.Snapshot, t.Running), now, 0
 		g.enrol(g.held)

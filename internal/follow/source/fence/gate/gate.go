@@ -86,6 +86,8 @@ type Gate struct {
 	// lingers is set while a transaction outlasts ticks, and suspects lists those that last did.
 	lingers  bool
 	suspects []uint32
+	// blockers counts those that held up the first commit at the last round, if it has not passed since.
+	blockers int
 
 	counting counting
 	witness  witness
@@ -180,7 +182,7 @@ func (g *Gate) Release(n int) {
 func (g *Gate) waiting() []*decode.Commit { return g.held[g.cleared:] }
 
 func (g *Gate) noteProgress(now time.Time) {
-	g.progressAt, g.blocked, g.counting.idleGlances = now, 0, 0
+	g.progressAt, g.blocked, g.blockers, g.counting.idleGlances = now, 0, 0, 0
 }
 
 // Glanced takes the answer to the oldest glance in flight. It is nil if that failed, or found that the server has reloaded.
@@ -225,18 +227,28 @@ func (g *Gate) Suspects(t *Tick) []uint32 {
 		return nil
 	}
 	g.applyTestimony(t)
+	for _, id := range t.Waiting {
+		g.migrations.noteWait(t, id)
+	}
 	suspects := slices.DeleteFunc(g.migrations.Before(g.Needed(), t.Running), g.witnessWillTell)
 	g.lingers = slices.ContainsFunc(suspects, g.migrations.lingers) || slices.ContainsFunc(g.suspects, t.Runs)
 	if g.lingers {
 		g.suspects = slices.DeleteFunc(slices.Clone(suspects), func(id uint32) bool { return !g.migrations.lingers(id) })
 	}
-	for _, id := range t.Waiting {
-		g.migrations.extend(t.Written, id)
-	}
-	if suspects = g.migrations.Before(g.Needed(), suspects); !slices.ContainsFunc(suspects, g.migrations.lingers) {
+	if g.blockersThinOut(suspects) || !slices.ContainsFunc(suspects, g.migrations.lingers) {
 		return nil
 	}
 	return suspects
+}
+
+// blockersThinOut reports whether fewer hold up the first commit than at the last round. The hundreds who have waited for a bulk update's
+// rows end sooner than a search would, and nothing passes during one.
+func (g *Gate) blockersThinOut(suspects []uint32) bool {
+	before := g.blockers
+	if waiting := g.waiting(); len(waiting) > 0 {
+		g.blockers = len(g.migrations.Before(waiting[0].Position, suspects))
+	}
+	return g.blockers < before
 }
 
 // EndRound takes the tick of a round that has answered for all that it found. That is calm if it needed no look.

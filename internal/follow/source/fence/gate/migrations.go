@@ -23,9 +23,10 @@ type possibleMigration struct {
 	doubted bool
 	// givenUp is set if that doubt was worth a wait, so that nothing is gained by waiting again.
 	givenUp bool
-	// ticks counts those that have listed it, and searched is set once the catalogs have had to excuse it.
-	ticks    int
-	searched bool
+	// ticks counts those that have listed it, and waitedTicks is how many had when it last waited for a lock.
+	ticks, waitedTicks int
+	// searched is how far the catalogs last had to excuse it, or zero.
+	searched lsn.Position
 }
 
 // lingerTicks is more than an ordinary transaction outlasts, unless the primary is short of cores.
@@ -82,13 +83,31 @@ func (p *PossibleMigrations) completeUpTo(a *Activity) lsn.Position {
 	return complete
 }
 
-func (p *PossibleMigrations) lingers(id uint32) bool { return p.byID[id].ticks >= lingerTicks }
+// lingers leaves out the time that a transaction has waited. Once it is woken, it ends as soon as any other.
+func (p *PossibleMigrations) lingers(id uint32) bool {
+	return p.byID[id].ticks-p.byID[id].waitedTicks >= lingerTicks
+}
+
+func (p *PossibleMigrations) isOld(id uint32) bool { return p.byID[id].ticks >= lingerTicks }
+
+// noteWait takes a transaction that waits for a lock at a tick.
+func (p *PossibleMigrations) noteWait(t *Tick, id uint32) {
+	p.extend(t.Written, id)
+	m := p.byID[id]
+	m.waitedTicks = m.ticks
+	p.byID[id] = m
+}
+
+// allSearched reports whether the catalogs have excused each transaction of a tick at its own position.
+func (p *PossibleMigrations) allSearched(a *Activity) bool {
+	return !slices.ContainsFunc(a.Running, func(id uint32) bool { return p.byID[id].searched < a.Written })
+}
 
 // MarkHarmless takes transactions that hold up no commit up to a position.
 func (p *PossibleMigrations) MarkHarmless(upTo lsn.Position, ids ...uint32) {
 	for _, id := range ids {
 		was := p.byID[id]
-		p.byID[id] = possibleMigration{harmless: upTo, ticks: was.ticks, searched: was.searched}
+		p.byID[id] = possibleMigration{harmless: upTo, ticks: was.ticks, waitedTicks: was.waitedTicks, searched: was.searched}
 	}
 }
 
@@ -107,7 +126,10 @@ const (
 // MarkSearched is MarkHarmless for those that the catalogs have excused.
 func (p *PossibleMigrations) MarkSearched(upTo lsn.Position, excuse Excuse, ids ...uint32) {
 	for _, id := range ids {
-		p.byID[id] = possibleMigration{harmless: upTo, doubted: excuse != Unchanged, givenUp: excuse == GivenUp, ticks: p.byID[id].ticks, searched: true}
+		p.MarkHarmless(upTo, id)
+		m := p.byID[id]
+		m.doubted, m.givenUp, m.searched = excuse != Unchanged, excuse == GivenUp, upTo
+		p.byID[id] = m
 	}
 }
 
@@ -161,7 +183,7 @@ func (p *PossibleMigrations) NoteHoldUp(position lsn.Position, ids []uint32, now
 		if m.heldAt.IsZero() {
 			m.heldAt, m.heldUp = now, position
 		}
-		p.byID[id], h = m, HoldUp{max(h.Longest, now.Sub(m.heldAt)), h.GivenUp || m.givenUp, h.Searched || m.searched}
+		p.byID[id], h = m, HoldUp{max(h.Longest, now.Sub(m.heldAt)), h.GivenUp || m.givenUp, h.Searched || m.searched != 0}
 	}
 	return h
 }
