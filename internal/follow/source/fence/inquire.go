@@ -216,6 +216,7 @@ func (f *finding) completeInventory(ctx context.Context, conn *pgx.Conn, b *batc
 // askGrounds asks for all that describe needs, and that depends only on the versions. It needs indexPlans.
 func (f *finding) askGrounds(b *batch, conn *pgx.Conn) {
 	f.inventory = askInventory(b, f.shares, f.earlier)
+	b.Queue(materializedSQL).QueryRow(scan(&f.materialized))
 	b.Queue(mayCountSQL).QueryRow(scan(&f.mayCount))
 	f.known, f.dropped = askKnown(b, releaseOf(conn), f.before.Stamp.Known)
 	b.Queue(relabelledSQL).Query(list(&f.relabelled))
@@ -277,7 +278,10 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	var beside sync.WaitGroup
 	libraries := found.libraryQuestion(f.watch.server)
 	askSettings := func() { settings, loaded, settingsErr = f.readSettings(ctx, found.reloaded, libraries) }
-	beside.Go(askSettings)
+	found.refreshed = !first && found.onlyRefreshed()
+	if !found.refreshed || libraries != nil {
+		beside.Go(askSettings)
+	}
 	read, err := found.describe(ctx, conn)
 	var endErr error
 	if conn.PgConn().TxStatus() != 'I' {

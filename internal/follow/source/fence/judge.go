@@ -50,6 +50,9 @@ type finding struct {
 	// files is an inventory's Files, and slots the latest answer about those.
 	files string
 	slots slots
+	// materialized is what materializedSQL gives, and refreshed is set by onlyRefreshed.
+	materialized []uint32
+	refreshed    bool
 	// mayCount is set if the session may count the updates of rows, and named has those of schemas and functions.
 	mayCount bool
 	named    []*namedHistory
@@ -158,7 +161,7 @@ func (f *finding) scope() scope {
 	}
 	words := slices.Concat(changed, c[kindRelation], doubted.Names)
 	s.mentionsChange = mentions(words)
-	s.names = len(c[kindName])+len(c[kindCast])+len(c[kindOrder])+len(c[kindRelation])+len(c[kindOther]) > 0
+	s.names = !f.refreshed && len(c[kindName])+len(c[kindCast])+len(c[kindOrder])+len(c[kindRelation])+len(c[kindOther]) > 0
 	if !s.names && len(words) > 0 {
 		rest := *f.before
 		rest.Tables, rest.Views, rest.Roles, rest.Stamp, rest.Doubt = nil, nil, nil, nil, nil

@@ -163,7 +163,7 @@ func everydayStatements(release int) []string {
 	statements := strings.Split("BEGIN;COMMIT;ROLLBACK;"+strings.Join([]string{beginLook, holdLocks, letGoOfLocks, anyPlan, indexPlans}, ";"), ";")
 	statements = append(statements, watchedSQL, serverSQL, versionedSQL, insertPositionSQL, horizonSQL, stillOpenSQL, workingSQL,
 		touchedSQL, reachedSQL, plannedSQL, versionsSQL, ownSnapshotSQL, untoldSQL, slotsSQL, committedSQL, momentSQL, deadRowsSQL, deadObjectsSQL,
-		filesSQL, relationsSQL, databaseSQL, namedSQL, presetsSQL, columnsSQL, mayCountSQL, relabelledSQL,
+		filesSQL, relationsSQL, databaseSQL, namedSQL, presetsSQL, columnsSQL, mayCountSQL, materializedSQL, relabelledSQL,
 		updatesSQL, columnNamesSQL, unrenamedSQL, dependentsSQL, newcomersSQL, someRelationsSQL, namesSQL, builtinsSQL, supportsSQL, boundsSQL, coverageSQL)
 	for _, c := range numberedCatalogs {
 		if release >= c.numbered.since {
