@@ -34,7 +34,8 @@ func (s *scripted) round(running, waiting []uint32, excuse func()) (suspects []u
 	t := &Tick{Activity: Activity{Written: s.written, Running: running, Next: 1000}, Snapshot: Snapshot{Next: 1000, Running: running}, Waiting: waiting}
 	s.BeginRound(start)
 	s.migrations.NoteTick(&t.Activity)
-	if suspects = s.Suspects(t); excuse != nil {
+	suspects = s.Suspects(t)
+	if excuse != nil {
 		excuse()
 	}
 	s.EndRound(t, true, start)
