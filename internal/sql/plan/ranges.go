@@ -27,6 +27,46 @@ type KeySource = func(sub *Subplan, args []value.Value) ([]value.Value, error)
 // their keys would be too many or too large. None contains another, though they may overlap. Their
 // order depends only on the probes and on the sets of values.
 func Ranges(env *Env, probes []Probe, keys KeySource) ([]access.Range, error) {
+	if len(probes) == 1 && probes[0].isPoint() {
+		return probes[0].point(env)
+	}
+	return rangesOfGrids(env, probes, keys)
+}
+
+// isPoint reports whether a probe only wants one value in each of some columns, as nearly every cell's does.
+func (p *Probe) isPoint() bool {
+	for i := range p.Keys {
+		if k := &p.Keys[i]; k.Null || k.From != nil || k.Array != nil || len(k.Values) != 1 || i > 0 && k.Column <= p.Keys[i-1].Column {
+			return false
+		}
+	}
+	return p.When == nil && p.Given == nil && p.Span == nil && len(p.Keys) > 0 && len(p.Keys) <= maxPointKeys
+}
+
+const maxPointKeys = 2
+
+// point is Ranges for such a probe, in one allocation.
+func (p *Probe) point(env *Env) ([]access.Range, error) {
+	room := new(struct {
+		ranges [1]access.Range
+		equal  [maxPointKeys]access.Equal
+	})
+	for i := range p.Keys {
+		var one [1]value.Value
+		values, err := env.AppendValues(one[:0], p.Keys[i].Values)
+		if err == nil {
+			err = env.Meter.spend(workPerCall)
+		}
+		if err != nil || values[0].IsNull() {
+			return nil, err
+		}
+		room.equal[i] = access.Equal{Column: p.Keys[i].Column, Value: values[0]}
+	}
+	room.ranges[0].Equal = room.equal[:len(p.Keys):len(p.Keys)]
+	return room.ranges[:], nil
+}
+
+func rangesOfGrids(env *Env, probes []Probe, keys KeySource) ([]access.Range, error) {
 	var scratch [4]grid
 	grids, room := scratch[:0], maxRangeBytes
 	for i := range probes {

@@ -1,7 +1,10 @@
 package plan
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -69,5 +72,43 @@ func TestRanges(t *testing.T) {
 	ranges, err := Ranges(&Env{}, []Probe{keys(key(0, 1, 2), key(1, many...), key(2, 9))}, source)
 	if err != nil || len(ranges) != len(many) || showRanges(ranges[:1]) != "[b=0 c=9]" {
 		t.Errorf("a large product gave %d ranges (%v)", len(ranges), err)
+	}
+}
+
+func TestAPointIsWhatTheGeneralWayGives(t *testing.T) {
+	args := []value.Value{value.Int(1), value.Int(2), value.Text("a"), value.Null, value.Failed(errors.New("one")), value.Failed(errors.New("two"))}
+	r, points := rand.New(rand.NewPCG(1, 2)), 0
+	rarely := func() bool { return r.IntN(8) == 0 }
+	arg := func() Expr { return &Arg{Index: r.IntN(len(args))} }
+	source := func(*Subplan, []value.Value) ([]value.Value, error) { return nil, nil }
+	for range 5000 {
+		var probe Probe
+		for range r.IntN(maxPointKeys + 2) {
+			key := Key{Column: r.IntN(4), Values: []Expr{arg()}, Null: rarely()}
+			if rarely() {
+				key.Values = append(key.Values, arg())
+			}
+			probe.Keys = append(probe.Keys, key)
+		}
+		if rarely() {
+			probe.When = &Const{value.False}
+		}
+		if rarely() {
+			probe.Given = []Apply{{}}
+		}
+		if rarely() {
+			probe.Span = &Span{Column: 5, Low: arg()}
+		}
+		got, gotErr := Ranges(&Env{Args: args}, []Probe{probe}, source)
+		want, wantErr := rangesOfGrids(&Env{Args: args}, []Probe{probe}, source)
+		if fmt.Sprint(gotErr) != fmt.Sprint(wantErr) || !reflect.DeepEqual(got, want) {
+			t.Fatalf("%+v gave %v (%v), and the general way %v (%v)", probe, got, gotErr, want, wantErr)
+		}
+		if probe.isPoint() && len(got) > 0 {
+			points++
+		}
+	}
+	if points == 0 {
+		t.Error("no probe was a point")
 	}
 }
