@@ -44,6 +44,7 @@ type application struct {
 	screens [][]*Window
 	places  []int
 	costs   map[string]*queryCost
+	labels  context.Context
 
 	mu      sync.Mutex
 	entries []*entry.Entry
@@ -55,7 +56,7 @@ type queryCost struct {
 	plans                                         map[*plan.Query]int
 }
 
-// BenchmarkWorkload gives what a workload's windows cost, in all and by query. Use -benchtime 1x and -v. A CPU profile has a tag for each part.
+// BenchmarkWorkload gives what a workload's windows cost, in all and by query. Use -benchtime 1x and -v. A CPU profile has a tag for each part and query.
 func BenchmarkWorkload(b *testing.B) {
 	useUsualThresholds(b)
 	a := newApplication(b)
@@ -65,7 +66,10 @@ func BenchmarkWorkload(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			looked, count := a.config.Counts.LookedAt.Load(), 0
 			measure(b, unit, func() int {
-				pprof.Do(b.Context(), pprof.Labels("part", name), func(context.Context) { count = work() })
+				pprof.Do(b.Context(), pprof.Labels("part", name), func(labels context.Context) {
+					a.labels = labels
+					count = work()
+				})
 				return count
 			})
 			b.ReportMetric(float64(a.config.Counts.LookedAt.Load()-looked)/float64(count), "rows/"+unit)
@@ -96,7 +100,7 @@ func BenchmarkWorkload(b *testing.B) {
 func newApplication(b *testing.B) *application {
 	w, err := workload.Read(os.DirFS("../../../workloads/"+*workloadName), "large", fmt.Sprint("users=", *workloadUsers))
 	testkit.Check(b, err)
-	a := &application{Workload: w, costs: map[string]*queryCost{}}
+	a := &application{Workload: w, costs: map[string]*queryCost{}, labels: b.Context()}
 	a.url = primarytest.StartIn(b, vfs.NewMemory(), primary.Options{OnCommit: func(e *entry.Entry) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
@@ -173,7 +177,8 @@ func (a *application) open(user int, subscriptions []workload.Subscription) (win
 		spec.Args, err = spec.Query.Bind(params, role, string(claims), nil)
 		testkit.Check(a.t, err)
 		began, looked, bytes, cells := time.Now(), a.pass.LookedAt(), set.bytes, len(set.cells)
-		w, err := set.Open(&a.pass, a.job(Start), spec)
+		var w *Window
+		pprof.Do(a.labels, pprof.Labels("query", s.Name), func(context.Context) { w, err = set.Open(&a.pass, a.job(Start), spec) })
 		testkit.Check(a.t, err)
 		c := cmp.Or(a.costs[s.Name], &queryCost{plans: map[*plan.Query]int{}})
 		c.opening += time.Since(began)

@@ -13,6 +13,7 @@ import (
 func (s *scope) scan(r *logical.Scan, want request) stream {
 	node := &plan.Scan{Table: r.Table, As: r.As, Current: r.Current}
 	rows := stream{node: node, layout: logical.Exprs(r.Vars)}
+	defer s.withhold(r)()
 	f := s.over(rows.layout)
 	where := s.canonical(want.where, rows.layout)
 	if len(where) > 0 {
@@ -63,9 +64,16 @@ func (s *scope) scan(r *logical.Scan, want request) stream {
 			node.Where = append(node.Where, f.exprs(patterns)...)
 		}
 		defer s.enterPolicy(true)()
+		rest := policy
+		if s.live {
+			policy, rest = d.vouched(policy, where)
+			for _, v := range r.Vars {
+				s.secured[v] = r
+			}
+		}
 		node.Policy = f.expr(policy)
 		if !single {
-			node.Gate = s.over(nil).expr(d.gate(where))
+			node.Gate = s.over(nil).expr(d.gate(rest, where))
 		}
 		if own := d.choose(nil); s.live && !own.trivial() {
 			asked := s.asked // Only a common parent runs these, so no alternative is about them.

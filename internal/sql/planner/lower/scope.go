@@ -48,12 +48,15 @@ type lowering struct {
 	subplans map[source]subplan
 	// inPolicy is set while a policy is being lowered.
 	inPolicy bool
+	// secured has the scan with a policy that each column comes from, and withheld those that are no voucher for now.
+	secured  map[*logical.Var]*logical.Scan
+	withheld []*logical.Scan
 	// unkeyed is set once rows must be told apart that have no key.
 	unkeyed bool
 }
 
 func newLowering(answers map[string]int) lowering {
-	return lowering{answers: answers, subplans: map[source]subplan{}}
+	return lowering{answers: answers, subplans: map[source]subplan{}, secured: map[*logical.Var]*logical.Scan{}}
 }
 
 // subplan is a Subplan with the expressions that any frame can compute its arguments from.

@@ -207,7 +207,7 @@ func (l *Lowerer) decorrelate(r *logical.Select, vars logical.Set) (*logical.Sel
 
 // gate builds Scan.Gate, for a scan whose conditions pin a column that a subquery of the policy is
 // correlated on. It gives nil otherwise.
-func (p prober) gate(conditions []expr) expr {
+func (p prober) gate(policy expr, conditions []expr) expr {
 	pins := p.pinned(conditions, p.own)
 	maps.DeleteFunc(pins, func(v *logical.Var, _ expr) bool {
 		return !hasOneForm(p.scan.Table.Columns[slices.Index(p.scan.Vars, v)].Type)
@@ -241,7 +241,7 @@ func (p prober) gate(conditions []expr) expr {
 		useful = useful || sum.Subquery && changed
 		return pinned
 	}
-	if gate := relax(p.scan.Policy); useful && !logical.Is(gate, value.True) {
+	if gate := relax(policy); useful && !logical.Is(gate, value.True) {
 		return gate
 	}
 	return nil

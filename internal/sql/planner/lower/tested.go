@@ -13,11 +13,12 @@ import (
 
 // test is filter for the rows of r that pass some conditions. It has r's scan apply the others if it can.
 func (s *scope) test(in stream, r logical.Rel, where, conditions []expr) stream {
-	out := s.filter(in, conditions)
 	scan, isScan := in.node.(*plan.Scan)
 	if len(conditions) == 0 || !isScan || !s.canTest(r, where, conditions) {
-		return out
+		return s.filter(in, conditions)
 	}
+	defer s.withhold(r.(*logical.Scan))()
+	out := s.filter(in, conditions)
 	condition := out.node.(*plan.Map).Where
 	if !findsRows(condition) {
 		return out
