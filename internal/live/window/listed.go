@@ -12,19 +12,25 @@ import (
 // It reads the list's own cell for that, and needs none for each value. When the list changes, the values
 // that came or went say which rows to judge again.
 
-// listTest finds the test of a list that a scanner is asking, if that is what a subplan is.
-func (p *Pass) listTest(sub *plan.Subplan) *plan.ListTest {
-	if p.dependent == nil {
-		return nil
+// listTest finds the test of a list that a scanner is asking, if that is what a subplan is. One that is short is not the plan's own.
+func (p *Pass) listTest(sub *plan.Subplan) (test *plan.ListTest, short bool) {
+	if p.dependent == nil || p.env.Row == "" {
+		return nil, false
 	}
-	s, _ := p.dependent.owner.(*scanner)
-	if r, ok := p.dependent.owner.(*tracer); ok {
-		s = r.scanner
+	switch owner := p.dependent.owner.(type) {
+	case *scanner:
+		return testAsking(owner.scan.lists, sub), false
+	case *tracer:
+		if test = testAsking(owner.scanner.scan.lists, sub); test != nil || owner.lists == nil {
+			return test, false
+		}
+		return testAsking(owner.lists.tests, sub), true
 	}
-	if s == nil || p.env.Row == "" {
-		return nil
-	}
-	for _, test := range s.scan.lists {
+	return nil, false
+}
+
+func testAsking(tests []*plan.ListTest, sub *plan.Subplan) *plan.ListTest {
+	for _, test := range tests {
 		if test.Asked == sub {
 			return test
 		}
@@ -102,6 +108,14 @@ func (c *cell) relisted(test *plan.ListTest) (pins []access.Equal, known bool) {
 	}
 	slices.SortFunc(pins, func(a, b access.Equal) int { return value.Compare(a.Value, b.Value) })
 	return pins, true
+}
+
+// lists is the tests that the scanner answers from a list.
+func (s *scanner) lists() []*plan.ListTest {
+	if r, ok := s.dependent.owner.(*tracer); ok && r.lists != nil {
+		return slices.Concat(s.scan.lists, r.lists.tests)
+	}
+	return s.scan.lists
 }
 
 // isList reports whether the cell with a key may be one of the scan's lists.

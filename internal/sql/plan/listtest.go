@@ -25,7 +25,8 @@ func ListTests(exprs ...Expr) (tests []*ListTest) {
 }
 
 func asListTest(sub *Subquery) *ListTest {
-	list, columns := onlyLookup(sub.Plan.Node), 0
+	list, _ := Sole(sub.Plan.Node).(*Lookup)
+	columns := 0
 	EachColumn(func(int) { columns++ }, sub.Args...)
 	if list == nil || !sub.Exists || columns != 1 || len(list.Values) != 1 || slices.ContainsFunc(sub.Args, readsLocal) {
 		return nil
@@ -46,22 +47,20 @@ func asListTest(sub *Subquery) *ListTest {
 	return &ListTest{Lookup: list, Asked: sub.Plan, Column: column.Index}
 }
 
-// onlyLookup gives the Lookup that has a row just when a node has, or nil.
-func onlyLookup(node Node) *Lookup {
+// Sole gives the lowest node that has a row just when a node has, with nothing between them that can fail.
+func Sole(node Node) Node {
 	switch n := node.(type) {
-	case *Lookup:
-		return n
 	case *Map:
 		isComputed := func(e Expr) bool { _, plain := e.(*Column); return !plain }
 		if n.Where == nil && !slices.ContainsFunc(n.Columns, isComputed) {
-			return onlyLookup(n.Input)
+			return Sole(n.Input)
 		}
 	case *Limit:
 		if count, ok := n.Count.(*Const); ok && n.Offset == nil && count.Value.Int() >= 1 {
-			return onlyLookup(n.Input)
+			return Sole(n.Input)
 		}
 	}
-	return nil
+	return node
 }
 
 func readsLocal(e Expr) bool {
