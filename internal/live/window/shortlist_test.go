@@ -19,7 +19,7 @@ var sharePolicies = []struct {
 	{`EXISTS (SELECT FROM tasks t WHERE t.parent = task AND org = ` + myID + `)`, true},
 	{`EXISTS (SELECT FROM tasks t WHERE t.id = task AND org = ` + myID + ` AND NOT secret) OR ` + isShared, true},
 	{`EXISTS (SELECT FROM tasks t WHERE t.id = task AND org = ` + myID + ` AND parent < task - 9)`, false},
-	{`EXISTS (SELECT FROM tasks t WHERE t.id = task AND org = ` + myID + ` AND parent < task)`, false},
+	{`EXISTS (SELECT FROM tasks t WHERE t.id = task AND org = ` + myID + ` AND parent <> task)`, false},
 	{`(SELECT secret FROM tasks t WHERE t.id = task AND org = ` + myID + `)`, false},
 	{`EXISTS (SELECT FROM tasks t WHERE t.parent = task AND org = ` + myID + ` OFFSET 1)`, false},
 	{`EXISTS (SELECT FROM tasks t JOIN shares s ON s.task = t.parent WHERE t.id = notes.task AND org = ` + myID + `)`, false},
@@ -78,11 +78,10 @@ func TestAListStandsInWhileItIsShort(t *testing.T) {
 // A count judges a changed row's old version again, by the list as it was before the commit.
 func TestNoListBeginsAmidABatch(t *testing.T) {
 	h := newNotes(t, `at % 1000 = 1 OR `+isShared, 100)
-	h.commit(`DELETE FROM shares`, `DELETE FROM notes WHERE id > 1`, `INSERT INTO notes VALUES (2, 2, 2)`)
+	h.commit(`DELETE FROM shares`, `DELETE FROM notes`, `INSERT INTO notes SELECT n, n, 1 FROM generate_series(100, 200) n`, `INSERT INTO notes VALUES (5, 5, 5)`)
 	h.forced = 1
-	h.open(user(1), `SELECT count(*) FROM notes`)
-	for n := 3; n < 12; n++ {
-		h.commit(fmt.Sprintf(`INSERT INTO notes VALUES (%d, %[1]d, %[1]d)`, n), fmt.Sprintf(`INSERT INTO shares VALUES (1, %d)`, n-1))
-	}
+	r := h.open(user(1), `SELECT count(*) FROM notes`)
+	h.commit(`INSERT INTO notes VALUES (2, 2, 2)`, `UPDATE notes SET at = 6 WHERE id = 5`, `INSERT INTO notes VALUES (8, 8, 8)`, `INSERT INTO shares VALUES (1, 5)`)
+	r.want(t, "102")
 	h.closeAll()
 }

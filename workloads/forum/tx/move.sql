@@ -1,0 +1,4 @@
+-- A topic moves between an open category and a restricted one.
+\set group least(random(0, :users / 25 - 1), random(0, :users / 25 - 1))
+\set topic (:group * 2 + random(0, 1)) * 1000 + random_zipfian(0, 9, 1.1)
+UPDATE topics SET category_id = :group * 4 + 1 - category_id WHERE id = :topic;
