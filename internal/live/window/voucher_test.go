@@ -20,7 +20,7 @@ var vouchedPolicies = []string{
 	`EXISTS (SELECT FROM tasks t WHERE t.id = task) AND task IN (SELECT task FROM shares WHERE user_id = ` + myID + `)`,
 	`at < 20 OR at > 60 AND EXISTS (SELECT FROM tasks t WHERE t.id = task)`,
 	`EXISTS (SELECT FROM tasks t JOIN tasks p ON p.id = t.parent WHERE t.id = task)`,
-	`EXISTS (SELECT FROM tasks t, shares s WHERE t.id = task AND s.user_id = 3) OR at < 50`,
+	`EXISTS (SELECT FROM tasks t, shares s WHERE t.id = notes.task AND s.user_id = 3) OR at < 50`,
 	`EXISTS (SELECT FROM tasks t WHERE t.id = task OFFSET 1) OR at < 50`,
 	`EXISTS (SELECT FROM shares s WHERE s.task = notes.task)`,
 }
