@@ -64,13 +64,8 @@ func (s *scope) scan(r *logical.Scan, want request) stream {
 			node.Where = append(node.Where, f.exprs(patterns)...)
 		}
 		defer s.enterPolicy(true)()
-		rest := policy
-		if s.live {
-			policy, rest = d.vouched(policy, where)
-			for _, v := range r.Vars {
-				s.secured[v] = r
-			}
-		}
+		policy, rest := d.vouched(policy, where)
+		s.offerVoucher(r)
 		node.Policy = f.expr(policy)
 		if !single {
 			node.Gate = s.over(nil).expr(d.gate(rest, where))

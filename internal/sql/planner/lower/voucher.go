@@ -24,6 +24,15 @@ type voucher struct {
 
 type equated struct{ own, vouched *logical.Var }
 
+// offerVoucher notes that a scan's columns come from rows that have passed its policy. A plain executor needs none.
+func (l *Lowerer) offerVoucher(r *logical.Scan) {
+	if l.live {
+		for _, v := range r.Vars {
+			l.secured[v] = r
+		}
+	}
+}
+
 // withhold keeps a scan's row from being a voucher until its result is called. That is for subqueries which
 // the scan itself runs: either the row is not known to be visible, or their cells may outlive it.
 func (l *Lowerer) withhold(r *logical.Scan) (release func()) {
