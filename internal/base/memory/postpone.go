@@ -49,7 +49,7 @@ func IsPostponed() bool {
 	return until != nil && time.Now().Before(*until)
 }
 
-// PaceCollector honours Postpone until ctx ends. A process runs it once.
+// PaceCollector honours Postpone and runs gentle cycles, until ctx ends. A process runs it once.
 func PaceCollector(ctx context.Context) {
 	var p pacer
 	defer headroom.pace(0)
@@ -58,7 +58,10 @@ func PaceCollector(ctx context.Context) {
 		if busy {
 			pause = busyPoll
 		}
-		p.step(time.Now(), busy)
+		h := p.step(time.Now(), busy)
+		if !busy && MarksGently() && h.wantsGentleCycle(time.Since(p.collectedAt)) {
+			gentleCycles.run(ctx, p.look)
+		}
 		select {
 		case <-ctx.Done():
 		case <-becameBusy:
@@ -125,9 +128,12 @@ type pacer struct {
 	// cycles and allocated are from the last look. allocatedBefore is from the look before the last cycle ended.
 	cycles                     uint64
 	allocated, allocatedBefore int64
+	// collectedAt is when a cycle was last seen to have ended.
+	collectedAt time.Time
 }
 
-func (p *pacer) step(now time.Time, busy bool) {
+// step gives the heap as it has left it.
+func (p *pacer) step(now time.Time, busy bool) heapState {
 	h, wasHeld := p.look(), p.policy.last == hold
 	switch p.policy.next(now, busy, h) {
 	case hold:
@@ -139,11 +145,13 @@ func (p *pacer) step(now time.Time, busy bool) {
 		headroom.pace(int(h.newBytes * 150 / max(h.liveBytes, minLiveBytes)))
 		Collect()
 		headroom.pace(0)
+		return p.look()
 	case leave:
 		if wasHeld {
 			headroom.pace(0)
 		}
 	}
+	return h
 }
 
 func (p *pacer) look() heapState {
@@ -153,7 +161,7 @@ func (p *pacer) look() heapState {
 	metrics.Read(s)
 	h := heapState{cycles: s[0].Value.Uint64(), liveBytes: int64(s[1].Value.Uint64()), limitBytes: HeapLimit()}
 	if h.cycles != p.cycles {
-		p.cycles, p.allocatedBefore = h.cycles, p.allocated
+		p.cycles, p.allocatedBefore, p.collectedAt = h.cycles, p.allocated, time.Now()
 	}
 	p.allocated = int64(s[2].Value.Uint64())
 	// Both are too much at times: Go counts the last cycle's garbage as objects until it has been swept.
