@@ -7,7 +7,7 @@ COPY client client
 COPY cmd cmd
 COPY internal internal
 COPY workloads workloads
-RUN go build -trimpath -o /usr/bin/fanlight ./cmd/fanlight
+RUN go run ./internal/lab/build -trimpath -o /usr/bin/fanlight ./cmd/fanlight
 
 # The SQL parser is C, so the image needs the C library.
 FROM debian:bookworm-slim

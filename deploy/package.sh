@@ -9,7 +9,7 @@ umask 022
 stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT
 
-go build -trimpath -o "$stage/fanlight" ./cmd/fanlight
+go run ./internal/lab/build -trimpath -o "$stage/fanlight" ./cmd/fanlight
 version=$("$stage/fanlight" --version)
 name="fanlight_${version}_$(go env GOOS)_$(go env GOARCH)"
 

@@ -54,7 +54,7 @@ func buildAsDockerWould(t *testing.T, sh *doctest.Shell) {
 	for _, paths := range matches(dockerfile, `(?m)^COPY ([^-].*) \S+$`) {
 		script += "cp -R " + paths + ` "$ELSEWHERE/image"` + "\n"
 	}
-	build := strings.Replace(matches(dockerfile, `RUN (go build .*)`)[0], "/usr/bin/", "", 1)
+	build := strings.Replace(matches(dockerfile, `RUN (go run .*)`)[0], "/usr/bin/", "", 1)
 	sh.Run(script + `(cd "$ELSEWHERE/image" && ` + build + ` && ./fanlight --version)`)
 }
 

@@ -59,7 +59,7 @@ func cycles() uint64 {
 	return sample[0].Value.Uint64()
 }
 
-// leaveWaiting starts a cycle, and grants it no turn for a while.
+// leaveWaiting starts a cycle, and grants it no turn for a while. The heap must be too large for an assist to mark.
 func leaveWaiting() {
 	runtime.GrantMarkTurns(0)
 	runtime.StartGentleCycle()
@@ -71,6 +71,15 @@ func leaveWaiting() {
 
 func main() {
 	debug.SetGCPercent(-1)
+	var graphs [3][]*node
+	for i := range graphs {
+		r, roots := rand.New(rand.NewPCG(uint64(i), 0)), make([]*node, 1<<(4+5*i))
+		for range 4 * len(roots) {
+			*place(r, roots) = newNode(r)
+		}
+		graphs[i] = roots
+	}
+
 	leaveWaiting()
 	runtime.GC() // It would wait for ever, if waiting did not hurry the cycle.
 
@@ -80,12 +89,8 @@ func main() {
 		time.Sleep(time.Millisecond)
 	}
 
-	for seed := range uint64(3) {
-		r, roots := rand.New(rand.NewPCG(seed, 0)), make([]*node, 1<<(4+5*seed))
-		for range 4 * len(roots) {
-			*place(r, roots) = newNode(r)
-		}
-		go shuffle(r, roots)
+	for i, roots := range graphs {
+		go shuffle(rand.New(rand.NewPCG(uint64(i), 1)), roots)
 	}
 	for range 12 {
 		runtime.GC()
