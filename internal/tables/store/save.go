@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"unsafe"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -126,7 +127,9 @@ func (s Snapshot) planSave(save *tableSave, before tableRecord, record *Record, 
 	if p := save.view.partial.Load(); p != nil && p.number != before.Number {
 		before = p.first
 	}
-	save.chooseRows(before, s.position)
+	if err := save.chooseRows(before, s.position, pace); err != nil {
+		return err
+	}
 	save.record.Number = before.Number
 	if save.whole {
 		save.record.Number = record.nextNumber(&s.store.disk.numbers)
@@ -154,7 +157,7 @@ func (s Snapshot) planSave(save *tableSave, before tableRecord, record *Record, 
 	return nil
 }
 
-func (save *tableSave) chooseRows(before tableRecord, at lsn.Position) {
+func (save *tableSave) chooseRows(before tableRecord, at lsn.Position, pace *pace) error {
 	v := save.view
 	keys, count, saved := save.unsaved.through(at)
 	save.saved = saved
@@ -167,12 +170,13 @@ func (save *tableSave) chooseRows(before tableRecord, at lsn.Position) {
 		v.filing.otherKeys && (count > 0 || save.divides),
 		count > max(manyChanges, int(v.rows.Load())):
 		save.whole = true
-		return
+		return nil
 	}
 	save.keys = slices.AppendSeq(make([]string, 0, count), keys)
-	slices.Sort(save.keys)
+	err := pace.sort(save.keys)
 	save.keys = slices.Compact(save.keys)
 	save.whole = count > 0 && save.keys[0] == anyKey
+	return err
 }
 
 func (s Snapshot) writeImage(w *rowWriter, record Record, saves []*tableSave) error {
@@ -289,6 +293,19 @@ func (p *pace) add(bytes int) error {
 		return nil
 	}
 	return p.report()
+}
+
+// sort reports as it goes, since a million keys take a second. It sorts them all, and gives the first error.
+func (p *pace) sort(keys []string) (err error) {
+	const reportEvery = 16 << 10
+	compared := 0
+	slices.SortFunc(keys, func(a, b string) int {
+		if compared++; compared%reportEvery == 0 && err == nil {
+			err = p.report()
+		}
+		return strings.Compare(a, b)
+	})
+	return err
 }
 
 func (p *pace) report() error {
