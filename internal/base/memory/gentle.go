@@ -3,6 +3,7 @@ package memory
 import (
 	"context"
 	"runtime"
+	"sync/atomic"
 	"time"
 )
 
@@ -28,8 +29,13 @@ type cycleControls struct {
 	grant        func(turns int) (marking bool)
 }
 
-// MarksGently reports whether this build has gentle cycles.
-func MarksGently() bool { return gentleCycles != nil }
+// HasGentleCycles reports whether this build has gentle cycles.
+func HasGentleCycles() bool { return gentleCycles != nil }
+
+var markingGently atomic.Bool
+
+// IsMarkingGently reports whether a gentle cycle is under way.
+func IsMarkingGently() bool { return markingGently.Load() }
 
 func (h heapState) allowsGentleness() bool {
 	return h.hasRoom() && h.newBytes < h.dueBytes()/100*gentleUntil
@@ -44,6 +50,8 @@ func (h heapState) wantsGentleCycle(gap time.Duration) bool {
 func (c *cycleControls) run(ctx context.Context, look func() heapState) {
 	c.start()
 	defer c.hurry()
+	markingGently.Store(true)
+	defer markingGently.Store(false)
 	turns := max(1, runtime.GOMAXPROCS(0)/coresPerTurn)
 	for began := time.Now(); ctx.Err() == nil && time.Since(began) < maxGentleTime && look().allowsGentleness(); {
 		granted := turns

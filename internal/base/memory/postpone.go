@@ -59,7 +59,7 @@ func PaceCollector(ctx context.Context) {
 			pause = busyPoll
 		}
 		h := p.step(time.Now(), busy)
-		if !busy && MarksGently() && h.wantsGentleCycle(time.Since(p.collectedAt)) {
+		if !busy && HasGentleCycles() && h.wantsGentleCycle(time.Since(p.collectedAt)) {
 			gentleCycles.run(ctx, p.look)
 		}
 		select {

@@ -179,6 +179,14 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 	})
 }
 
+// restOfCheckpoint leaves most of the checkpoint's share to a gentle collection, which takes about as much.
+func restOfCheckpoint() time.Duration {
+	if memory.IsMarkingGently() {
+		return 5 * checkpointRest
+	}
+	return checkpointRest
+}
+
 func (c *Cluster) maintain(h *holding, tables *store.Store) error {
 	accounts := c.config.openAccounts()
 	defer accounts.close()
@@ -194,7 +202,7 @@ func (c *Cluster) maintain(h *holding, tables *store.Store) error {
 		rested := began
 		wrote, err := h.Maintain(tables, func(int) (err error) {
 			if !hurries && time.Since(rested) > checkpointBurst && !h.Backlogged() && !h.brake.waiting.Load() {
-				err, rested = wait.Sleep(h.ctx, checkpointRest), time.Now()
+				err, rested = wait.Sleep(h.ctx, restOfCheckpoint()), time.Now()
 			}
 			return errors.Join(err, h.ctx.Err())
 		})

@@ -138,7 +138,8 @@ func Run(ctx context.Context, config Config) error {
 		return n.serveClients(ctx, clients, metrics)
 	})
 	group.Go(func() error { return n.serveAdmin(running, operators, prometheus.Gatherers{metrics, process}) })
-	slog.Info("node started", "version", config.Version, "clients", clients.Addr().String(), "admin", operators.Addr().String())
+	slog.Info("node started", "version", config.Version, "clients", clients.Addr().String(), "admin", operators.Addr().String(),
+		"gentle_collector", memory.HasGentleCycles())
 	return group.Wait()
 }
 
