@@ -5,6 +5,7 @@ Topic: Latency and load
 **Problem.** [At the peak](where-the-time-goes.md), each node marks for 1.6 s every 92 s, has no core to spare for it, and falls seconds behind.
 
 **A cycle now follows no pointer to a leaf, and a node makes 5 to 10% less garbage. It is still not harmless on a full machine.** The peak has not been run again.
+Packages have since [changed the collector itself](marking-in-turns.md), which this entry took for impossible.
 
 ## Where a cycle's time goes
 

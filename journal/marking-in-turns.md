@@ -4,7 +4,7 @@ Topic: Latency and load
 
 **Problem.** [At the peak](where-the-time-goes.md), each node marks for 1.6 s every 92 s with no core to spare, and that sets the p99. [Changes to our own code](cheaper-marking.md) did not end it.
 
-**Packages and the image now change Go's collector, so that a cycle takes half as much of the CPU at a time. `go install` cannot, and gives the collector as it was.**
+**Packages and the image now change Go's collector, so that a cycle takes about half a core while it lasts, where it took 1.4. `go install` cannot, and gives the collector as it was.**
 
 ## The limit
 
@@ -57,14 +57,13 @@ Four more rounds followed, in which other work took most of the cores. The node 
 
 ## The checkpoint was a second collector
 
-A trace of the peak has the checkpoint on a whole core for 1.25 s, though it is meant to take a third. It sorted its keys without resting, which was 4.3 of its 27 CPU-seconds in the profiles. Now the sort rests too, in every build.
+A trace of the peak has the checkpoint on a whole core for 1.25 s, though it is meant to take a third. We take that for the sort of its keys, which never rested, and was 4.3 of its 27 CPU-seconds in the profiles. Now the sort rests too, in every build.
 A checkpoint also rests five times as long during a gentle cycle. Neither was measured by itself.
 
 ## Wrong guesses
 
 - We expected prefetching to make marking five times cheaper, and it gave a third. The time moved into the prefetches themselves, so we suspect walks of the virtual machine's page tables.
-- We had written that thin marking makes the total larger, because barriers last longer. It does, by about 0.6 CPU-seconds a cycle. But lateness comes from the rate, and not from the total.
-- Go's own fractional worker, set to 0.3 of a core, made over 40,000 steps late in three of four cycles of a noisy run. We changed to turns without finding out why.
+- We had written that thin marking makes the total larger, because barriers last longer. It does, by 1.3 CPU-seconds a cycle, or 0.5 with the other changes. But lateness comes from the rate, and not from the total.
 
 ## What could go wrong
 
