@@ -38,6 +38,12 @@ A search of a large account made thousands, for a user with a few shares. That w
 The traces' bytes had been what foretold that work. A miss in a list now counts 6 towards a plan's cost. With a lookout's 16, the search moved to a walk through all messages, and its commits looked at 82,000 rows in place of 3,200.
 So the choice of a plan is sensitive to a constant, and what it really lacks is the rate of changes in a plan's ranges.
 
+## A ninth plan
+
+With vouchers, one generated query of [the test of cost](../docs/internals/cost-test.md) had nine plans in place of eight. The rivals share one allowance, so a plan at a quarter of the cost no longer finished in time,
+and a window kept 267 KB in place of 93. It had been within a few per cent of that before. A favourite that holds over 192 KiB, and costs more than usual, now has rivals with six shares in place of four.
+Over ten schemas, the checks that fail went from 46 without vouchers, lists and this to 35 with them, and those of bytes from 18 to 11.
+
 ## What failed
 
 A plan that had won 16 contests in a row got thinner rivals, up to the most that it had won with. `issue_board` looked at 7% fewer rows for each move, and `helpdesk` at 12% more, in one run each.
