@@ -4,7 +4,7 @@ groups:
   - name: fanlight
     rules:
       - alert: FanlightNoReader
-        expr: sum(fanlight_reader) == 0 or sum(up{job="fanlight"}) == 0
+        expr: absent(fanlight_reader == 1) # also if all nodes have left discovery
         for: 30s
         labels: {severity: page}
         annotations: {summary: "No node reads the database's log, so all results are stale and the slot grows."}
@@ -33,6 +33,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The p99 of the delay on {{ $labels.instance }} is above 250 ms."}
+      - alert: FanlightSlowFirstResults
+        expr: histogram_quantile(0.95, sum by (instance, le) (rate(fanlight_first_result_seconds_bucket[5m]))) > 2 or fanlight_overdue_subscriptions > 10
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Many subscriptions on {{ $labels.instance }} wait more than 2 seconds for their first result."}
       - alert: FanlightSlotGrowing
         expr: max(fanlight_slot_unconfirmed_bytes) > 256 * 2^20
         for: 2m
@@ -57,11 +62,10 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "More than 5% of subscriptions could not resume, and got whole results."}
       - alert: FanlightMemoryHigh
-        # Set this to 80% of a node's memory.
-        expr: process_resident_memory_bytes{job="fanlight"} > 0.8 * 16 * 2^30
+        expr: process_resident_memory_bytes / fanlight_memory_limit_bytes > 0.9
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} uses more than 80% of its memory."}
+        annotations: {summary: "{{ $labels.instance }} uses more than 90% of its memory."}
       - alert: FanlightWindowsNearLimit
         expr: fanlight_window_bytes / fanlight_window_limit_bytes > 0.7
         for: 2m
@@ -76,8 +80,18 @@ groups:
         expr: increase(fanlight_connections_closed_total{cause="internal"}[10m]) > 0
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} found a fault in itself, and ended a connection."}
+      - alert: FanlightKeyServerDown
+        expr: fanlight_keys_trusted_seconds < +Inf
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} cannot fetch a JWKS, and stops signing its users in after {{ $value | humanizeDuration }}."}
+      - alert: FanlightAuditLogFailing
+        expr: fanlight_audit_log_failing == 1 or increase(fanlight_audit_lines_lost_total[10m]) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot write its audit log, or has lost lines of it."}
       - alert: FanlightReloadFailed
-        expr: fanlight_reload_failed == 1
+        expr: fanlight_reload_failed{flag!="jwks-url"} == 1
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} cannot use the new content of --{{ $labels.flag }}, and would not start with it."}

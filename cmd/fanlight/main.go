@@ -24,6 +24,7 @@ type cli struct {
 	Node          nodeCommand          `cmd:"" help:"Run one node of a cluster."`
 	Primary       primaryCommand       `cmd:"" help:"Run the stand-in database."`
 	Status        statusCommand        `cmd:"" help:"Show the state of a running cluster."`
+	Inspect       inspectCommand       `cmd:"" help:"Show one user's connections, queries, waits and costs."`
 	Revoke        revokeCommand        `cmd:"" help:"End a user's access on all nodes, list who has lost it, or give it back."`
 	Follow        followCommand        `cmd:"" help:"Tell a running cluster which of its database's hosts is the primary."`
 	Check         checkCommand         `cmd:"" help:"Tell which of an application's queries and the database's policies are supported."`

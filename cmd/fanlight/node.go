@@ -58,9 +58,14 @@ type nodeCommand struct {
 	// AdminTLS keeps the admin password, which each request carries, from being read on the way. It is off because it
 	// needs a certificate, and the address is on loopback. Turn it on if that is on a network that you do not trust.
 	// Neither gain nor cost was measured. See journal/operating-a-fleet.md for the address.
-	AdminTLS  bool       `group:"Operators" name:"admin-tls" help:"Serve the admin address over HTTPS, with --tls-cert."`
-	LogFormat string     `group:"Operators" enum:"text,json" default:"text" placeholder:"FORMAT" help:"text, or json for one object a line (${default})."`
-	LogLevel  slog.Level `group:"Operators" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (${default})."`
+	AdminTLS bool `group:"Operators" name:"admin-tls" help:"Serve the admin address over HTTPS, with --tls-cert."`
+	// AuditLog and OTLPEndpoint tell who read what, and where a slow start spent its time. They are off because each needs
+	// a place for users' names. Turn them on if you have one. journal/watching-one-user.md has what they cost.
+	AuditLog     string     `group:"Operators" placeholder:"FILE" help:"Append a JSON line for each sign-in, subscription, refusal and revocation. - is standard output."`
+	OTLPEndpoint *url.URL   `group:"Operators" name:"otlp-endpoint" placeholder:"URL" help:"Send OpenTelemetry spans of sign-ins and first results to this collector, as in http://127.0.0.1:4318."`
+	TraceRatio   float64    `group:"Operators" default:"1" help:"The share of those that are traced."`
+	LogFormat    string     `group:"Operators" enum:"text,json" default:"text" placeholder:"FORMAT" help:"text, or json for one object a line (${default})."`
+	LogLevel     slog.Level `group:"Operators" default:"info" placeholder:"LEVEL" help:"debug, info, warn or error (${default})."`
 
 	History      time.Duration `group:"Limits" default:"60s" help:"How long a client can be away and still resume."`
 	MaxLogMiB    int64         `group:"Limits" name:"max-log-mib" default:"2048" help:"The size of the node's own log on disk."`
@@ -140,6 +145,12 @@ func (c *nodeCommand) Validate() error {
 	if c.Listen == "" || c.Peer == "" || c.Admin == "" { // That would mean any port, on every interface.
 		problems = append(problems, errors.New("--listen, --peer and --admin must not be empty"))
 	}
+	if u := c.OTLPEndpoint; u != nil && (u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || u.User != nil || u.RawQuery != "") {
+		problems = append(problems, errors.New("--otlp-endpoint wants a collector's address for OTLP over HTTP, such as http://127.0.0.1:4318. Put credentials in OTEL_EXPORTER_OTLP_HEADERS"))
+	}
+	if !(c.TraceRatio > 0 && c.TraceRatio <= 1) {
+		problems = append(problems, errors.New("--trace-ratio must be above 0, and at most 1"))
+	}
 	if c.AdminTLS && c.TLSCert == "" {
 		problems = append(problems, errors.New("--admin-tls needs --tls-cert and --tls-key"))
 	}
@@ -196,6 +207,7 @@ func (c *nodeCommand) config() node.Config {
 			DB: c.DB, Fenced: c.DBFenced, LogicalOnly: c.DBLogicalOnly, AlternateDBPassword: c.AlternateDBPassword, Roles: tokens.AllRoles(), Dir: c.Dir, PeerListen: c.Peer, Advertise: c.Advertise, Join: c.Join, Zone: c.Zone, MaxLogBytes: c.MaxLogMiB << 20,
 			Secret: c.ClusterSecret, AlternateSecret: c.AlternateClusterSecret,
 		},
+		AuditLog: c.AuditLog, OTLPEndpoint: c.OTLPEndpoint, TraceRatio: c.TraceRatio,
 		Auth: tokens,
 		WindowLimits: window.Limits{
 			ResultRows: c.MaxResultRows, ResultBytes: c.MaxResultMiB << 20, HeldBytes: c.MaxUserMiB << 20, ExaminedRows: c.MaxExaminedRows,

@@ -28,6 +28,8 @@ type revokeCommand struct {
 	// JSON gives output that a program can read, so turn it on in scripts. It is off because people read the usual form.
 	// It gains nothing that was measured, and has no journal entry.
 	JSON bool `name:"json" help:"Print JSON."`
+
+	target revocation.Target
 }
 
 func (*revokeCommand) Help() string {
@@ -44,20 +46,30 @@ Examples:
 }
 
 // Validate implements kong's hook.
-func (c *revokeCommand) Validate() error {
-	switch claim, value, _ := strings.Cut(c.Claim, "="); {
+func (c *revokeCommand) Validate() (err error) {
+	switch {
 	case c.List && (c.Claim != "" || c.Issuer != "" || c.Undo || c.NewerToo):
 		return errors.New("--list shows all revocations, and changes none: give it by itself")
 	case c.Undo && c.NewerToo:
 		return errors.New("give --undo or --newer-too, not both")
-	case !c.List && (claim == "" || value == ""):
-		return errors.New("give --claim NAME=VALUE, as in --claim sub=42, or --list")
-	case claim != strings.TrimSpace(claim) || value != strings.TrimSpace(value):
-		return fmt.Errorf("--claim is %q, and its white space would keep it from matching", c.Claim)
-	case !utf8.ValidString(c.Claim + c.Issuer):
-		return errors.New("--claim and --issuer must be UTF-8")
+	case !c.List:
+		c.target, err = parseTarget(c.Issuer, c.Claim)
 	}
-	return nil
+	return err
+}
+
+func parseTarget(issuer, claim string) (revocation.Target, error) {
+	name, value, _ := strings.Cut(claim, "=")
+	target := revocation.Target{Issuer: issuer, Claim: name, Value: value}
+	switch {
+	case name == "" || value == "":
+		return target, errors.New("give --claim NAME=VALUE, as in --claim sub=42")
+	case name != strings.TrimSpace(name) || value != strings.TrimSpace(value):
+		return target, fmt.Errorf("the white space of %q would keep it from matching", claim)
+	case !utf8.ValidString(claim + issuer):
+		return target, errors.New("the claim and the issuer must be UTF-8")
+	}
+	return target, nil
 }
 
 func (c *revokeCommand) Run(ctx context.Context) error {
@@ -70,8 +82,7 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 		}
 		return printReport(list, c.JSON)
 	}
-	claim, value, _ := strings.Cut(c.Claim, "=")
-	word := revocation.Entry{Target: revocation.Target{Issuer: c.Issuer, Claim: claim, Value: value}, NewerToo: c.NewerToo, Undone: c.Undo}
+	word := revocation.Entry{Target: c.target, NewerToo: c.NewerToo, Undone: c.Undo}
 	request, _ := json.Marshal(word) // It holds only strings.
 	var revoked revokedReport
 	if err := c.call(ctx, http.MethodPost, c.Admin, "revocations", request, &revoked); err != nil {

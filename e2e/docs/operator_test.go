@@ -68,6 +68,7 @@ func TestMonitoringPage(t *testing.T) {
 	sh, cluster := operate(t)
 	wantPrinted(t, sh.Run(page.Take("fanlight status")), "reader", "true")
 	wantPrinted(t, sh.Run(page.Take("fanlight explain")), "Result: 10 rows", "public.jobs where region_id = 1 and status = open", "Window:", "Cost:")
+	wantPrinted(t, sh.Run(page.Take("fanlight inspect")), "No node has such a connection")
 	wantPrinted(t, sh.Run(page.Take("pprof")), "Type: cpu")
 	writeFiles(t, sh.Dir, map[string]string{"prometheus.yml": page.Take("scrape_configs"), "alerts.yml": readFile(t, "deploy/alerts.yml"), "admin-password": "x"})
 	wantPrinted(t, sh.Run("promtool check config prometheus.yml"), "rules found")

@@ -96,6 +96,25 @@ type Subscription struct {
 	Params []*string
 	// After delays planning and the first result until the connection is at or past it.
 	After lsn.Position
+	// Timing, if set, is filled in before the step that answers it, and not after.
+	Timing *Timing
+}
+
+// Timing says when the engine began to plan a subscription, and when it began to compute the result.
+type Timing struct{ Began, Planned time.Time }
+
+// Holding is what the engine has of a subscription.
+type Holding struct {
+	// SQL has no literal. It is empty until there has been a result.
+	SQL string
+	// WaitsFor is empty for a live result.
+	WaitsFor string
+	// Bytes and OpenedIn are what its window took to open.
+	Rows, Bytes int
+	OpenedIn    time.Duration
+	Child       bool
+	// CommitCores is the mean over all subscriptions to its query.
+	CommitCores float64
 }
 
 // Session is the engine's side of a connection. Its methods do not block, may be called from any
@@ -109,6 +128,8 @@ type Session interface {
 	Reidentify(Identity)
 	// Await asks for a Flush as soon as the connection is at or past the position.
 	Await(lsn.Position)
+	// Describe has a function called with the subscriptions by their IDs, after the user's other work, unless the session ends first.
+	Describe(func(map[uint32]Holding))
 	// Close ends the session. The Sink may still get calls for a short while.
 	Close()
 }

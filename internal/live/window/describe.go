@@ -46,3 +46,6 @@ func (p *Pass) chargeSource(s *source) {
 		p.charge(s.taps[0].window)
 	}
 }
+
+// Len is the number of rows in the result.
+func (w *Window) Len() int { return w.len() }

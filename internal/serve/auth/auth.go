@@ -79,6 +79,8 @@ type Grant struct {
 	delivery.Identity
 	// User is whose quota the token uses. It is empty for a token that any visitor may bear.
 	User string
+	// Iss and Sub are those claims as text, or empty.
+	Iss, Sub string
 	// Expires is zero for a token that never does.
 	Expires time.Time
 }
@@ -181,6 +183,7 @@ func (i *issuer) grant(role string, claims jwt.MapClaims) (Grant, error) {
 		grant.Subject = fmt.Sprintf("%#v %#v", claims["iss"], claims["sub"])
 	}
 	grant.User = userOf(grant.Identity, claims)
+	grant.Iss, grant.Sub = namesIn(claims)
 	if tenant := claimAt(claims, i.tenantClaim); i.tenantClaim != "" && tenant != nil {
 		grant.Tenant = i.subPrefix + fmt.Sprint(tenant)
 	}

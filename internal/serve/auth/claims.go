@@ -3,6 +3,7 @@ package auth
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 )
 
 // claimAt gives nil if there is no such claim. Dots lead into objects, and may also be part of a name, such as a URL.
@@ -34,4 +35,12 @@ func textsOf(claim any) (texts []string) {
 		}
 	}
 	return texts
+}
+
+// Names gives the Iss and Sub of a grant's AllClaims.
+func Names(allClaims string) (iss, sub string) { return namesIn(readClaims(allClaims)) }
+
+func namesIn(claims map[string]any) (iss, sub string) {
+	iss, _ = claims["iss"].(string)
+	return iss, strings.Join(textsOf(claims["sub"]), ",")
 }

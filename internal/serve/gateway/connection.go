@@ -58,8 +58,10 @@ type connection struct {
 	// mu guards subscriptions too.
 	subscriptions subscriptions
 
-	// So it does borne.
-	borne borne
+	// So it does these. awaited is sorted.
+	borne   borne
+	caller  caller
+	awaited []awaited
 
 	// watches is set once the connection has been a spare. The reader sets it, with the gateway's mu held.
 	watches protocol.NodeID
@@ -164,6 +166,7 @@ func (c *connection) endLocked(err error) {
 	c.releaseQueued()
 	cause, notice := explain(err)
 	c.gateway.metrics.closed.WithLabelValues(cause).Inc()
+	c.noteEnd(err, cause, notice)
 	if c.spool != nil {
 		c.spool.farewell = func() { c.sayFarewell(notice) }
 	} else {

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"go.opentelemetry.io/otel/trace"
 	"golang.org/x/time/rate"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -29,7 +30,9 @@ import (
 	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/format/receipt"
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/serve/auditlog"
 	"github.com/fanlight/fanlight/internal/serve/auth"
+	"github.com/fanlight/fanlight/internal/sql/parse"
 )
 
 const (
@@ -75,6 +78,9 @@ type Config struct {
 	Limits     Limits
 	// Memory is the account that the gateway shares with the rest of its node.
 	Memory *memory.Node
+	// Audit and Tracer hear of each sign-in and subscription.
+	Audit  *auditlog.Log
+	Tracer trace.Tracer
 }
 
 // Gateway accepts clients and joins each to a session of the engine.
@@ -97,6 +103,10 @@ type Gateway struct {
 	outputMemory *Budget
 	plainMemory  *Budget
 	quotas       quotas
+	waiters      waiters
+	names        *parse.Redactor
+	// dialedFor has the address of the request behind each connection of SelfDialer, by that one's own.
+	dialedFor sync.Map
 
 	mu          sync.Mutex
 	connections map[*connection]struct{}
@@ -131,6 +141,7 @@ func New(config Config) (*Gateway, error) {
 	g := &Gateway{config: config, clockZero: time.Now().Add(-time.Hour), connections: map[*connection]struct{}{}}
 	g.plain, g.quotas.users = map[*connection]bool{}, map[string]*usage{}
 	g.advisable, g.gate = map[*connection]advised{}, newGate(&g.load)
+	g.waiters.all, g.names = map[*connection]struct{}{}, parse.NewRedactor()
 	g.reading, g.printing = newPlaces(), newPlaces()
 	g.outputMemory = NewBudget(config.Memory, memory.Output, config.Limits.NodeBacklogBytes, 0)
 	g.queryMemory = NewBudget(config.Memory, memory.Requests, config.Limits.NodeQueryBytes, smallQueryBytes)

@@ -21,6 +21,7 @@ type metrics struct {
 	advised        prometheus.Counter
 	clientLags     prometheus.Histogram
 	handshakeWaits prometheus.Histogram
+	firstResults   prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer, g *Gateway) *metrics {
@@ -43,6 +44,9 @@ func newMetrics(registerer prometheus.Registerer, g *Gateway) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "fanlight_backlog_bytes", Help: "Output that clients' sockets have not yet taken."}, func() float64 {
 		return float64(g.outputMemory.used())
 	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "fanlight_overdue_subscriptions", Help: "Subscriptions that have waited 2 seconds or more for their first result."}, func() float64 {
+		return float64(g.Overdue().Count)
+	})
 	m := &metrics{
 		delivered:  counter("fanlight_steps_delivered_total", "Deliveries: one for each result that a step updates or resets."),
 		sentBytes:  counter("fanlight_sent_bytes_total", "Bytes written to clients, with WebSocket and TLS framing."),
@@ -57,6 +61,9 @@ func newMetrics(registerer prometheus.Registerer, g *Gateway) *metrics {
 		advised:    counter("fanlight_moves_advised_total", "Clients that were asked to move to a node with more room."),
 		handshakeWaits: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "fanlight_handshake_wait_seconds", Help: "How long handshakes waited for a core before they began.", Buckets: prometheus.ExponentialBuckets(0.001, 4, 9),
+		}),
+		firstResults: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "fanlight_first_result_seconds", Help: "Time from a request to subscribe until its first result.", Buckets: prometheus.ExponentialBuckets(0.004, 2, 15),
 		}),
 		clientLags: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "fanlight_acknowledged_lag_bytes",

@@ -19,7 +19,7 @@ func (c *connection) handle(ctx context.Context, request *protocol.Request, read
 		admitted, err := c.admit(request, readErr)
 		if admitted {
 			c.noteBegun(request)
-			c.session.Subscribe(subscriptionOf(request))
+			c.session.Subscribe(c.await(subscriptionOf(request)))
 		}
 		return err
 	case errors.Is(readErr, protocol.ErrTooLong):
@@ -58,6 +58,9 @@ func (c *connection) admit(request *protocol.Request, readErr error) (admitted b
 		c.mu.Lock()
 		excess, err = c.subscriptions.add(request, permit, limits)
 		c.mu.Unlock()
+	}
+	if err == nil {
+		c.noteQuery(request, excess, denied)
 	}
 	if excess != nil {
 		c.gateway.metrics.rejected.Inc()
@@ -98,6 +101,7 @@ func subscriptionOf(request *protocol.Request) delivery.Subscription {
 func (c *connection) unsubscribe(id uint32) {
 	c.mu.Lock()
 	live := c.subscriptions.remove(id)
+	c.takeAwaited(id, unanswered)
 	delete(c.encoder.Begun, id)
 	c.mu.Unlock()
 	if live {

@@ -106,7 +106,7 @@ func (c *connection) signIn(ctx context.Context) error {
 	}
 	session, err := c.gateway.config.Engine.Open(who, options, c)
 	if err == nil {
-		c.session = session
+		c.opened(session)
 	}
 	return err
 }

@@ -32,9 +32,11 @@ type subscriptions struct {
 const bytesPerPiece = 4
 
 type subscription struct {
-	id    uint32
-	bytes int
-	query digest
+	id uint32
+	// firstSeconds is how long its first result took, or zero.
+	firstSeconds float32
+	bytes        int
+	query        digest
 }
 
 // add records a subscription, or says which limit it is past. A resume that is past what other
@@ -63,7 +65,7 @@ func (s *subscriptions) add(request *protocol.Request, permit Permit, limits *Li
 	if limit := s.usage.add(1, bytes, limits); limit != "" {
 		excess = overLimit("%s", limit)
 	} else if s.resize(s.queryBytes + bytes) {
-		s.live = append(s.live, subscription{request.ID, bytes, query})
+		s.live = append(s.live, subscription{id: request.ID, bytes: bytes, query: query})
 		return nil, nil
 	} else {
 		excess = protocol.NewError(sqlerr.InsufficientResources, errNoQueryMemory.Message, fullRetry)

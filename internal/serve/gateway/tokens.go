@@ -6,6 +6,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/serve/auth"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
@@ -27,11 +28,14 @@ type credential struct {
 }
 
 // checkToken adds a good token to those that have yet to be taken up.
-func (c *connection) checkToken(ctx context.Context, token string, resumes bool) (delivery.Identity, error) {
+func (c *connection) checkToken(ctx context.Context, token string, resumes bool) (_ delivery.Identity, err error) {
+	var grant auth.Grant
+	began := time.Now()
+	defer func() { c.noteToken(&grant, began, resumes, err) }()
 	if len(token) > tokenBytes {
 		return delivery.Identity{}, errTokenTooLong
 	}
-	grant, err := c.gateway.config.Verifier.Verify(ctx, token)
+	grant, err = c.gateway.config.Verifier.Verify(ctx, token)
 	if err == nil {
 		err = c.chargeTo(grant.User, resumes)
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/serve/auditlog"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
 	"github.com/fanlight/fanlight/internal/serve/node/dashboard"
 	"github.com/fanlight/fanlight/internal/serve/node/status"
@@ -52,6 +53,7 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener, metrics pr
 	guarded.HandleFunc("GET /cluster", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, n.survey()) })
 	guarded.HandleFunc("POST /explain", n.serveExplain)
 	guarded.Handle("POST /follow", http.NewCrossOriginProtection().Handler(http.HandlerFunc(n.serveFollow)))
+	guarded.Handle("POST /inspect", http.NewCrossOriginProtection().Handler(http.HandlerFunc(n.serveInspect)))
 	guarded.HandleFunc("GET /revocations", n.serveRevocations)
 	guarded.Handle("POST /revocations", http.NewCrossOriginProtection().Handler(http.HandlerFunc(n.serveRevoke)))
 	guarded.HandleFunc("GET /debug/pprof/", pprof.Index)
@@ -62,7 +64,7 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener, metrics pr
 	if n.config.AdminPassword == "" {
 		mux.Handle("/", requireOwnName(n.config.Admin, guarded))
 	} else {
-		mux.Handle("/", requirePassword(n.config.AdminPassword, guarded))
+		mux.Handle("/", requirePassword(n.config.AdminPassword, n.audit, guarded))
 	}
 	server := &http.Server{
 		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute, ConnState: newOperators().track,
@@ -160,11 +162,14 @@ func writeFailure(w http.ResponseWriter, err error) {
 }
 
 // requirePassword asks for HTTP basic authentication, with any user name.
-func requirePassword(password string, next http.Handler) http.Handler {
+func requirePassword(password string, audit *auditlog.Log, next http.Handler) http.Handler {
 	want := sha256.Sum256([]byte(password)) // Comparing hashes hides its length too.
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, given, _ := r.BasicAuth()
 		if got := sha256.Sum256([]byte(given)); subtle.ConstantTimeCompare(got[:], want[:]) != 1 {
+			if given != "" { // A browser first asks without one.
+				audit.Write(&auditlog.Line{Event: auditlog.Refusal, Party: auditlog.Party{Remote: r.RemoteAddr}, Reason: "the admin password is wrong"})
+			}
 			w.Header().Set("WWW-Authenticate", `Basic realm="fanlight"`)
 			http.Error(w, "the admin password is needed", http.StatusUnauthorized)
 			return

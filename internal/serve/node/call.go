@@ -74,12 +74,13 @@ func (n *node) serveAsClient(w http.ResponseWriter, r *http.Request, linger time
 
 	token, grant, err := n.readToken(ctx, r)
 	if err != nil {
+		gateway.Refused(ctx, grant, err)
 		writeFailure(w, err)
 		return
 	}
 	c.memory, c.who, c.expires = &streamMemory{account: gateway.SignIn(ctx, grant)}, grant.Identity, grant.Expires
 	defer c.memory.release()
-	c.config = client.Config{URLs: []string{"ws://" + n.clientAddress}, Token: token, NoSpare: true, Dial: n.dialOnce(gateway.Serving(ctx), c.memory)}
+	c.config = client.Config{URLs: []string{"ws://" + n.clientAddress}, Token: token, NoSpare: true, Dial: n.dialOnce(ctx, c.memory)}
 	err = c.read(r, decode)
 	if c.memory.exhausted() {
 		err = errNoStreamMemory
@@ -119,7 +120,7 @@ func (c *call) read(r *http.Request, decode decoder) error {
 	return err
 }
 
-func (n *node) dialOnce(front *gateway.Gateway, memory *streamMemory) func(ctx context.Context, network, address string) (net.Conn, error) {
+func (n *node) dialOnce(request context.Context, memory *streamMemory) func(ctx context.Context, network, address string) (net.Conn, error) {
 	var dialed atomic.Bool
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		// Going on elsewhere is for the caller, whose connection is to this node alone. An error with
@@ -129,7 +130,7 @@ func (n *node) dialOnce(front *gateway.Gateway, memory *streamMemory) func(ctx c
 		} else if dialed.Swap(true) {
 			return nil, errConnectionEnded
 		}
-		conn, err := front.DialSelf(ctx, network, address)
+		conn, err := gateway.SelfDialer(request)(ctx, network, address)
 		if err != nil {
 			return nil, &client.Error{Code: string(sqlerr.InsufficientResources), Message: err.Error()}
 		}

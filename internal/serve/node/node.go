@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"go.opentelemetry.io/otel/trace"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -26,6 +28,7 @@ import (
 	"github.com/fanlight/fanlight/internal/live/engine"
 	"github.com/fanlight/fanlight/internal/live/summary"
 	"github.com/fanlight/fanlight/internal/live/window"
+	"github.com/fanlight/fanlight/internal/serve/auditlog"
 	"github.com/fanlight/fanlight/internal/serve/auth"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
 	"github.com/fanlight/fanlight/internal/serve/node/status"
@@ -47,6 +50,11 @@ type Config struct {
 	// AllowedQueries, if set, is the file or directory of all queries that clients may subscribe to.
 	AllowedQueries string
 	Origins        []string
+	// AuditLog, if set, is the path for auditlog.Open.
+	AuditLog string
+	// OTLPEndpoint, if set, is sent spans for the share TraceRatio of sign-ins and subscriptions.
+	OTLPEndpoint *url.URL
+	TraceRatio   float64
 	// History is how long a client can be away and still resume.
 	History time.Duration
 	Inherit bool
@@ -79,6 +87,10 @@ type node struct {
 	recorder      *status.Recorder
 	lastSurvey    lastSurvey
 	overloaded    atomic.Bool
+	// audit and tracer may be nil, and front is until clients are served.
+	audit  *auditlog.Log
+	tracer trace.Tracer
+	front  atomic.Pointer[gateway.Gateway]
 	// started is closed once all of the above is set, and stopping when the node begins to drain.
 	started  chan struct{}
 	stopping <-chan struct{}
@@ -97,6 +109,11 @@ func Run(ctx context.Context, config Config) error {
 	if err := n.loadGuards(ctx, metrics); err != nil {
 		return err
 	}
+	closeRecords, err := n.openRecords(ctx, metrics)
+	if err != nil {
+		return err
+	}
+	defer closeRecords()
 	clients, err := wait.Listen(config.Listen)
 	if err != nil {
 		return fmt.Errorf("listening for clients: %w", err)
@@ -194,12 +211,13 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener, metrics 
 	front, err := gateway.New(gateway.Config{
 		Engine: n.engine, Memory: &n.memory, Verifier: n.verifier, FreshAsOf: n.member.FreshAsOf, Ready: n.ready, HandedOver: handedOver,
 		CursorSecret: n.config.Cluster.Secret, AlternateCursorSecret: n.config.Cluster.AlternateSecret,
-		FindReceipt: n.member.FindReceipt,
-		TLS:         n.tls, Compress: n.config.Compress, Origins: n.config.Origins, Allow: n.allow, HTTP: plain, Limits: n.config.GatewayLimits, Registerer: metrics,
+		FindReceipt: n.member.FindReceipt, Audit: n.audit, Tracer: n.tracer,
+		TLS: n.tls, Compress: n.config.Compress, Origins: n.config.Origins, Allow: n.allow, HTTP: plain, Limits: n.config.GatewayLimits, Registerer: metrics,
 	})
 	if err != nil {
 		return err
 	}
+	n.front.Store(front)
 	n.enforceRevocations(front)
 	go func() {
 		defer close(handedOver)

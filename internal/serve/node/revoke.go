@@ -9,6 +9,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/follow/cluster"
 	"github.com/fanlight/fanlight/internal/format/revocation"
+	"github.com/fanlight/fanlight/internal/serve/auditlog"
 	"github.com/fanlight/fanlight/internal/serve/auth"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -41,6 +42,7 @@ func (n *node) serveRevoke(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	entry := n.revocations.List().Next(word, time.Now())
+	n.audit.Write(&auditlog.Line{Event: auditlog.Revocation, Party: auditlog.Party{Remote: r.RemoteAddr}, Revocation: &entry})
 	spread := n.member.Revoke(r.Context(), entry)
 	if len(spread.Failed) > 0 || len(spread.Stored) <= len(spread.Away) {
 		writeFailure(w, sqlerr.New(codeCannotConnectNow, "the change is stored on [%s], and not on [%s]. Those take it from a peer once they can, unless they run an earlier release",

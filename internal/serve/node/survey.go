@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/format/revocation"
 	"github.com/fanlight/fanlight/internal/serve/node/status"
 )
 
@@ -25,6 +26,8 @@ const (
 type question struct {
 	// Explain asks for an explanation, if the user has a connection there.
 	Explain *ExplainRequest `json:"explain,omitempty"`
+	// Inspect asks for the connections whose token has a claim.
+	Inspect *revocation.Target `json:"inspect,omitempty"`
 }
 
 // answer is the cluster's Config.Answer.
@@ -44,6 +47,8 @@ func (n *node) answer(ctx context.Context, text []byte) []byte {
 	var answer any
 	switch {
 	case json.Unmarshal(text, &q) != nil:
+	case q.Inspect != nil:
+		answer = inspected{n.inspectHere(ctx, *q.Inspect)}
 	case q.Explain == nil:
 		answer = n.report()
 	default:
@@ -118,6 +123,15 @@ func (n *node) report() status.Report {
 		URL:        n.clientURL(view.Address),
 		Admin:      publicURL("http", n.config.AdminTLS, n.adminAddress, view.Address),
 	}, queries)
+	report.Node.DatabaseTrouble, report.Node.Overloaded = view.DatabaseTrouble, n.overloaded.Load()
+	if front := n.front.Load(); front != nil {
+		overdue := front.Overdue()
+		report.Node.Overdue, report.Node.LongestWaitS, report.Node.OverdueQuery = overdue.Count, overdue.Longest.Seconds(), overdue.Query
+	}
+	if err := n.audit.Trouble(); err != nil {
+		report.Node.AuditTrouble = err.Error()
+	}
+	report.Node.Keyless = n.verifier.Keyless()
 	for _, t := range n.member.Tables() {
 		if t.Rows > 0 {
 			name := t.Table.Schema + "." + t.Table.Name

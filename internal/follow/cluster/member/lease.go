@@ -122,6 +122,7 @@ func (m *Member) Failed(now time.Duration, err error) {
 	if m.awake-asked.askedAt > slowCall {
 		s.hangs++
 	}
+	s.failure, s.failedAt = err, m.awake
 	// One failure means little, because a new reader ends everyone else's connections.
 	switch s.failures++; s.failures {
 	case 1:

@@ -193,6 +193,8 @@ type View struct {
 	DistanceMillis float64 `json:"database_round_trip_ms,omitempty"`
 	// Refused is set while the database refuses the node's login.
 	Refused bool `json:"refused,omitempty"`
+	// DatabaseTrouble says why the node's latest calls to the database fail or hang, if they do.
+	DatabaseTrouble string `json:"database_trouble,omitempty"`
 	// Stalled is set while its disk does not answer.
 	Stalled bool `json:"stalled,omitempty"`
 	// Unbacked is set on a reader whose peers have all been unable to stand by for some seconds.
@@ -221,7 +223,7 @@ type PeerView struct {
 func (m *Member) View() View {
 	view := View{Address: m.address, Role: RoleFollower, History: m.history, Head: m.head.Position, Durable: m.disk.Durable, Upstream: m.feed.Peer}
 	view.Zone, view.DistanceMillis = m.zone, float64(m.distance.Microseconds())/1000
-	view.Refused, view.Stalled = m.candidacy.refused, m.disk.Stalled
+	view.Refused, view.Stalled, view.DatabaseTrouble = m.candidacy.refused, m.disk.Stalled, m.databaseTrouble()
 	if m.candidacy.standby {
 		view.Role = RoleStandby
 	}

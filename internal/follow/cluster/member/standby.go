@@ -55,6 +55,9 @@ type candidacy struct {
 	reached   bool
 	refused   bool
 	failures  int
+	// failure is why the last call failed, at failedAt.
+	failure  error
+	failedAt time.Duration
 	// seizeFailed is set from a Seize that failed until one that succeeds.
 	seizeFailed bool
 	// hangs counts the calls that were slow to fail, since the last answer or proof.

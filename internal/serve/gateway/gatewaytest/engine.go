@@ -55,6 +55,8 @@ func (r recorder) Unsubscribe(id uint32)             { r.calls <- Unsubscribed(i
 func (r recorder) Await(p lsn.Position)              { r.calls <- r.sink.awaitCall(p) }
 func (r recorder) Close()                            { r.calls <- Closed{} }
 
+func (recorder) Describe(func(map[uint32]delivery.Holding)) {}
+
 func (r recorder) Reidentify(who delivery.Identity) {
 	if !r.session.Busy.Load() {
 		r.session.Sink.Step(&delivery.Step{Refreshes: 1})

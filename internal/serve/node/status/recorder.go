@@ -96,6 +96,8 @@ func (r *Recorder) Report(n Node, queries []Query) Report {
 	if n.DiskReadsPerS > 0 {
 		n.DiskReadMS = 1000 * max(0, now.rate(before, "fanlight_disk_read_seconds_total")) / n.DiskReadsPerS
 	}
+	n.WaitingRunners, n.TablesCopying = count("fanlight_waiting_runners"), count("fanlight_tables_copying")
+	n.WindowsFull = 4*now.values["fanlight_window_bytes"] > 3*now.values["fanlight_window_limit_bytes"]
 	n.Load = Load{
 		Connections: count("fanlight_connections"), Subscriptions: count("fanlight_subscriptions"),
 		Windows: count("fanlight_windows"), ChildWindows: count("fanlight_child_windows"),

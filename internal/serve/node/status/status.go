@@ -1,13 +1,11 @@
 // Package status describes a cluster for its operators. Each node records its own figures, and any
-// node can merge those of all. Nothing here holds a token, a claim or a value of a row.
+// node can merge those of all. Nothing here holds a token or a value of a row, and only a User any claim.
 package status
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
@@ -76,6 +74,21 @@ type Node struct {
 	Undecided string `json:"undecided,omitempty"`
 	// Waits is what holds up results on the database's side, each with its remedy.
 	Waits []string `json:"waits,omitempty"`
+	// DatabaseTrouble is as in member.View, and AuditTrouble why the audit log cannot be written.
+	DatabaseTrouble string `json:"database_trouble,omitempty"`
+	AuditTrouble    string `json:"audit_trouble,omitempty"`
+	// Overloaded and Keyless are reasons to be Behind: late deliveries, and no key to verify any token with.
+	Overloaded bool `json:"overloaded,omitempty"`
+	Keyless    bool `json:"keyless,omitempty"`
+	// Overdue counts the subscriptions whose first result is late, and LongestWaitS is by how much.
+	Overdue      int     `json:"overdue,omitempty"`
+	LongestWaitS float64 `json:"longest_wait_s,omitempty"`
+	// OverdueQuery is the one that most of them have, without its literals.
+	OverdueQuery string `json:"overdue_query,omitempty"`
+	// These may be why: users who wait for a core, tables that are being copied, and windows that are near their limit.
+	WaitingRunners int  `json:"waiting_runners,omitempty"`
+	TablesCopying  int  `json:"tables_copying,omitempty"`
+	WindowsFull    bool `json:"windows_full,omitempty"`
 	// KeyOutages describes each key server that the node cannot fetch from.
 	KeyOutages []string `json:"key_outages,omitempty"`
 	// Notes is advice on what harms no result yet.
@@ -241,49 +254,5 @@ func (c *Cluster) addTimeline(points []Point) {
 	for i, p := range points {
 		sum := &c.Timeline[len(c.Timeline)-len(points)+i]
 		sum.Delay, sum.LagMS, sum.DeliveriesPerS = sum.worst(p.Delay), max(sum.LagMS, p.LagMS), sum.DeliveriesPerS+p.DeliveriesPerS
-	}
-}
-
-func (c *Cluster) diagnose() {
-	problem := func(format string, args ...any) { c.Problems = append(c.Problems, fmt.Sprintf(format, args...)) }
-	for _, n := range c.Nodes {
-		advice := "Results are stale, because " + n.Undecided
-		if n.Undecided != "" && n.State != Ready && !slices.Contains(c.Problems, advice) {
-			problem("%s", advice)
-		}
-		if len(n.Awaited) > 0 {
-			problem("%s waits for a node with a longer log. Start %s. Otherwise it copies the tables again in %.0f s, which resets every subscription.",
-				n.Address, strings.Join(n.Awaited, " and "), n.CopyInS)
-		}
-		c.Problems = append(c.Problems, n.Waits...)
-	}
-	if c.Reader == "" {
-		problem("No node reads the database's log.")
-	}
-	for _, n := range c.Nodes {
-		if n.Role == member.RoleReader && n.Address != c.Reader {
-			problem("Both %s and %s read a database's log. Check that their URLs lead to the same server.", n.Address, c.Reader)
-		}
-		if n.Refused {
-			problem("The database refuses the login of %s, so it cannot become the reader. See its log.", n.Address)
-		}
-		for _, outage := range n.KeyOutages {
-			problem("%s cannot fetch %s", n.Address, outage)
-		}
-		if n.Stalled {
-			problem("The disk of %s does not answer.", n.Address)
-		}
-		if n.Unbacked {
-			problem("No node stands by to take over from %s.", n.Address)
-		}
-		if n.Uncapped {
-			problem("max_slot_wal_keep_size is unlimited, so the database's disk would fill while all nodes are down. Run fanlight setup again.")
-		}
-		switch n.State {
-		case Down:
-			problem("%s is stopped, or out of touch with %s.", n.Address, c.Asked)
-		case Behind:
-			problem("%s is not up to date with the database, and starts no subscription.", n.Address)
-		}
 	}
 }

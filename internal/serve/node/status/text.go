@@ -51,11 +51,7 @@ func (c *Cluster) String() string {
 		fmt.Fprintln(table, "\nCPU MS/S\tROWS/S\tMEMORY\tSUBS\tDELIVERIES/S\tCOSTLIEST QUERIES")
 	}
 	for _, q := range costliest(slices.Clone(c.Queries), printedQueries) {
-		sql := []rune(q.SQL)
-		if len(sql) > printedSQL {
-			sql = append(sql[:printedSQL-1], '…')
-		}
-		fmt.Fprintf(table, "%.2f\t%.0f\t%s\t%d\t%.0f\t%s\n", 1000*q.Cores(), q.RowsPerS, size(q.Bytes), q.Subscriptions, q.DeliveriesPerS, string(sql))
+		fmt.Fprintf(table, "%.2f\t%.0f\t%s\t%d\t%.0f\t%s\n", 1000*q.Cores(), q.RowsPerS, size(q.Bytes), q.Subscriptions, q.DeliveriesPerS, shorten(q.SQL))
 	}
 	table.Flush()
 	return out.String()
@@ -78,6 +74,13 @@ func (c *Cluster) writeTables(out io.Writer) {
 	for _, n := range c.Nodes {
 		fmt.Fprintf(out, "%.0f\t%s\t%s\n", n.DiskReadsPerS, span(n.DiskReadMS), n.Address)
 	}
+}
+
+func shorten(sql string) string {
+	if text := []rune(sql); len(text) > printedSQL {
+		return string(text[:printedSQL-1]) + "…"
+	}
+	return sql
 }
 
 func span(ms float64) string {
