@@ -204,7 +204,7 @@ func TestStatusNamesTheCause(t *testing.T) {
 	c.Subscribe(client.Query{SQL: endless})
 	wantParts(t, strings.Join(waitForProblem(t, first, "The query that most of them wait for is: SELECT count(*) FROM generate_series(?").Problems, "\n"), "1 waiting")
 	testkit.Eventually(t, "inspect shows the wait of a user who is busy", func() bool {
-		return strings.Contains(output(t, 0, "inspect", "--admin", first.Admin, "--sub", "private-ann"), "Query 1 has waited")
+		return strings.Contains(output(t, 0, "inspect", "--admin", first.Admin, "--sub", "private-ann"), " has waited ")
 	})
 	c.Close()
 

@@ -26,7 +26,7 @@ type tokenFlags struct {
 	JWTAudience       []string      `group:"Tokens" name:"jwt-audience" placeholder:"AUD" help:"A token's aud claim must hold one of these. Without that claim, its client_id or azp must."`
 	JWTRoleClaim      string        `group:"Tokens" name:"jwt-role-claim" placeholder:"PATH" help:"The claim that names the database role, such as app_metadata.role, if not role. With none, every user has --jwt-default-role."`
 	JWTDefaultRole    string        `group:"Tokens" name:"jwt-default-role" placeholder:"ROLE" help:"The role of a token that has a sub claim and no role claim, if not anon. It must be among --roles."`
-	TenantClaim       string        `group:"Tokens" placeholder:"CLAIM" help:"The claim that names a user's tenant, such as org or app_metadata.org_id. Tenants then take turns at costly work."`
+	TenantClaim       string        `group:"Tokens" placeholder:"CLAIM" help:"The claim that names a user's tenant, such as org or app_metadata.org_id. Tenants then take turns at costly work."` // Off by default: see auth.Issuer.TenantClaim.
 	Roles             []string      `group:"Tokens" default:"anon,authenticated" placeholder:"ROLE" help:"The database roles that a token may claim (${default})."`
 	Issuers           string        `group:"Tokens" type:"path" placeholder:"FILE" help:"A JSON list of further issuers, each with its own values for the flags above."`
 	JWKSMaxAge        time.Duration `group:"Tokens" name:"jwks-max-age" default:"5m" help:"How long keys are trusted while their server is down, and so the longest that a withdrawn one is."`

@@ -32,6 +32,10 @@ type Issuer struct {
 	// DefaultRole is the role of a token that has a sub claim and names no role. Empty means AnonymousRole.
 	DefaultRole string
 	// TenantClaim, if set, is the path of the claim that gives Identity.Tenant.
+	//
+	// With it, tenants take turns at costly work, so one tenant's many different reports count as one and not as many.
+	// It is off because no claim is standard for a tenant, and without it queries still take turns. Turn it on
+	// where the token names a tenant, and tenants can run many costly queries. See journal/fair-shares.md.
 	TenantClaim string
 	// SubPrefix is put before the sub claim, so that no policy takes this issuer's user for another's.
 	SubPrefix string
