@@ -77,7 +77,7 @@ func (c *connection) noteToken(grant *auth.Grant, began time.Time, resumes bool,
 	if config.Tracer != nil {
 		span := c.startSpan(string(event), began)
 		if _, notice := explain(err); notice != nil {
-			span.SetStatus(codes.Error, string(notice.Code))
+			span.SetStatus(codes.Error, notice.Code)
 		}
 		span.End()
 	}
@@ -99,7 +99,7 @@ func (c *connection) noteEnd(err error, cause string, notice *protocol.Error) {
 }
 
 func refusalLine(notice *protocol.Error) auditlog.Line {
-	return auditlog.Line{Event: auditlog.Refusal, Code: string(notice.Code), Reason: notice.Message[:min(len(notice.Message), maxReasonBytes)]}
+	return auditlog.Line{Event: auditlog.Refusal, Code: notice.Code, Reason: notice.Message[:min(len(notice.Message), maxReasonBytes)]}
 }
 
 // Refused records that Config.HTTP did not take a request's token. It takes the request's context, and what Verify gave.

@@ -33,33 +33,37 @@ func (c *Cluster) diagnose() {
 		if n.Role == member.RoleReader && n.Address != c.Reader {
 			problem("Both %s and %s read a database's log. Check that their URLs lead to the same server.", n.Address, c.Reader)
 		}
-		if n.Refused {
-			problem("The database refuses the login of %s, so it cannot become the reader. See its log.", n.Address)
-		}
-		for _, outage := range n.KeyOutages {
-			problem("%s cannot fetch %s", n.Address, outage)
-		}
-		if n.Stalled {
-			problem("The disk of %s does not answer.", n.Address)
-		}
-		if n.Unbacked && outage == "" {
-			problem("No node stands by to take over from %s.", n.Address)
-		}
-		if n.Uncapped {
-			problem("max_slot_wal_keep_size is unlimited, so the database's disk would fill while all nodes are down. Run fanlight setup again.")
-		}
-		if n.AuditTrouble != "" {
-			problem("The audit log of %s cannot be written, and may lose lines: %s.", n.Address, n.AuditTrouble)
-		}
-		switch {
-		case n.State == Down:
-			problem("%s is stopped, or out of touch with %s.", n.Address, c.Asked)
-		case n.State == Behind && outage == "":
-			problem("%s %s", n.Address, n.whyBehind())
-		}
-		if n.Overdue > 0 && outage == "" {
-			problem("First results are late on %s: %d waiting, for up to %.0f s. %s", n.Address, n.Overdue, n.LongestWaitS, n.whyOverdue())
-		}
+		c.diagnoseNode(&n, outage != "", problem)
+	}
+}
+
+func (c *Cluster) diagnoseNode(n *Node, outage bool, problem func(format string, args ...any)) {
+	if n.Refused {
+		problem("The database refuses the login of %s, so it cannot become the reader. See its log.", n.Address)
+	}
+	for _, outage := range n.KeyOutages {
+		problem("%s cannot fetch %s", n.Address, outage)
+	}
+	if n.Stalled {
+		problem("The disk of %s does not answer.", n.Address)
+	}
+	if n.Unbacked && !outage {
+		problem("No node stands by to take over from %s.", n.Address)
+	}
+	if n.Uncapped {
+		problem("max_slot_wal_keep_size is unlimited, so the database's disk would fill while all nodes are down. Run fanlight setup again.")
+	}
+	if n.AuditTrouble != "" {
+		problem("The audit log of %s cannot be written, and may lose lines: %s.", n.Address, n.AuditTrouble)
+	}
+	switch {
+	case n.State == Down:
+		problem("%s is stopped, or out of touch with %s.", n.Address, c.Asked)
+	case n.State == Behind && !outage:
+		problem("%s %s", n.Address, n.whyBehind())
+	}
+	if n.Overdue > 0 && !outage {
+		problem("First results are late on %s: %d waiting, for up to %.0f s. %s", n.Address, n.Overdue, n.LongestWaitS, n.whyOverdue())
 	}
 }
 
