@@ -1,0 +1,45 @@
+# The audit log, inspect and spans
+
+Topic: Clients and sign-in
+
+A trial of 0.3.0 found that nothing recorded who read what, and that support could not look at one user without that user's token. With 100 subscriptions
+waiting, `status` said that all was well. With the database down, it listed each node as behind, and never named the database.
+
+## Who knows what a user waits for
+
+The engine has the queries and their costs, but only the user's own runner may read them. That runner is what is stuck when somebody asks.
+
+| Option | Why not |
+|---|---|
+| Ask the engine alone | It answers once the trouble is over. |
+| Keep each query's text in the gateway | That list has no pointer now, and would get 600,000 for the collector to follow. |
+| **The gateway keeps only those that await a first result** | Chosen. The list is nil on a settled connection. The engine is asked for the rest, and has a second to answer. |
+
+The same list feeds the histogram, the count of overdue subscriptions and the spans. A histogram alone would miss the worst case, since a result that never comes is never observed.
+A wait for a position that the client named is left out of both, or any client could raise the alert. So is one behind the client's own unread output.
+
+The time on commits is sampled 256 times a second for a whole node, which says nothing about one user. So `inspect` shows the query's mean, and says so.
+
+## The audit log
+
+Its writers include the engine's workers, so it must not block. Refusing service when the log fails is what some audit logs do, and the task ruled that out.
+Lines are appended to a buffer of 16 MiB, which one goroutine writes every 50 ms. What a full disk did not take goes first the next time, so no line stays torn.
+
+A query's error can quote a value, as `invalid input syntax for type integer: "…"` does. So a refused subscription has only its SQLSTATE. An HTTP request is served by a
+client of the node's own gateway, and would have been logged as coming from loopback, so that connection carries its request's address.
+
+## Spans
+
+The engine imports no tracing. A traced subscription carries two times for it to fill in, and the gateway makes the spans afterwards. OpenTelemetry 1.48 would have raised
+`golang.org/x/text`, whose tables decide answers, so this is 1.47.
+
+## What they cost
+
+Not measured yet.
+
+## Not done: a quiet idle cluster
+
+An idle cluster writes 181 MB of log and logs in 46,000 times a day. Both have a job. The heartbeat, every 100 ms, is also the lease, which is free after 900 ms, and the proof
+of freshness, which lasts 2 s. Beating every 400 ms would fit inside both, but saves only three quarters, and leaves less slack. A real pause needs the lease's length in the control row, a standby that
+reads it, and readiness that does not rest on freshness. The login every 2 s notices a name that has moved, so the first subscriber after a pause would have to wait for one.
+None of this was tried.
