@@ -30,3 +30,12 @@ Repeating tests finds such a race by luck. So we made the rare order the usual o
 
 A commit now counts as costly where it arrives, from either log. Our first guess was that the harness alone was at fault, and the test still failed 4 of 6 runs with only that mended.
 With both, the two tests passed 10 of 10 runs under the probe.
+
+## A second one, with another cause
+
+Two stressed rounds of the newest tests then failed `TestAMigrationThatUndoesItselfResetsNobodyOnABusyServer` once. It passes if one of five migrations brings no doubt, and its comment blamed a starved witness.
+We believed the comment, and made a look wait for the witness. Of 50 migrations on busy cores, 19 were then doubted, against 18. So that is not in the tree.
+
+Printing the doubts showed that all 35 of another 100 were about one custom setting, `fanlight.looked_at`. The setup's own functions name it, so it counted as the application's. A session has an empty value of it
+once it has set it, and looks read the settings from any session of the pool. So the catalog went to and fro. It reset nobody, since no query reads that name.
+The search for named settings now leaves out the setup's functions, and 0 of 50 migrations were doubted. A test that allows retries had hidden a failure rate of a third.

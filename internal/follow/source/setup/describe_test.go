@@ -10,6 +10,7 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -90,5 +91,29 @@ func TestNoDefaultIsAssumedForASettingThatTheNodesLoginHides(t *testing.T) {
 				t.Errorf("for %s, the search path is withheld: %t", login, got)
 			}
 		}
+	}
+}
+
+// A session keeps an empty value of each custom setting that it has ever set, and nodes describe from any of theirs.
+func TestADescriptionIsTheSameWhateverANodesSessionHasSet(t *testing.T) {
+	t.Parallel()
+	owner := pgtest.Start(t).URL()
+	pgtest.Exec(t, owner, `ALTER DATABASE postgres SET fanlight.tenant = 'acme';
+		CREATE FUNCTION tenant() RETURNS text LANGUAGE sql AS $$ SELECT current_setting('fanlight.tenant') $$`)
+	engine, err := Install(t.Context(), owner, Options{})
+	testkit.Check(t, err)
+	conn := pgtest.Connect(t, engine)
+	var before, after catalog.Catalog
+	var set int
+	testkit.Check(t, conn.QueryRow(t.Context(), "SELECT fanlight.described_settings()").Scan(&before))
+	testkit.Check(t, conn.QueryRow(t.Context(), `SELECT count(set_config(found[1], '1', true))
+		FROM pg_proc, regexp_matches(pg_get_functiondef(oid), 'current_setting\(''(fanlight\.\w+)''', 'g') found
+		WHERE pronamespace = to_regnamespace('fanlight')`).Scan(&set))
+	testkit.Check(t, conn.QueryRow(t.Context(), "SELECT fanlight.described_settings()").Scan(&after))
+	if diff := cmp.Diff(before.Settings, after.Settings); diff != "" || set == 0 {
+		t.Errorf("after %d settings were set (-before +after):\n%s", set, diff)
+	}
+	if got := after.Settings["fanlight.tenant"].Value; got != "acme" {
+		t.Errorf("the application's own setting is %q", got)
 	}
 }

@@ -69,6 +69,7 @@ BEGIN ATOMIC
 END;
 
 -- The custom settings that policies, views and functions name where they read one, and those of pg_trgm.
+-- The setup's own functions do not count: a node's session has their settings or not, by what it has run before.
 CREATE OR REPLACE VIEW fanlight.named_settings AS
 WITH helpers AS ( -- These may take the name as an argument.
   SELECT oid, proname FROM pg_proc WHERE oid >= 16384 AND pronargs > 0 AND (prosrc ~* 'current_setting"?\s*\(\s*[^\s'']'
@@ -78,7 +79,8 @@ WITH helpers AS ( -- These may take the name as an argument.
   WHERE tree ~ format(':funcid (%s) ', concat_ws('|', 'current_setting(text)'::regprocedure::oid, 'current_setting(text, boolean)'::regprocedure::oid,
     (SELECT string_agg(concat(oid), '|') FROM helpers)))
   UNION ALL SELECT found[1] FROM pg_proc, regexp_matches(prosrc, '''([\w$]+\.[\w$.]+)''', 'g') found
-  WHERE oid >= 16384 AND prosrc ~* (SELECT concat_ws('|', 'current_setting', string_agg(regexp_replace(proname, '\W', '.', 'g'), '|')) FROM helpers)
+  WHERE oid >= 16384 AND pronamespace IS DISTINCT FROM (SELECT to_regnamespace('fanlight'))
+    AND prosrc ~* (SELECT concat_ws('|', 'current_setting', string_agg(regexp_replace(proname, '\W', '.', 'g'), '|')) FROM helpers)
   UNION ALL SELECT format('pg_trgm.%ssimilarity_threshold', kind) FROM unnest(ARRAY['', 'word_', 'strict_word_']) kind)
 SELECT DISTINCT lower(text) AS name FROM texts WHERE text ~ '^[\w$]+(\.[\w$]+)+$';
 
