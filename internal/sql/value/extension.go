@@ -69,9 +69,9 @@ func (s *Style) parseOpaque(t Type, text string) (Value, error) {
 	case VectorType:
 		return printed(parseVector(text))
 	case GeometryType:
-		return printed(ParsePlace(text))
+		return printed(ParseFigure(text))
 	case GeographyType:
-		return printed(ParsePlaceOnEarth(text))
+		return printed(ParseFigureOnEarth(text))
 	default:
 		return Text(text), nil
 	}

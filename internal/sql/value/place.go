@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/hex"
-	"fmt"
 	"math"
-	"regexp"
 
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
-// Place is a point of PostGIS, as a geometry or a geography. It is printed as hexadecimal EWKB.
+// Place is a Figure that is one point.
 type Place struct {
 	Point
 	// SRID names the coordinate system, or is zero.
@@ -24,79 +22,77 @@ const (
 	// MaxSRID is the last that PostGIS takes as it is.
 	MaxSRID = 998_999
 
-	wkbPoint, wkbHasSRID = 1, 1 << 29
-	longestPlace         = 50
+	wkbHasSRID   = 1 << 29
+	longestPlace = 50
 )
 
-// errNoPlace quotes nothing, since a policy may meet it on a row that its user does not see.
-var errNoPlace = sqlerr.Unsupported("a geometry or a geography other than a finite point of two dimensions, in WKT or hexadecimal WKB,")
+// These quote nothing, since a policy may meet them on a row that its user does not see.
+var (
+	errNoPlace    = sqlerr.Unsupported("a geometry or a geography other than a finite point of two dimensions, in WKT or hexadecimal WKB,")
+	errNotOnEarth = sqlerr.Unsupported("a geography with an SRID other than %d, a longitude beyond 180 or a latitude beyond 90", WGS84)
+)
 
-var wktPoint = regexp.MustCompile(`^(?i)(?:SRID=(\d{1,5});)? *POINT *\( *` + wktNumber + ` +` + wktNumber + ` *\) *$`)
-
-const wktNumber = `(-?(?:\d+(?:\.\d+)?|\.\d+)(?:e[-+]?\d+)?)`
-
-// ParsePlace reads a geometry.
+// ParsePlace reads a geometry that is a point.
 func ParsePlace(text string) (Place, error) {
-	if text != "" && text[0] == '0' {
-		return parseWKB(text)
+	if p, ok := StoredPlace(text); ok {
+		return p, nil
 	}
-	parts := wktPoint.FindStringSubmatch(text)
-	if parts == nil {
+	f, err := ParseFigure(text)
+	if err != nil || f.Shape != ShapePoint || f.IsEmpty() {
 		return Place{}, errNoPlace
 	}
-	point, err := ParsePoint(parts[2] + "," + parts[3])
-	if err != nil {
-		return Place{}, errNoPlace
-	}
-	return NewPlace(point, countOr(parts[1], 0))
+	return Place{f.Points[0], f.SRID}, nil
 }
 
-func parseWKB(text string) (Place, error) {
+// StoredPlace reads a point as a column has it, and allocates nothing. For anything else it gives false.
+func StoredPlace(text string) (_ Place, ok bool) {
 	if len(text) != longestPlace && len(text) != longestPlace-8 {
-		return Place{}, errNoPlace
+		return Place{}, false
 	}
 	var scratch [longestPlace / 2]byte
 	wkb, err := hex.AppendDecode(scratch[:0], []byte(text))
 	if err != nil || wkb[0] != 1 {
-		return Place{}, errNoPlace
+		return Place{}, false
 	}
-	kind, srid := uint32(wkbPoint), 0
+	kind, srid := uint32(ShapePoint), 0
 	if len(text) == longestPlace {
-		kind, srid = wkbPoint|wkbHasSRID, int(binary.LittleEndian.Uint32(wkb[5:]))
-	}
-	if binary.LittleEndian.Uint32(wkb[1:]) != kind {
-		return Place{}, errNoPlace
+		kind, srid = kind|wkbHasSRID, int(binary.LittleEndian.Uint32(wkb[5:]))
 	}
 	x, y := binary.LittleEndian.Uint64(wkb[len(wkb)-16:]), binary.LittleEndian.Uint64(wkb[len(wkb)-8:])
-	return NewPlace(Point{math.Float64frombits(x), math.Float64frombits(y)}, srid)
+	p, err := NewPlace(Point{math.Float64frombits(x), math.Float64frombits(y)}, srid)
+	return p, err == nil && binary.LittleEndian.Uint32(wkb[1:]) == kind
 }
 
 // NewPlace refuses what PostGIS takes for an empty point, or changes.
 func NewPlace(p Point, srid int) (Place, error) {
-	if size := max(math.Abs(p.X), math.Abs(p.Y)); math.IsNaN(size) || math.IsInf(size, 0) {
+	if !isFinite(p) {
 		return Place{}, errNoPlace
-	} else if srid < 0 || srid > MaxSRID {
-		return Place{}, sqlerr.Unsupported("an SRID that is negative or above %d", MaxSRID)
 	}
-	return Place{p, srid}, nil
+	return Place{p, srid}, checkSRID(srid)
 }
 
-// ParsePlaceOnEarth reads a geography, or makes one of a geometry.
+func isFinite(p Point) bool { return max(math.Abs(p.X), math.Abs(p.Y)) <= math.MaxFloat64 }
+
+func isOnEarth(p Point) bool { return math.Abs(p.X) <= 180 && math.Abs(p.Y) <= 90 }
+
+func checkSRID(srid int) error {
+	if srid < 0 || srid > MaxSRID {
+		return sqlerr.Unsupported("an SRID that is negative or above %d", MaxSRID)
+	}
+	return nil
+}
+
+// ParsePlaceOnEarth reads a geography that is a point, or makes one of a geometry.
 func ParsePlaceOnEarth(text string) (Place, error) {
 	p, err := ParsePlace(text)
 	p.SRID = cmp.Or(p.SRID, WGS84)
-	if p.SRID != WGS84 || math.Abs(p.X) > 180 || math.Abs(p.Y) > 90 {
-		return Place{}, sqlerr.Unsupported("a geography with an SRID other than %d, a longitude beyond 180 or a latitude beyond 90", WGS84)
+	if p.SRID != WGS84 || !isOnEarth(p.Point) {
+		return Place{}, errNotOnEarth
 	}
 	return p, err
 }
 
-// Value prints the place.
-func (p Place) Value() Value {
-	wkb := binary.LittleEndian.AppendUint32([]byte{1}, wkbPoint)
-	if p.SRID != 0 {
-		wkb = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(wkb[:1], wkbPoint|wkbHasSRID), uint32(p.SRID))
-	}
-	wkb = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(wkb, math.Float64bits(p.X)), math.Float64bits(p.Y))
-	return Text(fmt.Sprintf("%X", wkb))
+// Figure gives the place as one.
+func (p Place) Figure() Figure {
+	return Figure{Shape: ShapePoint, SRID: p.SRID, Points: []Point{p.Point}}
 }

@@ -31,6 +31,16 @@ func ShapeModifier(words []string, onEarth bool) (typmod int32, ok bool) {
 	return int32(srid<<sridShift | shape<<shapeShift), true
 }
 
+// ShapeOf gives the shape that a type's modifier demands, and whether a Figure can have that.
+func ShapeOf(t Type) (shape Shape, isFigure bool) {
+	if name := t.Understood(); t.Mod == 0 || name != GeometryType && name != GeographyType {
+		return AnyShape, true
+	}
+	typmod := t.Mod - 1
+	shape = Shape(typmod >> shapeShift & shapeMask)
+	return shape, typmod&3 == 0 && shape <= ShapeCollection
+}
+
 // HasShape reports whether a geometry or a geography fits a modifier as it is. It reads only the header of
 // the EWKB: the byte order, the shape with its flags, and the SRID if there is one.
 func HasShape(text string, typmod int) bool {

@@ -36,6 +36,14 @@ var extensions = []extension{
 		"WHERE group_id = 1 AND st_dwithin(v, $1::geography, 3e5) ORDER BY st_distance(v, $1), id LIMIT 20", formatted("POINT(1.%03d 5)"),
 	},
 	{
+		"postgis", "PostGIS, viewport", "st_point(" + longitude + ", " + latitude + ", 4326)", "'SRID=4326;POINT(1.5 5)'",
+		"WHERE group_id = 1 AND v && st_makeenvelope($1, 4, 3, 6, 4326) ORDER BY id LIMIT 20", formatted("1.%03d"),
+	},
+	{
+		"postgis", "PostGIS, territory", "st_point(" + longitude + ", " + latitude + ", 4326)", "'SRID=4326;POINT(1.5 5)'",
+		"WHERE group_id = 1 AND st_contains($1::geometry, v) ORDER BY id LIMIT 20", formatted("SRID=4326;POLYGON((0.0013 0,9.%03d1 1.007,0.7003 9.011,0.0013 0))"),
+	},
+	{
 		"vector", "pgvector, nearest", "ARRAY(SELECT (i * d * 7919 + i / 7 * d * d) % 97 / 64.0 FROM generate_series(1, 8) d)::vector", "'[1,0,0,0,0,0,0,1]'",
 		"WHERE group_id = 1 ORDER BY v <=> $1, id LIMIT 20", formatted("[%d, 0, 0, 0, 0, 0, 0, 1]"),
 	},
@@ -47,11 +55,11 @@ func (r *run) addExtensions(ctx context.Context) error {
 		return nil
 	}
 	available := r.db.ExecParams(ctx, "SELECT name FROM pg_available_extensions", nil, nil, nil, nil).Read()
-	for _, e := range extensions {
+	for i, e := range extensions {
 		if !r.Only.MatchString(e.feature) || !slices.ContainsFunc(available.Rows, func(row [][]byte) bool { return string(row[0]) == e.name }) {
 			continue
 		}
-		table := e.name + "_items"
+		table := fmt.Sprintf("%s_items_%d", e.name, i)
 		if err := r.exec(ctx, fmt.Sprintf(`CREATE EXTENSION IF NOT EXISTS %s CASCADE;
 			CREATE TABLE %s AS SELECT i AS id, 1 + i %% %d AS group_id, %s AS v FROM generate_series(1::bigint, %d) i;
 			ALTER TABLE %[2]s ADD PRIMARY KEY (id); CREATE INDEX ON %[2]s (group_id); GRANT SELECT ON %[2]s TO PUBLIC; ANALYZE %[2]s`,

@@ -56,6 +56,9 @@ func (s *scope) callExtension(c *choice, args []operand, returns resolve.Type) (
 		args[i].typ.Structured = false // The extension's own functions know the JSON form.
 	}
 	f := c.Of.extension.Func(typesOf(args), gives)
+	if err := f.CheckShapes(); err != nil {
+		logical.Fail(err)
+	}
 	return nil, s.unlessNull(s.typed(s.withPrefix(s.apply(f, args...)), returns), args)
 }
 

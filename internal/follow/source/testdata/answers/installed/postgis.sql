@@ -23,6 +23,6 @@ CREATE VIEW near AS SELECT id, st_asgeojson(place), st_distance(spot::geography(
 ! an array of type geometry ? SELECT array_agg(spot) FROM sites
 CREATE TABLE zones (id int PRIMARY KEY, shape geometry); INSERT INTO zones VALUES (1, 'POINT(1 2)'), (2, 'POLYGON((0 0, 1 0, 1 1, 0 0))'), (3, 'POINT EMPTY'), (4, 'POINT(1 2 3)')
 ? TABLE zones
-! other than a finite point ? SELECT st_astext(shape) FROM zones
+! not of two dimensions ? SELECT st_astext(shape) FROM zones
 ALTER TABLE zones ENABLE ROW LEVEL SECURITY; CREATE POLICY first ON zones USING (id % 5 = 1)
 ? SELECT id FROM zones WHERE st_x(shape) > 0
