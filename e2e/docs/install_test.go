@@ -30,6 +30,14 @@ test("a client subscribes", () => {
   expect(client.subscribe(sql` + "`SELECT 1`" + `).result.state).toBe("loading");
   client.close();
 });
+
+test("the fake client gives rows under fake timers", async () => {
+  jest.useFakeTimers();
+  const client = require("@fanlight/client/testing").fakeClient();
+  client.set({ sql: "SELECT 1" }, [{ one: 1 }]);
+  expect((await client.subscribe({ sql: "SELECT 1" }).ready()).rows).toEqual([{ one: 1 }]);
+  client.close();
+});
 `
 
 func TestThePackageInstallsFromAGitURLAndFromItsTarball(t *testing.T) {
@@ -48,7 +56,7 @@ func TestThePackageInstallsFromAGitURLAndFromItsTarball(t *testing.T) {
 		cd ../app`)
 	sh.Run(fmt.Sprintf("(cd ../fanlight/clients/js; ln -s %q .; npm pack --silent --pack-destination ../../../app)", filepath.Join(js, "node_modules")))
 	for _, source := range []string{"./fanlight-client-*.tgz", `"git+file://$PWD/../fanlight"`} {
-		sh.Run("npm install jest@30.5.2 react@19.3.1 " + source)
+		sh.Run("npm install jest@30.5.2 react@19.3.1 vue@3.5.49 " + source)
 		sh.Run("npx jest")
 		sh.Run(fmt.Sprintf("%q --noEmit --strict --skipLibCheck --module node16 required.cts imported.mts", filepath.Join(js, "node_modules/.bin/tsc")))
 		sh.Run("npm uninstall @fanlight/client")

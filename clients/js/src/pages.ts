@@ -24,6 +24,20 @@ export type PagesResult<Row> = Result<Row> & {
   readonly loadMore: () => void;
 };
 
+export interface PagesOptions {
+  /** The rows that each `loadMore` adds. 50 by default. */
+  size?: number;
+}
+
+/** @internal */
+export const defaultPageSize = 50;
+
+/** The query with which a list starts, for `preload`. It reads one row more than shows. */
+export const firstPage = <Row>(
+  query: (page: Page<Row>) => Query,
+  { size = defaultPageSize }: PagesOptions = {},
+): Query => query({ after: undefined, through: undefined, limit: size + 1 });
+
 /** A page between two rows is split once it has this many times the size, and read up to once more. */
 const splitFactor = 2;
 /** Rows that come by themselves may add so many pages, and each `loadMore` a few, since joined pages can be small. */

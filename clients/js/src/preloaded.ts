@@ -5,10 +5,12 @@ import type { Client } from "./client.js";
 import { Listeners } from "./listeners.js";
 import { mayShow, type Origin, origins } from "./origin.js";
 import { ownerOf } from "./owner.js";
+import { defaultPageSize, firstPage, type Page, type PagesOptions, type PagesResult } from "./pages.js";
 import { parsePosition } from "./position.js";
 import { compile, type Query, type RowOf } from "./query.js";
-import { type KeepOptions, useClient, useLiveQuery, viewsOf } from "./react.js";
+import { type KeepOptions, useClient, useLivePages, useLiveQuery } from "./react.js";
 import type { Preloaded } from "./server.js";
+import { viewsOf } from "./sources.js";
 import type { Result } from "./subscription.js";
 import { clearTimer, setTimer } from "./time.js";
 
@@ -99,8 +101,29 @@ export function usePreloadedQuery<Q extends Query>(
   preloaded: Preloaded,
   options: KeepOptions = {},
 ): Result<RowOf<Q>> {
-  const client = useClient();
   const live = useLiveQuery(query, options);
+  return (useEarly(query, preloaded, live) ?? live) as Result<RowOf<Q>>;
+}
+
+/** `useLivePages`, with the rows of a preloaded `firstPage` in the same way. Until they go, `loadMore` may do nothing. */
+export function usePreloadedPages<Row>(
+  query: (page: Page<Row>) => Query,
+  preloaded: Preloaded,
+  options: KeepOptions & PagesOptions = {},
+): PagesResult<Row> {
+  const { size = defaultPageSize } = options;
+  const live = useLivePages(query, options);
+  const early = useEarly(firstPage(query, options), preloaded, live);
+  const rows = useMemo(() => early?.rows.slice(0, size), [early, size]);
+  return useMemo(
+    () => (early ? ({ ...live, ...early, rows, hasMore: early.rows.length > size } as PagesResult<Row>) : live),
+    [live, early, rows, size],
+  );
+}
+
+/** Gives a query's preloaded result for as long as that stands in for the live one. */
+function useEarly(query: Query, preloaded: Preloaded, live: Result<unknown>): Result<unknown> | undefined {
+  const client = useClient();
   const handover = handovers.get(preloaded) ?? new Handover();
   handovers.set(preloaded, handover);
   const held = origins.get(live.rows);
@@ -126,5 +149,5 @@ export function usePreloadedQuery<Q extends Query>(
   const early = useMemo(() => (key ? preloadedResult(query, preloaded, client) : undefined), [key, preloaded, client]);
   const behind = useBehind(origin, client) && live.state === "live";
   useEffect(() => handover.join(client, answered, behind), [handover, client, answered, behind]);
-  return (early && live.state !== "error" ? early : live) as Result<RowOf<Q>>;
+  return live.state === "error" ? undefined : early;
 }

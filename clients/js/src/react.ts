@@ -15,14 +15,13 @@ import {
 } from "react";
 import type { Client, SubscribeOptions } from "./client.js";
 import { Conversions } from "./differs.js";
-import { remake, type Values } from "./drizzle.js";
-import { asError } from "./errors.js";
+import type { Values } from "./drizzle.js";
 import { Overlay } from "./optimistic.js";
-import { madeFrom } from "./origin.js";
-import { type Page, Pages, type PagesResult } from "./pages.js";
+import { defaultPageSize, type Page, Pages, type PagesOptions, type PagesResult } from "./pages.js";
 import type { Compiled, Query, RowOf } from "./query.js";
+import { viewsOf, withOwnRows } from "./sources.js";
 import { loading, type Result } from "./subscription.js";
-import { Views } from "./views.js";
+import type { Views } from "./views.js";
 
 export type { Page, PagesResult };
 
@@ -36,7 +35,6 @@ export interface KeepOptions {
 }
 
 const ClientContext = createContext<Client | undefined>(undefined);
-const viewsByClient = new WeakMap<Client, Views>();
 
 /** Gives the components inside it a client. With another client, every query is loading again. */
 export function FanlightProvider({ client, children }: { client: Client; children?: ReactNode }): ReactNode {
@@ -48,13 +46,6 @@ export function useClient(): Client {
   const client = useContext(ClientContext);
   if (!client) throw new Error("no client: want a FanlightProvider");
   return client;
-}
-
-/** @internal */
-export function viewsOf(client: Client): Views {
-  const views = viewsByClient.get(client) ?? new Views(client);
-  viewsByClient.set(client, views);
-  return views;
 }
 
 /** React 18 has no `Activity`, and warns of a layout effect on a server. */
@@ -114,15 +105,7 @@ function useOwnRows<R extends Result<unknown>>(result: R, { maker, key }: Partia
   const last = useMemo(() => new Conversions(maker), [key]);
   if (maker) last.consider(result.rows as Values[], maker);
   const own = last.maker;
-  return useMemo(() => {
-    try {
-      if (!own || !result.rows[0]) return result;
-      const rows = result.rows.map((row) => remake(row as Values, own));
-      return { ...result, rows: madeFrom(result.rows, rows) };
-    } catch (error) {
-      return { ...result, ...loading, state: "error", error: asError(error) };
-    }
-  }, [result, own]);
+  return useMemo(() => withOwnRows(result, own), [result, own]);
 }
 
 /** Converts a result's rows, and lays the writes that are under way over them. */
@@ -178,7 +161,7 @@ export function useLiveQuery<Q extends Query>(
  */
 export function useLivePages<Row>(
   query: (page: Page<Row>) => Query,
-  { size = 50, keepPrevious }: KeepOptions & { /** The rows that each `loadMore` adds. */ size?: number } = {},
+  { size = defaultPageSize, keepPrevious }: KeepOptions & PagesOptions = {},
 ): PagesResult<Row> {
   const views = viewsOf(useClient());
   const first = views.compile(query({ after: undefined, through: undefined, limit: size }));

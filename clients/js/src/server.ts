@@ -10,6 +10,7 @@ import type { Column } from "./records.js";
 import type { Statement } from "./requests.js";
 
 export { appliedWritesSql, applyOnce, type PoolConnection, RefusedWrite, type WriteRequest } from "./once.js";
+export { firstPage } from "./pages.js";
 export { receiptSql } from "./receipt.js";
 
 export interface RequestOptions extends RowOptions {

@@ -6,9 +6,9 @@ import { hydrateRoot } from "react-dom/client";
 import { renderToString } from "react-dom/server";
 import { type Client, type Query, sql } from "../src/index.js";
 import { offlineStorage } from "../src/offline/index.js";
-import { type Preloaded, usePreloadedQuery } from "../src/preloaded.js";
-import { FanlightProvider } from "../src/react.js";
-import { preload } from "../src/server.js";
+import { type Preloaded, usePreloadedPages, usePreloadedQuery } from "../src/preloaded.js";
+import { FanlightProvider, type Page } from "../src/react.js";
+import { firstPage, preload } from "../src/server.js";
 import { end, fakeWorld, jwt, reset, tokenOf } from "./fake.js";
 import { type Job, mount, window } from "./page.js";
 
@@ -52,6 +52,33 @@ test("preloaded rows hydrate, give way to live ones together, and never come bac
     assert.equal(page.textContent, want);
   }
   assert.deepEqual([errors, world.sockets.length], [[], 1]);
+});
+
+const pageOf = ({ limit }: Page<Job>) => sql<Job>`SELECT id, title FROM jobs LIMIT ${limit}`;
+
+function Endless({ from }: { from: Preloaded }) {
+  const { state, rows, hasMore } = usePreloadedPages(pageOf, from, { size: 2 });
+  return `${state}[${rows.map((job) => job.title)}]${hasMore}`;
+}
+
+test("a list's first page is in the server's HTML, and gives way to the live one", async (t) => {
+  const { sql: text } = firstPage(pageOf, { size: 2 }) as { sql: string };
+  const results = [{ sql: text, params: ["3"], columns, rows: [["a"], ["b"], ["c"]] }];
+  const from = { position: "0/1", owner: "public", results };
+  const world = fakeWorld(t);
+  const app = (
+    <FanlightProvider client={world.client()}>
+      <Endless from={from} />
+    </FanlightProvider>
+  );
+  assert.equal(renderToString(app), "stale[a,b]true");
+  const { page, render } = mount(t, world.client());
+  render(<Endless from={from} />);
+  const node = await world.connect();
+  assert.equal(page.textContent, "stale[a,b]true");
+  node.step(reset(node.ids[0]!, ["1", "z"]));
+  await world.pass(100);
+  assert.equal(page.textContent, "live[z]false");
 });
 
 test("an error or another client ends preloaded rows at once", async (t) => {

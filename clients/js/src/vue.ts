@@ -1,0 +1,92 @@
+import {
+  computed,
+  type InjectionKey,
+  inject,
+  type MaybeRefOrGetter,
+  markRaw,
+  type Plugin,
+  provide,
+  type Ref,
+  shallowRef,
+  toRaw,
+  toRef,
+  toValue,
+  triggerRef,
+  watch,
+  watchPostEffect,
+} from "vue";
+import type { Client, SubscribeOptions } from "./client.js";
+import type { Page, PagesOptions, PagesResult } from "./pages.js";
+import type { Query, RowOf } from "./query.js";
+import { pagesSource, querySource, type Source } from "./sources.js";
+import type { Result } from "./subscription.js";
+
+export type { Page };
+
+/** A result as refs, to take apart. The rows are not deeply reactive: one that changes is another object. */
+export type ResultRefs<R> = { readonly [Name in keyof R]: Readonly<Ref<R[Name]>> };
+
+type Flat<R> = Pick<R, keyof R>;
+
+const clientKey: InjectionKey<MaybeRefOrGetter<Client>> = Symbol("fanlight");
+
+/** Gives an app its client: `app.use(fanlight, client)`. With a ref, every query is loading again when that changes. */
+export const fanlight: Plugin<[client: MaybeRefOrGetter<Client>]> = (app, client) => app.provide(clientKey, client);
+
+/** Gives the components inside this one a client. */
+export const provideClient = (client: MaybeRefOrGetter<Client>): void => provide(clientKey, client);
+
+/** The nearest client. Call it in `setup`. */
+export function useClient(): Readonly<Ref<Client>> {
+  const client = inject(clientKey, undefined);
+  if (!client) throw new Error("no client: want app.use(fanlight, client), or provideClient");
+  // A deep ref would wrap the client in a proxy, which private fields do not allow.
+  return toRef(() => markRaw(toRaw(toValue(client))));
+}
+
+/** Gives a function that reads the source, and makes its caller depend on it. A server's render watches nothing. */
+function follow<R>(source: Readonly<Ref<Source<R>>>): () => R {
+  const changes = shallowRef({});
+  const changed = () => triggerRef(changes);
+  // A server runs no effect of this kind. The inner watcher keeps it from depending on what a page's query reads.
+  watchPostEffect((onCleanup) => {
+    onCleanup(watch(source, (one, _, onStop) => onStop(one.watch(changed)), { immediate: true }));
+  });
+  return () => changes.value && source.value.read();
+}
+
+function refs<R>(read: () => R, names: readonly (keyof R)[]): ResultRefs<R> {
+  return Object.fromEntries(names.map((name) => [name, toRef(() => read()[name])])) as unknown as ResultRefs<R>;
+}
+
+const resultNames = ["rows", "columns", "state", "error"] as const;
+
+/**
+ * Keeps a query's result current. Give a function, and it follows the refs that this reads.
+ *
+ * ```ts
+ * const { rows, state } = useLiveQuery(() => sql<Job>`SELECT id, title FROM jobs WHERE region_id = ${props.region}`);
+ * ```
+ */
+export function useLiveQuery<Q extends Query>(
+  query: MaybeRefOrGetter<Q | null | undefined | false>,
+  options: MaybeRefOrGetter<SubscribeOptions> = {},
+): ResultRefs<Flat<Result<RowOf<Q>>>> {
+  const client = useClient();
+  const source = computed(() => querySource(client.value, toRaw(toValue(query)), toValue(options)));
+  return refs(follow(source) as () => Result<RowOf<Q>>, resultNames);
+}
+
+/** Keeps an endless list current, as React's hook of this name does. It starts again when its first page's query differs. */
+export function useLivePages<Row>(
+  query: (page: Page<Row>) => Query,
+  options: PagesOptions = {},
+): ResultRefs<Omit<PagesResult<Row>, "loadMore">> & { readonly loadMore: () => void } {
+  const client = useClient();
+  const current = computed<[Client, Source<PagesResult<unknown>>]>((last) => {
+    const source = pagesSource(client.value, query, options);
+    return last?.[0] === client.value && last[1].key === source.key ? last : [client.value, source];
+  });
+  const read = follow(computed(() => current.value[1])) as () => PagesResult<Row>;
+  return { ...refs(read, [...resultNames, "hasMore", "loadingMore"]), loadMore: () => read().loadMore() };
+}

@@ -1,0 +1,147 @@
+// The bindings on the fake client. test/packed has their scenario on a cluster.
+
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { createCollection } from "@tanstack/db";
+import { integer, pgTable, QueryBuilder, text } from "drizzle-orm/pg-core";
+import { createSSRApp, effectScope, shallowRef, watch } from "vue";
+import { renderToString } from "vue/server-renderer";
+import { type Client, sql } from "../src/index.js";
+import { useLiveQuery } from "../src/react.js";
+import { livePages, liveQuery, type Page } from "../src/svelte.js";
+import { fanlightCollectionOptions } from "../src/tanstack-db.js";
+import { fakeClient } from "../src/testing/index.js";
+import * as vue from "../src/vue.js";
+import { mount } from "./page.js";
+
+type Item = { id: number; title?: string };
+
+const [open, done] = [sql<Item>`SELECT 'open'`, sql<Item>`SELECT 'done'`];
+const items = (...ids: number[]): Item[] => ids.map((id) => ({ id }));
+
+function fake(t: TestContext) {
+  const client = fakeClient();
+  t.after(() => client.close());
+  return client;
+}
+
+async function until(look: () => unknown, want: unknown): Promise<void> {
+  for (const limit = Date.now() + 60_000; `${look()}` !== `${want}`; await sleep(1)) {
+    if (Date.now() > limit) assert.deepEqual(look(), want);
+  }
+}
+
+function inVue<T>(t: TestContext, client: Client | (() => Client), setup: () => T): T {
+  const [app, scope] = [createSSRApp({}), effectScope()];
+  t.after(() => scope.stop());
+  return app.use(vue.fanlight, client).runWithContext(() => scope.run(setup)!);
+}
+
+test("a server's render opens no connection", async (t) => {
+  const client = fake(t);
+  const setup = () => {
+    const { state } = vue.useLiveQuery(open);
+    return () => state.value;
+  };
+  assert.equal(await renderToString(createSSRApp({ setup }).use(vue.fanlight, client)), "loading");
+  liveQuery(client, open).subscribe(({ state }) => assert.equal(state, "loading"))();
+  await sleep(1);
+  assert.equal(client.connection.running, false);
+});
+
+test("Vue never sees half a transaction, nor the last client's rows", async (t) => {
+  const first = fake(t);
+  const client = shallowRef(first);
+  const seen: string[] = [];
+  const count = inVue(
+    t,
+    () => client.value,
+    () => {
+      const [a, b] = [vue.useLiveQuery(open), vue.useLiveQuery(done)];
+      const count = () => `${a.rows.value.length}+${b.rows.value.length}`;
+      watch(count, (both) => seen.push(both), { flush: "sync" });
+      return count;
+    },
+  );
+  for (const ids of [[1, 2], [2], []]) {
+    first.set(open, items(...ids));
+    first.set(done, items(1, 2).slice(ids.length));
+    await until(count, `${ids.length}+${2 - ids.length}`);
+  }
+  assert.deepEqual(seen, ["2+0", "1+1", "0+2"]);
+  client.value = fake(t);
+  assert.equal(count(), "0+0");
+});
+
+const pageOf = ({ after, through, limit }: Page<Item>) =>
+  sql<Item>`SELECT ${after?.id ?? 0}, ${through?.id ?? 0}, ${limit}`;
+
+for (const [name, follow] of Object.entries({
+  Vue(t: TestContext, client: Client) {
+    const { rows, hasMore, loadMore } = inVue(t, client, () => vue.useLivePages(pageOf, { size: 2 }));
+    return () => ({ rows: rows.value, hasMore: hasMore.value, loadMore });
+  },
+  Svelte(t: TestContext, client: Client) {
+    let last: { rows: readonly Item[]; hasMore: boolean; loadMore(): void };
+    t.after(livePages(client, pageOf, { size: 2 }).subscribe((result) => (last = result)));
+    return () => last;
+  },
+})) {
+  test(`a list in ${name} loads more`, async (t) => {
+    const client = fake(t);
+    client.set(pageOf({ after: undefined, through: undefined, limit: 3 }), items(1, 2, 3));
+    client.set(pageOf({ after: undefined, through: { id: 2 }, limit: 6 }), items(1, 2));
+    client.set(pageOf({ after: { id: 2 }, through: undefined, limit: 3 }), items(3));
+    const list = follow(t, client);
+    const shown = () => [list().rows.map(({ id }) => id), list().hasMore];
+    await until(shown, [1, 2, true]);
+    list().loadMore();
+    await until(shown, [1, 2, 3, false]);
+  });
+}
+
+test("a collection has the rows of each of many random results, and none if two keys are equal", async (t) => {
+  const client = fake(t);
+  const collection = createCollection(fanlightCollectionOptions({ client, query: open, getKey: ({ id }) => id }));
+  t.after(() => collection.cleanup());
+  collection.startSyncImmediate();
+  const printed = (rows: Iterable<Item>) => Array.from(rows, ({ id, title }) => `${id}${title}`).sort();
+  let [rows, seed] = [[] as Item[], 54];
+  const random = (bound: number) => {
+    seed = (seed * 48271) % 2147483647;
+    return seed % bound;
+  };
+  for (let step = 0; step < 60; step++) {
+    for (let edits = random(4); edits > 0; edits--) {
+      const id = random(12);
+      const row = (random(2) && rows.find((one) => one.id === id)) || { id, title: `v${step}` };
+      rows = rows.filter((one) => one.id !== id);
+      if (random(4)) rows.splice(random(rows.length + 1), 0, row);
+    }
+    await client.waitFor(client.set(open, rows));
+    assert.deepEqual(printed(collection.values()), printed(rows));
+  }
+  await client.waitFor(client.set(open, items(1, 1)));
+  assert.deepEqual([collection.size, collection.status], [0, "error"]);
+  assert.match(`${collection.utils.result().error}`, /two rows have the key 1/);
+});
+
+const query = new QueryBuilder().select().from(pgTable("jobs", { id: integer().notNull(), title: text() }));
+const Titles = () => `${useLiveQuery(query).rows.map(({ title }) => title)}`;
+
+test("the fake client gives a hook the rows of a Drizzle query, and takes a write", async (t) => {
+  const client = fake(t);
+  const { page, render } = mount(t, client);
+  client.set(query, [{ id: 1, title: "Boiler" }]);
+  render(<Titles />);
+  await until(() => page.textContent, "Boiler");
+  await client.mutate({
+    optimistic: ({ patch }) => patch(query, () => [{ id: 1, title: "A guess" }]),
+    async run() {
+      await until(() => page.textContent, "A guess");
+      return client.set(query, [{ id: 1, title: "Pump" }]);
+    },
+  });
+  await until(() => page.textContent, "Pump");
+});
