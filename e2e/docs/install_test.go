@@ -35,9 +35,11 @@ test("the fake client gives rows under fake timers", async () => {
   jest.useFakeTimers();
   const client = require("@fanlight/client/testing").fakeClient();
   client.set({ sql: "SELECT 1" }, [{ one: 1 }]);
-  expect((await client.subscribe({ sql: "SELECT 1" }).ready()).rows).toEqual([{ one: 1 }]);
+  const subscription = client.subscribe({ sql: "SELECT 1" });
+  await jest.advanceTimersByTimeAsync(10_000);
+  expect(subscription.result).toMatchObject({ state: "live", rows: [{ one: 1 }] });
   client.close();
-});
+}, 120_000);
 `
 
 func TestThePackageInstallsFromAGitURLAndFromItsTarball(t *testing.T) {

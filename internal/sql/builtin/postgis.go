@@ -28,7 +28,7 @@ func definePostGIS(r *registry) {
 	for declaration, f := range map[string]func(value.Place, []value.Value) (value.Value, error){
 		"st_x(geometry) float8": func(p value.Place, _ []value.Value) (value.Value, error) { return value.Float8(p.X), nil },
 		"st_y(geometry) float8": func(p value.Place, _ []value.Value) (value.Value, error) { return value.Float8(p.Y), nil },
-		"point(geometry) point": func(p value.Place, _ []value.Value) (value.Value, error) { return p.Point.Value(), nil },
+		"point(geometry) point": func(p value.Place, _ []value.Value) (value.Value, error) { return p.Value(), nil },
 	} {
 		r.def(declaration, ofOne(value.ParsePlace, f))
 	}

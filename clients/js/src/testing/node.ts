@@ -9,7 +9,7 @@ const [ready, findsReceipts] = [1, 16];
 
 const keyOf = ({ sql, params }: Statement): string => JSON.stringify([sql, params]);
 
-/** A node in memory. It answers in microtasks and sets no timer, so it works under a test's fake ones. */
+/** A node in memory. It answers in microtasks and sets no timer of its own. */
 export class MemoryNode {
   position = 1;
   readonly answers = new Map<string, Answer>();

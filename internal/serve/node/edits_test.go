@@ -1,0 +1,113 @@
+package node
+
+import (
+	"bufio"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/serve/gateway"
+	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+)
+
+// playedStream is a stream of the queries p and q, whose engine the test plays.
+type playedStream struct {
+	t     *testing.T
+	node  *gt.Node
+	lines *bufio.Reader
+	id    string
+}
+
+func newPlayedStream(t *testing.T) *playedStream {
+	s, token := &playedStream{t: t}, gt.Token(t, "ann")
+	s.node = gt.Start(t, func(config *gateway.Config) {
+		config.HTTP = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			c := callUntil(time.Time{})
+			c.config, c.queries = client.Config{URLs: []string{"ws://" + r.Host}, Token: token}, []client.Query{{SQL: "p"}, {SQL: "q"}}
+			c.from, _ = parseEventID(r.Header.Get("Last-Event-ID"))
+			grant, _ := config.Verifier.Verify(r.Context(), token)
+			streamEdits(r.Context(), w, c, gateway.SealOf(r.Context(), grant.Identity, c.statements()))
+		})
+	})
+	return s
+}
+
+// open has the engine act while the response's headers are held back.
+func (s *playedStream) open(play func(*gt.Session)) *gt.Session {
+	request, err := http.NewRequestWithContext(s.t.Context(), http.MethodGet, "http://"+s.node.Address, nil)
+	gt.Check(s.t, err)
+	request.Header.Set("Last-Event-ID", s.id)
+	opened := make(chan *bufio.Reader, 1)
+	go func() {
+		if response, err := new(http.Transport).RoundTrip(request); err == nil {
+			defer response.Body.Close()
+			opened <- bufio.NewReader(response.Body)
+			<-s.t.Context().Done()
+		}
+	}()
+	session := s.node.Session()
+	play(session)
+	s.lines = gt.Receive(s.t, opened)
+	return session
+}
+
+// expect reads up to the end of the next event that is not progress.
+func (s *playedStream) expect(want string) {
+	s.t.Helper()
+	for data := ""; ; {
+		line, err := s.lines.ReadString('\n')
+		gt.Check(s.t, err)
+		switch field, value, _ := strings.Cut(strings.TrimSpace(line), ": "); {
+		case field == "id":
+			s.id = value
+		case field == "data" && !strings.Contains(value, "fresh_until"):
+			data = value
+		case field == "" && data == want:
+			return
+		case field == "" && data != "":
+			s.t.Fatalf("got  %s\nwant %s", data, want)
+		}
+	}
+}
+
+func TestAStaleResultStaysSoAcrossAResumeOfItsStream(t *testing.T) {
+	const columns = `"columns":[{"name":"title","type":"text"}]`
+	s := newPlayedStream(t)
+	var p, q uint32
+	s.open(func(session *gt.Session) {
+		p = session.Answer(0x10, "a")
+		session.Send(gt.Prepend(0x18, "b", p))
+		session.Send(delivery.Step{Position: 0x19, Stale: []uint32{p}})
+		q = session.Answer(0x20, "x")
+	})
+	s.expect(`{"position":"0/20","resets":[{"query":0,"reason":"initial",` + columns + `,"rows":[["b"],["a"]]},` +
+		`{"query":1,"reason":"initial",` + columns + `,"rows":[["x"]]}],"stale":[0]}`)
+
+	held := []string{"x"}
+	for _, title := range []string{"y", "z"} {
+		at := 0x20 + 8*client.Position(len(held))
+		s.open(func(session *gt.Session) {
+			resume := session.Options.Resume
+			if resume.Reset != "" || resume.Position != at-8 || !resume.Subscriptions[0].Stale || !resume.Subscriptions[1].Holds(gt.Result(held...)) {
+				t.Fatalf("got %+v", resume)
+			}
+			p, q = resume.Subscriptions[0].ID, resume.Subscriptions[1].ID
+			step := gt.Prepend(at, title, q)
+			step.Stale = []uint32{p}
+			session.Send(step)
+		})
+		s.expect(`{"position":"` + at.String() + `","edits":[[1,null,0,["` + title + `"]]],"stale":[0]}`)
+		held = append([]string{title}, held...)
+	}
+
+	session := s.open(func(session *gt.Session) {
+		session.Send(delivery.Step{Position: 0x40, Resets: []delivery.Reset{{ID: p, Reason: delivery.ReasonCopy, Result: *gt.Result()}}})
+	})
+	s.expect(`{"position":"0/40","resets":[{"query":0,"reason":"copy",` + columns + `,"rows":[]}]}`)
+	session.Send(delivery.Step{Position: 0x48, Ends: []delivery.End{{ID: q, Err: &sqlerr.Error{Code: "55006", Message: "later"}, RetryAfter: time.Second}}})
+	s.expect(`{"code":"55006","message":"later","query":1}`)
+}
