@@ -135,3 +135,13 @@ These were written before any machine was started. [Where the time goes](where-t
 3. What breaks first when the rate rises?
 
 The 20 nodes are the job. The database and the driver need 8 cores each. Clients get 18 machines of 8 cores, since their timers were late on 20 of 4.
+
+## Questions for a fourth visit
+
+These were written before any machine was started. [Where the time goes](where-the-time-goes.md) has the answers.
+
+1. The third visit blamed the collector, clients' requests to late nodes, and the sender's small packets. All three were changed since, and measured only on one machine. Is the peak's run valid now, and what is its p99?
+2. [Spare links](leaving-a-lost-node.md) move all of a node's users after 0.4 s of silence. Does a node that is only busy set that off, and how many users get a spare within 20,000 files?
+3. At the peak, how long do users wait when a node, the reader or a zone is lost, and in a rolling restart? One machine cannot hold that load, or cut a node's power.
+
+The 20 nodes are the job. The database and each of two drivers need 8 cores: the second drives the faults while the first audits. Clients get 16 machines of 8 cores, since 18 were more than half idle.

@@ -6,11 +6,21 @@ If half of the nodes or more are lost at once, the primary keeps the log of the 
 **Cause.** The reader confirms only what a majority of the roster has synced. Without a majority it drops the lost nodes only once they have had time to take the lease.
 [An earlier fix](promises-9.md) cut that from 30 s to about 5. It is longer after a stall of the database or a large transaction.
 
-**Open.** No safe fix removes the wait. A reader cannot tell lost nodes from nodes that it is cut off from, until they fail to take the lease.
-If it confirmed at once, a majority that took over would find that the slot has let go of commits which only the former reader holds.
-That one fault would then cost a new copy, and a reset of every subscriber. Nor does a closed port settle it at once, since that node may be restarting, and the reader may be the next to fail.
+**Open: no rule keeps both promises.** One is P8. The other is that losing a minority, with its disks, costs no new copy and no reset. Take a reader with the nodes S that it still hears, and call the rest T. There are two pasts:
 
-**Tried: confirming with exactly half.** A silent half is no majority, and never takes a lease that is beating. So a build let the reader confirm what the other half had synced, after 0.7 s of silence.
+- In A, the nodes of T have lost power.
+- In B, they run, and S is cut off from them. S is a minority, and its power will fail in a moment, as when a zone goes down in stages.
+
+Until a node of T writes to the database, S gets the same messages in both, so any rule does the same in both. Suppose that it confirms a commit from that time.
+The primary may then drop the commit, and only S has it. In B, T takes the lease and finds it nowhere, so it must copy the tables and reset everyone. So the slot stands still in A for as long as T might need to act in B.
+
+No witness helps. The database is one already, and says only that T has not acted *yet*. A second slot that stays behind keeps the same log, which is what P8 forbids.
+A store outside the nodes would do, but it is one more voter: with it, S is no longer half or less.
+
+So only the length is a choice. T needs 1.5 s, or 10 s more amid long work, and the reader waits 5 s in place of 1.5 since a starved node is slower than its timers. That slack costs 3.5 s of log, about 30 MB at the peak.
+With exactly half, T is no majority, so B needs a second fault. That case was tried:
+
+A silent half is no majority, and never takes a lease that is beating. So a build let the reader confirm what the other half had synced, after 0.7 s of silence.
 That needs the simulation's `checkConfirm` to accept half of the roster. With it, 300 seeds passed, and so did the test below. Then half of the nodes were paused for 2 s, and the reader lost power as they woke:
 
 | Nodes | Rule | The slot's age | The others are fresh after | New copy |

@@ -25,6 +25,13 @@ three nodes just after such a reset did not show the repeat, in two tries, so th
 A new reader whose head is before the end of any other doubt ends that later than the last one did. A client that had the lost entries is reset again.
 The catalogs do not say when a change was made, so only those entries knew that it was over.
 
+That is the recorder's D2b. Seed 735413452 with `-nodes 3 -migrate 1s`, and only kills, pauses and cuts of the reader, gave 43 in 16 faults. Of those, 39 followed a reader that was cut off from its peers and went on serving its own clients.
+A client cannot keep its rows there, since the new reader knows no step of its span. So the span must end sooner: the new reader would search the physical log from its head, and end each doubt at the last commit that changed a catalog.
+That is not built. Ending a doubt one commit early would leak, so it needs the fence's generator and a tester.
+
+The recorder's D2d, a reset with another change's reason, did not occur in that run. By reading, it has two causes. A result that resumes stale, at a position where the next reader has no doubt, always gets `schema` (`decideResume`),
+since its cursor has no reason. And a span with two kinds of change has one reason. Neither costs a reset that would not have come.
+
 Under an owner's login on version 15, the promise check reports hundreds of second resets for roles. It gives that name to any unwarranted reset within 45 s of a change to a role, once for each
 subscription, so it covers three causes. In a run that logged each new reader's findings, 8 of 18 doubted [a time that no session had watched](upstream-6.md), and found no grave. Two more also
 found a membership's grave that no stamp had counted, which is the first case above. Of that run's 51 such resets, 16 came after the one kind and 35 after the other.
