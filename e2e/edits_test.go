@@ -245,6 +245,15 @@ func TestAStreamOfEditsGoesOnFromAnyEventOnAnyNode(t *testing.T) {
 	if event := r.nextStep(); event.Code != "42501" || event.Query == nil {
 		t.Errorf("got %+v", event)
 	}
+	r = newEditReader(t, "SELECT 1", asked[0])
+	r.open(cluster.Nodes[0], token(0))
+	body, err := io.ReadAll(r.body)
+	check(t, err)
+	var failure editEvent
+	check(t, json.Unmarshal(body, &failure))
+	if failure.Code != "42501" || failure.Query == nil || *failure.Query != 1 {
+		t.Errorf("before the first event, it got %s", body)
+	}
 }
 
 func TestTheIDOfAnEventBuysNobodyElseThePast(t *testing.T) {

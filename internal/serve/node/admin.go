@@ -158,7 +158,7 @@ func writeFailure(w http.ResponseWriter, err error) {
 	case sqlerr.Internal:
 		code = http.StatusInternalServerError
 	}
-	writeJSON(w, code, Failure{failure.Code, failure.Message})
+	writeJSON(w, code, Failure{failure.Code, failure.Message, blamedBy(err)})
 }
 
 // requirePassword asks for HTTP basic authentication, with any user name.

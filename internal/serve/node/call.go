@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -32,6 +33,26 @@ const (
 var errInputEnded = &client.Error{
 	Code: string(codeCannotConnectNow), Message: "the caller closed its half of the socket before the answer was complete: ask again",
 }
+
+// queryError is the error of one of a call's queries.
+type queryError struct {
+	query int
+	cause *client.Error
+}
+
+func (e *queryError) Error() string { return e.cause.Error() }
+
+func (e *queryError) Unwrap() error { return e.cause }
+
+func blamedBy(err error) *int {
+	if failed, ok := errors.AsType[*queryError](err); ok {
+		return &failed.query
+	}
+	return nil
+}
+
+// queryOf gives the place of a change's query among its call's.
+func queryOf(change *client.Change) int { return change.Subscription.Query().Tag.(int) }
 
 // call is a user's request over plain HTTP.
 type call struct {
@@ -114,6 +135,9 @@ func (c *call) read(r *http.Request, decode decoder) error {
 		items := bytes.Count(body, []byte(",")) + bytes.Count(body, []byte("&"))
 		if err = c.memory.Reserve(min(decodedPerItem*items, decodedPerByte*size)); err == nil {
 			err = decode(r, body, c)
+		}
+		for i := range c.queries {
+			c.queries[i].Tag = i
 		}
 		c.memory.keepQueries(c.queries)
 	})

@@ -32,8 +32,6 @@ type editStream struct {
 	// served is set once the node has sent a position, and whole while the caller has a result of every query.
 	served, whole, ended bool
 	toldFresh, toldID    time.Time
-	// blamed is the query that has failed, if one has.
-	blamed *int
 }
 
 type streamedResult struct {
@@ -47,18 +45,15 @@ func streamEdits(ctx context.Context, w http.ResponseWriter, call *call, seal *g
 	defer stop(nil)
 	count := len(call.queries)
 	s := &editStream{call: call, seal: seal, out: eventWriter{response: w}, stop: stop, marks: make([]resultMark, count), results: make([]streamedResult, count)}
-	for i := range call.queries {
-		call.queries[i].Tag = i
-	}
 	call.config.OnEvent, call.config.OnFresh = s.handle, s.renew
 	from, claims := s.claims()
 	if err := s.relay.Start(call.config, call.queries, from, claims); err != nil {
-		s.out.fail(err, nil)
+		s.out.fail(err)
 		return
 	}
 	<-ctx.Done()
 	s.relay.Close()
-	s.out.fail(context.Cause(ctx), s.blamed)
+	s.out.fail(context.Cause(ctx))
 }
 
 // claims gives what the caller's last ID says that it holds. One of other queries still keeps positions from going back.
@@ -114,8 +109,7 @@ func (s *editStream) step(event *client.Event) error {
 		change := &event.Changes[i]
 		query := queryOf(change)
 		if change.Err != nil { // Even a refusal for now takes the rows away.
-			s.blamed = &query
-			return change.Err
+			return &queryError{query, change.Err}
 		}
 		if change.Kind == client.ChangeReset {
 			s.results[query].reason = change.Reason
@@ -153,8 +147,6 @@ func (s *editStream) firstResults() (changes []client.Change) {
 	}
 	return changes
 }
-
-func queryOf(change *client.Change) int { return change.Subscription.Query().Tag.(int) }
 
 // renew follows each batch, since a step comes before the proof of its freshness.
 func (s *editStream) renew(until time.Time) {

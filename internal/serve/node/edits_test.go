@@ -27,7 +27,7 @@ func newPlayedStream(t *testing.T) *playedStream {
 	s.node = gt.Start(t, func(config *gateway.Config) {
 		config.HTTP = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			c := callUntil(time.Time{})
-			c.config, c.queries = client.Config{URLs: []string{"ws://" + r.Host}, Token: token}, []client.Query{{SQL: "p"}, {SQL: "q"}}
+			c.config, c.queries = client.Config{URLs: []string{"ws://" + r.Host}, Token: token}, []client.Query{{SQL: "p", Tag: 0}, {SQL: "q", Tag: 1}}
 			c.from, _ = parseEventID(r.Header.Get("Last-Event-ID"))
 			grant, _ := config.Verifier.Verify(r.Context(), token)
 			streamEdits(r.Context(), w, c, gateway.SealOf(r.Context(), grant.Identity, c.statements()))

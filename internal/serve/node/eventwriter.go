@@ -10,6 +10,7 @@ import (
 	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/serve/watch"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 const (
@@ -100,19 +101,15 @@ func (w *eventWriter) progress(position client.Position, until time.Time, id *ev
 	return w.finish(id)
 }
 
-// fail is the last event, or the whole answer if there has been none. A query may be to blame.
-func (w *eventWriter) fail(err error, query *int) {
+// fail is the last event, or the whole answer if there has been none.
+func (w *eventWriter) fail(err error) {
 	if !w.started {
 		writeFailure(w.response, err)
 		return
 	}
 	failure := asClientError(err)
 	w.piece.WriteString("event: error\ndata: ")
-	w.value(struct {
-		Code    string `json:"code"`
-		Message string `json:"message"`
-		Query   *int   `json:"query,omitzero"`
-	}{failure.Code, failure.Message, query})
+	w.value(Failure{sqlerr.Code(failure.Code), failure.Message, blamedBy(err)})
 	_ = w.finish(nil) // The caller may have gone.
 	_ = w.flush()
 }

@@ -33,6 +33,8 @@ type ExplainRequest struct {
 type Failure struct {
 	Code    sqlerr.Code `json:"code"`
 	Message string      `json:"message"`
+	// Query is the place of the one that has failed, among a request's.
+	Query *int `json:"query,omitzero"`
 }
 
 // explain has the query explained where the user is connected, since that is where its parent is.

@@ -99,7 +99,7 @@ func askOnce(ctx context.Context, config client.Config, queries []client.Query) 
 		}
 		for _, change := range event.Changes {
 			if change.Err != nil {
-				fail(change.Err)
+				fail(&queryError{queryOf(&change), change.Err})
 			}
 		}
 		select {
