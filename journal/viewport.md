@@ -26,6 +26,17 @@ Its source was read at 3.6.5 and at its head.
 
 My first example for that refusal, (0.3, 0.6) on an edge from (0.1, 0.2) to (0.7, 1.4), gave equal answers. A search found (0.41, 0.665) on another. Telling the version of PostGIS would remove the refusal: the catalog's samples take only functions that give a `float8`.
 
-`areas.sql` compares 7 relations of 265 points and 33 areas with PostGIS 3.6.3. A scan tests each row against one area, so the last 64 areas are kept parsed.
+`areas.sql` compares 7 relations of each point and area with PostGIS 3.6.3. A scan tests each row against one area, so the last 64 areas are kept parsed.
 
-There is no index. A viewport over a large table needs a tenant or a region beside it.
+## Figures
+
+`fanlight bench-features --only PostGIS --users 10`, one run of each size on three busy cores, in ms. A query ranges over a twentieth of the table.
+
+| rows in range | query | first result | update | 1,000 rows change | PostgreSQL, with no GiST index |
+|--:|---|--:|--:|--:|--:|
+| 100 | viewport | 5.2 | 1.1 | 15 | 0.4 |
+| 100 | territory | 6.0 | 1.1 | 14 | 0.6 |
+| 10,000 | viewport | 7.1 | 5.1 | 28 | 11 |
+| 10,000 | territory | 5.9 | 4.7 | 17 | 39 |
+
+Both have `ORDER BY id LIMIT 20`, so a scan may end early. There is no index. A viewport over a large table needs a tenant or a region beside it.
