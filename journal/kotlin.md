@@ -31,6 +31,8 @@ All clients of a process take turns on the disk. Reading the scenario for races 
 
 A JVM for each of the 63 conformance cases would have loaded the cores on which their timers run. One JVM serves them all, over a socket for each, and is warmed first. They passed at the first run, and then ten times on three cores beside other builds. The port followed the Go client closely, which had met those bugs already.
 
+Three bugs were planted, and the scenario caught each: saved rows shown under other claims, a write that leaves without its receipt, and an outbox that ignores whose a write is. The last showed only as a wait that never ended.
+
 Compiling takes 23 s, once. On three busy cores, with the quick compiler only, the first result took 4 ms for 10 rows and 30 ms for 10,000. The median step, with the commit, took 2.7 and 3.2 ms. That is one run.
 
 Not built: patches, so a result that is cut off starts over; `keep`; a spare link. Not tried: a device, TLS, R8, and a real failover of the database under the outbox. The test's server only loses a write after giving its receipt.

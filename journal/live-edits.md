@@ -25,6 +25,8 @@ So one cursor covers the list of queries, with the same signature as any other o
 
 By the same estimate, the old event's form with an ID would have missed the aim. Steps lost their `event:` line and their `fresh_until`, and an edit is a list of four. Progress comes only for a gain of 400 ms.
 
+A planted bug that took any seal was caught. A tester found that an error before the first event did not name its query, which a caller with 100 of them needs.
+
 ## Figures
 
 One run on three busy cores, with the stand-in. A step is timed from before its commit.
