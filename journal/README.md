@@ -9,13 +9,18 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 
 - [client-staleness](client-staleness.md): How a client knows that it is stale
 - [demo-and-example](demo-and-example.md): The demo's pages, and an example that is installed
+- [framework-bindings](framework-bindings.md): Bindings for other frameworks, and a fake client
+- [kotlin](kotlin.md): The Kotlin client
+- [live-edits](live-edits.md): Edits over server-sent events, and how they resume
 - [merge](merge.md): Every commit as a step, or merged steps
 - [named-queries](named-queries.md): Named queries, roles and types
 - [offline](offline.md): Opening offline, and catching up cheaply
 - [outbox](outbox.md): The outbox: writes that wait for a signal
 - [poor-link](poor-link.md): Results on a link that keeps breaking, and queries for a day
 - [receipts](receipts.md): Receipts: whether the database still has a write
+- [revoking](revoking.md): Revoking a user's tokens
 - [typescript-client](typescript-client.md): The TypeScript client
+- [watching-one-user](watching-one-user.md): The audit log, inspect and spans
 - [writes-servers-workers](writes-servers-workers.md): Optimistic writes, server rendering and workers
 
 ## Following PostgreSQL
@@ -75,6 +80,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [inboxes](inboxes.md): Routing fills inboxes, and one pool drains them
 - [lanes](lanes.md): Rear lanes: a wide commit or a hot row holds up only those whom it reaches
 - [less-garbage](less-garbage.md): Less garbage, and cheaper visits
+- [marking-in-turns](marking-in-turns.md): A collector that marks in turns
 - [monitor-thread](monitor-thread.md): A tenth of a node's CPU was Go's monitor thread
 - [one-costly-connection](one-costly-connection.md): One connection must not stall a node
 - [other-applications](other-applications.md): What slowed the other applications
@@ -88,6 +94,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [staged-commit](staged-commit.md): What is left of a large transaction at its commit
 - [timers-and-short-cuts](timers-and-short-cuts.md): One timer for parked sockets, and the decoder's short cuts
 - [visits](visits.md): What a visit costs
+- [vouchers](vouchers.md): Vouchers and short lists: fewer cells for a policy
 - [waiting-for-memory](waiting-for-memory.md): Waiting for memory
 - [where-the-heap-is](where-the-heap-is.md): Where the heap is, and what a collection costs
 
@@ -113,6 +120,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [search-sketches](search-sketches.md): An index for searches that has one entry for a row
 - [settings](settings.md): Settings
 - [values](values.md): How values are held
+- [viewport](viewport.md): A map's viewport, and points in areas
 
 ## Tables and windows
 
@@ -149,6 +157,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [peak-on-many-machines](peak-on-many-machines.md): The peak and its faults on many machines
 - [peers](peers.md): Comparing with Zero and with polling
 - [plan-audit](plan-audit.md): A check of each finished plan
+- [tests-that-assumed-one-log](tests-that-assumed-one-log.md): Tests that assumed one log
 - [where-the-time-goes](where-the-time-goes.md): Where the time goes at the peak
 
 ## The cluster
@@ -158,6 +167,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [early-heartbeats](early-heartbeats.md): First results without waiting for the next heartbeat
 - [handing-over](handing-over.md): Handing a stopping node's clients over
 - [handshakes-yield](handshakes-yield.md): Why storms made connected users late
+- [leaving-a-lost-node](leaving-a-lost-node.md): Leaving a lost node at once
 - [losing-a-node](losing-a-node.md): Losing a node sooner and more quietly
 - [operating-a-fleet](operating-a-fleet.md): Seeing a cluster, and changing it while it runs
 - [relay-shape](relay-shape.md): The shape of the relay

@@ -622,6 +622,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [standin-upserts](standin-upserts.md): On the stand-in, an upsert lost its row or changed another
 - [standin-volatile](standin-volatile.md): On the stand-in, a volatile function missed its statement's rows
 - [standin-waits](standin-waits.md): On the stand-in, a statement that met another transaction gave a wrong answer
+- [starved-runner-panics](starved-runner-panics.md): A starved node crashed as it started a subscription that had waited
 - [stress-1](stress-1.md): One commit for many users took a node out of memory
 - [stress-10](stress-10.md): Overload that outlasted the history reset clients that never left
 - [stress-11](stress-11.md): Nodes kept dying in a log whose table was gone
@@ -644,6 +645,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [tools-on-standby](tools-on-standby.md): The tools stopped at a standby that the URL listed first
 - [totals-by-catalog](totals-by-catalog.md): Resuming users added up a whole table at each catalog
 - [traceless-left-out](traceless-left-out.md): A left-out table that leaves no trace gets published
+- [transcript-not-compared](transcript-not-compared.md): A transcribed commit may never be compared
 - [two-readers-of-one-socket](two-readers-of-one-socket.md): A node could crash when its connection for the log failed early
 - [two-servers](two-servers.md): Nodes mixed up two servers that take writes
 - [type-names](type-names.md): Types that a node holds as text reached clients under internal names
