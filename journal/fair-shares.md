@@ -68,6 +68,21 @@ so most starts began, did their work and were then refused, every 2 s. Now a sta
 
 The same bytes hold fewer windows. We guess that small starts used to slip in where larger ones failed.
 
+## Windows that need more than twice the node's memory
+
+One node had 1 GiB by `GOMEMLIMIT`, and default flags. 600 users of `school` stayed throughout, at 480 transactions/s. For 45 s, 12,000 more asked for about 2.6 GiB of windows.
+The node held them to its bound of 256 MiB, and its resident memory to 852 MiB. Refusals ended as soon as the crowd left, and all the 600 then had their results. None of 10,206 was wrong.
+But the 600 were not spared. Their p99 by 5 s went from about 90 ms to between 0.1 and 3.1 s, their moves between screens were refused like anyone's, and **two were reset**. We did not trace those.
+
+With 512 MiB, and 6,000 users' tables seeded through the running node, the live heap stood at the collector's limit with only 450 users. The node took 3 cores, about half of them for the collector,
+and 11 subscriptions never got a result. It had 210 MB that was neither tables nor windows. We guess that the seeding left those, and did not check.
+
+## A surge on three nodes
+
+Three nodes shared one core, with 2,500 users of `helpdesk` at 200 transactions/s. With `pgbench` adding 900, the p99 reached 1.7 s, at 4,300 deliveries a second. It then added 1,870 for 30 s, which is 1.9 times that load.
+The nodes made 4,800 to 8,400 deliveries a second meanwhile, so a late node pays less for each. The longest delay was 36 s, and commits from about 10 s after the surge had a p99 under 2 s.
+Nothing was reset, and 511 subscriptions were refused. The run is unaudited, and we did not find the most that the core can deliver.
+
 ## A new visitor waited 20 s
 
 Strangers part once their commits keep each other waiting. But a visitor that was alone in the scope that all start in was never timed, and could fall behind without bound. A newcomer

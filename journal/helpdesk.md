@@ -3,7 +3,29 @@
 Topic: Latency and load
 
 `helpdesk` was written after the design of Chatwoot, with policies up to six tables deep, accounts of 10 to 250 agents, and 3% of the users changing screens each second.
-**It has not run at its full size** of 25,000 users on three nodes. These are single runs with 2,500 users at 400 transactions/s, on four busy cores that the stand-in and the clients shared.
+
+## At full size
+
+One audited run of 45 s at 85b8a624, on PostgreSQL 18: 25,000 users, 86,224 subscriptions and 4,000 transactions/s, on three nodes of 4 cores, with default flags.
+The p50 was 2.8 ms, the p99 26 ms and first results' p99 90 ms, on **6.85 cores, where the target is 6**. None of 179,818 results was wrong, and nothing was reset or refused.
+It has not run at that size since [vouchers and short lists](vouchers.md), and nor has any other workload of this kind.
+
+| part of one node's CPU | |
+|---|--:|
+| opening windows, of which rivals in contests are 5 | 20% |
+| applying commits to windows | 16% |
+| writing to sockets | 11% |
+| the collector's marking | 11% |
+| applying the log to the tables | 9% |
+| routing | 5% |
+| the rest, which we did not split | 28% |
+
+So windows are about a third, and halving them would only just meet the target. Cells, sources, traces and their routes were the most of the windows' heap.
+
+`forum`, after the design of Discourse, was written last and is kept back: nothing was changed for it. It first ran at its small size, with 500 users at 100 transactions/s,
+with a p99 of 3.4 ms and none of 5,875 results wrong. **It has not run at full size.**
+
+The rest of this entry is single runs with 2,500 users at 400 transactions/s, on four busy cores that the database and the clients shared.
 
 ## As it first ran
 
@@ -36,9 +58,18 @@ We expected contests to be half of that. They were a tenth. The worst of the cos
 allocation has 14%, the store's cursors 19%, routes 7% and ranges 6%. A page of 15 conversations takes 1 to 1.5 ms and keeps about 100 cells. To fetch each of those rows once would take about 0.1 ms, by estimate.
 So the way to that limit is fewer cells, and not quicker ones.
 
-| idea | state |
+These are counts for `helpdesk` with 2,000 users, as each change was added. Times on those cores varied by a third between runs, so they show nothing here.
+
+| | rows for a move | allocations for a move | rows for a commit | a user's bytes | objects |
+|---|--:|--:|--:|--:|--:|
+| before | 1,551 | 1,901 | 115 | 105,000 | 658 |
+| [vouchers](vouchers.md) | 1,365 | 1,701 | 101 | 83,000 | 521 |
+| the range of a one-value probe in one allocation | 1,382 | 1,298 | 102 | 83,000 | 505 |
+| [short lists](vouchers.md) | 886 | 982 | 98 | 75,000 | 475 |
+
+The other five workloads' rows and bytes moved by 6% or less. Their allocations for a sign-in fell by 9 to 18%.
+
+| idea that is not built | what it would save |
 |---|---|
-| The range of a one-value probe in one allocation | A fifth fewer allocations, and about 4% of the time, which is within the noise of two pairs of runs. Not in the tree: it lacks a test against the general path. |
-| Drop a child's policy where the query has just joined its visible parent | Not built. It would save two cells of the six or seven for each row here. It decides what is visible, so it needs its own generated test. |
-| Consult a gate only after the policy has rejected a few rows | Not built. One cell for each row, where the gate and the policy differ. |
-| `EXISTS` over a few rows as a leaf, in place of a limit over a source | Not built. That is the usual policy on colleagues' profiles. |
+| Skip a policy's test of a parent where the scan's own filter tests that parent too | One cell of two for each parent, where the child is read first. The filter's cells count towards the user's limits, so hidden rows must not make them. |
+| `EXISTS` over a few rows as a leaf, in place of a limit over a source | That is the usual policy on colleagues' profiles. |
