@@ -43,6 +43,7 @@ func newHarness(t testing.TB, retain time.Duration, schema ...string) *harness {
 		Limits:    window.Limits{ResultRows: 10_000, ResultBytes: 16 << 20, ExaminedRows: 20_000_000, HeldBytes: 256 << 20},
 	})
 	h.engine.windows.OnPanic = func(v any, stack []byte) { t.Errorf("panic: %v\n%s", v, stack) }
+	h.engine.pace = withoutCohorts(h.engine.pace)
 	h.engine.Install(1, h.db.Store)
 	t.Cleanup(h.engine.Close)
 	return h

@@ -50,7 +50,7 @@ func newMixture(t *testing.T, seed uint64) *mixture {
 		fmt.Sprintf(`INSERT INTO pages (slug, id, team, rank, views, parent, a, b, c, d)
 			SELECT n || repeat('s', n %% 3 * 70), n, n %% %d, n, 0, n / 16, repeat('a', n %% 200), 'b', repeat('c', n %% 2 * 1100), 'd'
 			FROM generate_series(0, %d) n`, mixtureUsers, mixtureRows-1))}
-	m.engine.pace = []pace{everyCommitIsWide, fewAreACrowd, {crowded: 2, wide: 6, visitsPerWorker: 3, visitTime: time.Hour, serveTime: maxUnflushed}}[seed%3]
+	m.engine.pace = []pace{everyCommitIsWide, fewAreACrowd, {crowded: 2, wide: 6, visitsPerWorker: 3, visitTime: time.Hour, serveTime: maxUnflushed, cohortTime: time.Hour}}[seed%3]
 	m.engine.replace(newEpoch(m.engine, 1, m.db.Store, 1))
 	for n := range mixtureUsers + 2 { // Two users have two connections.
 		m.online = append(m.online, m.connectUneven(themed(fmt.Sprint(n%mixtureUsers), 0)))
