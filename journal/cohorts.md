@@ -15,7 +15,7 @@ If a visit has to wait, the worker's successor takes the others over. The cost i
 ## Measured
 
 `slice` on PostgreSQL 18 by the manual's method, for 81 s, unaudited, with the update every 4 s. The variants took turns each second, and the host withheld 64 CPU-seconds.
-These are medians of 51 to 61 spans of 0.2 s without an update or a collection. The tracer is `_trace` in commit 285c6c0a.
+These are medians of 51 to 61 spans of 0.2 s without an update or a collection. [The tracer](slowest-per-cent.md#the-method) had the switch added.
 
 | writes after | visits in a cohort | computing, µs a visit | writing | the node's cores | p50, ms | from the update's routing to its last delivery, ms |
 |---|--:|--:|--:|--:|--:|---|

@@ -44,5 +44,4 @@ except the fixes that were brought over one by one.
 
 | commit | what it has | what it lacks |
 |---|---|---|
-| 404bcaa3 | A new tenant's namesakes describe no other table, so a tenant beside 4,000 tables costs 1.5 s in place of 4.5 | A tester |
 | 768c0743 | A fifth fewer allocations in opening a window | A test against the general path |

@@ -71,10 +71,21 @@ Temporary tables still stir the probes, and left dead rows that made the fence t
 ## The workload
 
 With `additions/reports` at `slice`, the p99 was 66, 59 and 65 ms in three unaudited runs of 45 s at 384e6774. Other runs of that day without it had 30 to 40, so **the aim of 1.2 times is missed,** though the median stayed at 3.2 ms.
-We did not trace those runs. The refresh's commit takes a look, and so did each session's first temporary table, for its schemas. The second has been mended since, and not measured again.
+A later trace put nearly all of that on the look after each refresh. The batch job showed nowhere. The commits that queue meanwhile take half as long again to apply, and as long to deliver.
+
+On busy cores, 34 ms of a look of 102 described the names, beside 49 for the settings. A refresh changes neither. They are now left out if the look is lone, and only materialized views and their indexes have changed, under the same names.
+Names that mention the view are still read. The look must be lone because a function's body may have been printed during a rename that was then undone.
+
+| one unaudited run of 45 s each | the two refreshes' looks, ms | deliveries in 10,000 that took over 35 ms, apart from the update's and a collection's | p99 |
+|---|---|--:|--:|
+| before | 162, 94 | 86 | 62 |
+| now | 81, 45 | 44 | 36 |
+
+**The aim is still missed.** What is left is the versions, the dead rows, the view's description and the list of followed tables, at about 10 ms each. The routine tick also finds the temporary tables' dead rows, and its look takes 40 ms.
+To hold nobody up, a look would have to run beside the stream while the witness vouches that only an unserved view has changed. That was not built.
 
 ## A new tenant beside 4,000 tables
 
 It holds others for 1.2 s: a look of 0.9 s, and one of 0.7 s once it is published. Each has about 190 ms of versions, 150 of dead rows and inventory, 270 of followed tables and 100 in Go.
-With the other tenants' names it takes 4.5 s, so `report-new-tenant-stalls` still fails. Its indexes and sequences have namesakes, and every table that mentions one is described again.
-A change that spares those while the name's older objects are as they were gave 1.5 s, and passed the check. It came too late for a tester, and is not in the tree. [Large catalogs](large-catalogs.md) was not rebuilt.
+With the other tenants' names it took 4.5 s. Its indexes and sequences have namesakes, and every table that mentioned one was described again.
+Those are now spared while the name's older objects are as they were, which gives 1.5 s, and passes `report-new-tenant-stalls`. [Large catalogs](large-catalogs.md) was not rebuilt.

@@ -31,8 +31,38 @@ With `max_wal_senders = 3`. The first rows are three alternate, unaudited runs o
 | median beside a refresh | 343 | 52 |
 | median beside a batch job | 57 | 53 |
 
-**The aim of 50 ms is missed,** and the bulk update's own commit is no faster, or slower. It reaches the reader after 9 ms. We did not trace the rest. Its waiters all wake then, a tick [can take 50 ms](a-dammed-stream.md), and they count as lingering, so they are searched for too.
-The next things to try are to count their ticks from their last wait, and to keep the census alive by giving its glances the list of waiters.
+That missed the aim of 50 ms, and the bulk update's own commit was no faster.
+
+## The waiters
+
+A log of each round, at 10,000 tx/s on busy cores, showed two losses.
+
+| what it showed | change |
+|---|---|
+| While the update was open, a census began at every calm tick, could not excuse the waiters, and gave up after 9 to 37 ms. | None begins beside one that has waited through three ticks. |
+| At the commit, 180 waiters woke and counted as lingering. They were searched for, which took 61 ms, though they would have ended sooner. | Ticks count from the last wait. Nothing is searched while fewer hold up the first commit than at the round before. |
+
+With both, and the cheaper search below, **the p99 was 48 ms,** in one unaudited run of 65 s from which the host withheld 2 CPU-seconds. They were not timed apart. The update passed the fence after 31, 38 and 47 ms.
+
+| ms after the update's commit | 12 | 16 | 39 | 46 |
+|---|---|---|---|---|
+| in the mean of those three, it was | sent | read | past the fence | applied |
+
+What is left in the fence is the waiters' own work. Up to 350 wake at once, the tick among them took 24 ms, and the last had ended after about 45. So we did not give glances the list of waiters.
+That a waiter cannot commit before the update would spare that time, but is untrue: it may catch a lock's timeout in a savepoint.
+
+## Beside a job that computes
+
+| change | gain |
+|---|---|
+| The commit at the very end of the log waited for all that ran, so it took a heartbeat, which took a search and then another heartbeat. One that has been searched for at that position no longer counts. | not timed alone |
+| Functions and collations were probed name by name, 3,800 times. They are now tried 32 at a time, and not at all if their index has no dead row. | Collations take 0.2 ms. Functions still take 5 if one has a dead row. |
+| A scan that found rows was repeated, to rule out those that it had just cleared. One that finds what the last search did is not. | not timed alone |
+| A condition that lets the search for replaced rows skip early | None, since PostgreSQL already did. Dropped. |
+
+The median is now 36 ms beside a batch job and 39 beside a refresh, against 3 alone, in one run of each on a quiet machine. **So both checks, which allow 15 ms more, still fail.**
+A search takes about 13 ms: 2.7 for replaced rows, 1.7 to start the large statement, and the rest in its parts. With twice that as rest, 20 commits a second and the heartbeats fill the session.
+Without the rest the checks might pass, for over a third of one of the primary's cores. We did not try that.
 
 ## Options for one that computes
 

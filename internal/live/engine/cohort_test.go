@@ -60,7 +60,7 @@ func TestAWorkerWritesItsVisitsTogetherAndLeavesNoneUnwritten(t *testing.T) {
 			t.Errorf("up to %d steps have waited for a write, and %d still do", most.Load(), all.Load())
 		}
 
-		h.commit("ALTER TABLE items ADD note int") // The worker leaves the pool with each of that table's readers.
+		h.commit("ALTER TABLE items ENABLE ROW LEVEL SECURITY") // The worker leaves the pool with each of that table's readers.
 		synctest.Wait()
 		h.commit("UPDATE tags SET name = -id WHERE id > 1")
 		synctest.Wait()
