@@ -76,6 +76,7 @@ func TestMonitoringPage(t *testing.T) {
 	// The alerts and the list of metrics name only what a node has, and the list leaves nothing out.
 	metrics := sh.Run("curl -sf " + cluster.Nodes[0].Admin + "/metrics | tee metrics")
 	sh.Run("grep -E '^(# [A-Z]+ )?fanlight_' metrics | promtool check metrics")
+	checkGrafanaQueries(t, sh, metrics)
 	served := append(matches(metrics, `# TYPE (\w+)`), "fanlight_reload_failed", "fanlight_keys_trusted_seconds", "fanlight_certificate_expiry_timestamp_seconds", "fanlight_allowed_queries")
 	listed := readFile(t, "docs/reference/node.md")
 	for _, name := range matches(readFile(t, "deploy/alerts.yml")+readFile(t, "docs/operations/runbook.md")+listed, `\b((?:fanlight|process)_\w+)`) {

@@ -1,8 +1,9 @@
 package docs
 
 import (
+	"io/fs"
+	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -88,14 +89,16 @@ func runAsSystemdWould(t *testing.T, sh *doctest.Shell) {
 
 func TestTheDeployFilesNameOnlySettingsThatExist(t *testing.T) {
 	t.Parallel()
-	help := newShell(t).Run("fanlight node --help")
-	files, err := filepath.Glob(filepath.Join(doctest.Root(), "deploy", "*"))
-	check(t, err)
-	for _, file := range files {
-		for _, variable := range matches(readFile(t, filepath.Join("deploy", filepath.Base(file))), `(FANLIGHT_\w+)`) {
+	help := newShell(t).Run("fanlight node --help; fanlight setup --help")
+	check(t, fs.WalkDir(os.DirFS(doctest.Root()), "deploy", func(file string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		for _, variable := range matches(readFile(t, file), `(FANLIGHT_\w+)`) {
 			if !strings.Contains(help, "$"+variable+")") {
 				t.Errorf("%s names %s", file, variable)
 			}
 		}
-	}
+		return nil
+	}))
 }
