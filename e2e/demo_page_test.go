@@ -2,9 +2,15 @@ package e2e
 
 import (
 	"fmt"
+	"strings"
+	"syscall"
 	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/lab/browsertest"
 	"github.com/fanlight/fanlight/internal/lab/local"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -136,4 +142,55 @@ func TestDemoNamesTheNodeWithTheLongerLog(t *testing.T) {
 	p.Type(second+" button", "\r")
 	p.waitLive()
 	p.WaitFor(`trouble.textContent === ""`)
+}
+
+func TestDemoHoldsRowsUnderAMouseAndSaysWhatIsDown(t *testing.T) {
+	p, cluster := quietDemo(t)
+
+	t.Log("Rows keep their places under a mouse, and a press is for the row that was picked.")
+	var at [2]float64
+	p.Eval(`(({ x, y }) => [x + 5, y + 5])(board.querySelector("button").getBoundingClientRect())`, &at)
+	browsertest.Run(p.Page, chromedp.MouseEvent("mouseMoved", at[0], at[1]))
+	p.WaitFor(`board.classList.contains("held")`)
+	p.addJob(1, "Newcomer", false)
+	pgtest.Exec(t, p.db, "DELETE FROM jobs WHERE title = 'Doorbell'")
+	p.WaitText("#board .left", "Doorbell")
+	p.shows("Newcomer", "#feed")
+	time.Sleep(rowSettles)
+	p.Click("#board tr:first-child button")
+	p.WaitText("#mine", "Smoke alarm")
+	browsertest.Run(p.Page, chromedp.MouseEvent("mouseMoved", 1, 1))
+	p.WaitText("#board", "Newcomer")
+	p.shows("Newcomer", "#board", "#feed")
+	p.shows("Doorbell")
+
+	t.Log("A page that gets no state says so, and tries again.")
+	p.Eval(`sessionStorage.setItem("failing", "yes")`, nil)
+	p.BeforeLoad(`const real = fetch; window.fetch = (...args) => (sessionStorage.getItem("failing") ? Promise.reject(new TypeError()) : real(...args))`)
+	p.Navigate(cluster.Demo)
+	p.WaitText("#trouble", "does not answer. Trying again")
+	p.Eval(`sessionStorage.removeItem("failing")`, nil)
+	p.waitLive()
+
+	t.Log("A database that hangs or is down is named.")
+	check(t, syscall.Kill(cluster.Primary.PID, syscall.SIGSTOP))
+	p.Navigate(cluster.Demo)
+	p.WaitText("#trouble", "cannot use the database")
+	check(t, syscall.Kill(cluster.Primary.PID, syscall.SIGCONT))
+	p.waitLive()
+
+	t.Log("With all nodes stopped the buttons have labels, and a node whose port is taken says so.")
+	p.Type("#nodes button", "\r")
+	p.WaitText("#nodes", "stopped")
+	p.Navigate(cluster.Demo)
+	p.WaitText("#trouble", "All nodes are stopped")
+	p.WaitFor(`[...document.querySelectorAll("button")].every((button) => button.innerText !== "")`)
+	taken, err := wait.Listen(strings.TrimPrefix(cluster.Nodes[0].URL, "ws://"))
+	check(t, err)
+	defer taken.Close()
+	p.Type("#nodes button", "\r")
+	p.WaitText("#notice", "cannot start, because another program has "+taken.Addr().String())
+	check(t, syscall.Kill(cluster.Primary.PID, syscall.SIGKILL))
+	p.Type("#bulk", "\r")
+	p.WaitText("#notice", "The database cannot be reached.")
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/cdproto/log"
+	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
 
@@ -144,6 +145,13 @@ func Run[T any](p *Page, action chromedp.Action[T]) T {
 
 // Navigate loads a page.
 func (p *Page) Navigate(url string) { p.t.Helper(); Run(p, chromedp.Navigate(url)) }
+
+// BeforeLoad has JavaScript run first in each page that is loaded from now on.
+func (p *Page) BeforeLoad(script string) {
+	p.t.Helper()
+	_, err := chromedp.Call(p.ctx, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: script})
+	testkit.Check(p.t, err)
+}
 
 // Resize sets the size of the viewport.
 func (p *Page) Resize(width, height int64) {

@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -13,6 +15,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/format/receipt"
 	"github.com/fanlight/fanlight/internal/serve/auth"
@@ -86,11 +89,23 @@ func (a action) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if _, refused := errors.AsType[refusal](err); refused {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 	} else if err != nil {
-		http.Error(w, err.Error(), http.StatusInternalServerError)
+		http.Error(w, briefly(err), http.StatusInternalServerError)
 	} else {
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(answer) // It fails only if the visitor has gone.
 	}
+}
+
+// briefly words a failure for a visitor. The driver's own text lists each address that it has tried.
+func briefly(err error) string {
+	_, unreached := errors.AsType[*pgconn.ConnectError](err)
+	_, broken := errors.AsType[net.Error](err)
+	if refused, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return "The database says: " + refused.Message + "."
+	} else if unreached || broken || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, pgconn.ErrConnClosed) {
+		return "The database cannot be reached."
+	}
+	return err.Error()
 }
 
 // forUser makes an action that needs one of the demo's users.

@@ -3,11 +3,14 @@ package demo
 import (
 	"context"
 	"encoding/json"
+	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
+	"github.com/fanlight/fanlight/internal/lab/local"
 	"github.com/fanlight/fanlight/internal/serve/node/status"
 )
 
@@ -105,8 +108,23 @@ func (d *Demo) switchNode(ctx context.Context, r request) (any, error) {
 	case !r.On:
 		node.Kill()
 	case !node.Running():
-		err = node.Start()
+		if err = checkPorts(node); err == nil {
+			err = node.Start()
+		}
 	}
 	d.mu.Unlock()
 	return d.state(ctx), err
+}
+
+// checkPorts says at once what a node would find out only after it had waited for its port.
+func checkPorts(node *local.Node) error {
+	for _, address := range []string{node.URL, node.Admin, node.Address()} {
+		address = address[strings.LastIndex(address, "/")+1:]
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return refuse("%s cannot start, because another program has %s.", node.Address(), address)
+		}
+		listener.Close()
+	}
+	return nil
 }

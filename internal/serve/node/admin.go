@@ -58,6 +58,10 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener, metrics pr
 	guarded.Handle("POST /revocations", http.NewCrossOriginProtection().Handler(http.HandlerFunc(n.serveRevoke)))
 	guarded.HandleFunc("GET /debug/pprof/", pprof.Index)
 	guarded.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	guarded.HandleFunc("GET /debug/pprof/symbol", pprof.Symbol)
+	guarded.HandleFunc("GET /debug/pprof/cmdline", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintln(w, "The command line is not shown, because it may hold secrets.")
+	})
 	guarded.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 
 	mux := n.healthChecks()

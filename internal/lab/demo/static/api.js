@@ -18,10 +18,15 @@ export let lastWrite = "";
  * @template {keyof Answers} Action
  * @param {Action} action
  * @param {Request} [request]
+ * @param {AbortSignal} [signal]
  * @returns {Promise<Answers[Action]>}
  */
-export async function post(action, request = {}) {
-  const response = await fetch(`api/${action}`, { method: "POST", body: JSON.stringify(request) });
+export async function post(action, request = {}, signal = undefined) {
+  const response = await fetch(`api/${action}`, {
+    method: "POST",
+    body: JSON.stringify(request),
+    signal: signal ?? null,
+  });
   if (!response.ok) throw new Error(await response.text());
   const answer = await response.json();
   if (answer.rows > 0) lastWrite = answer.receipt;

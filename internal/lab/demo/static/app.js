@@ -8,7 +8,30 @@ import { Pane } from "./pane.js";
 /** @import { State } from "./api.js" */
 
 const pollMs = 1000;
-const start = await post("state");
+const stateMs = 5000;
+
+/** Gives the demo's state, or says why there is none. */
+async function askState() {
+  try {
+    return await post("state", {}, AbortSignal.timeout(stateMs));
+  } catch {
+    showTrouble(navigator.onLine ? "fanlight dev does not answer. Trying again…" : "This browser is offline.");
+    return undefined;
+  }
+}
+
+/** @returns {Promise<State>} */
+async function firstState() {
+  for (;;) {
+    const state = await askState();
+    if (state) return state;
+    await new Promise((resolve) => setTimeout(resolve, pollMs));
+  }
+}
+
+const slow = setTimeout(() => find("#trouble").textContent || showTrouble("Waiting for fanlight dev…"), pollMs);
+const start = await firstState();
+clearTimeout(slow);
 const usersOf = (/** @type {string} */ kind) => start.users.filter((user) => user.kind === kind);
 
 // The two users start on different nodes.
@@ -53,12 +76,12 @@ function showState(state) {
 }
 
 async function poll() {
-  try {
-    showState(await post("state"));
-  } catch {
+  const state = await askState();
+  if (state) {
+    showState(state);
+  } else {
     shownState = "";
     for (const chip of chips) chip(undefined);
-    showTrouble(navigator.onLine ? "fanlight dev does not answer." : "This browser is offline.");
   }
   setTimeout(poll, pollMs);
 }

@@ -3,6 +3,9 @@ import { warn } from "./notice.js";
 /** How long a row must have had its place before a click can be meant for it. */
 const settleMs = 800;
 
+/** The same for a list that is held, whose rows a visitor has seen stand still. */
+const heldSettleMs = 250;
+
 /** How far a row may shift and still have its place. */
 const slackPx = 8;
 
@@ -35,8 +38,9 @@ const guards = new WeakMap();
  * Gives a function that shows rows in a container. A row that did not change is the same object, so it
  * keeps its element, and only the others flash.
  *
- * Rows slide under the pointer at any time. So a click does nothing on one that has only just come to
- * its place, or that came there while the pointer rested.
+ * Under a mouse the rows keep their places: those that leave the result are dimmed, and new ones wait. A finger gives
+ * no warning, and another list can push this one. So a click does nothing on a row that has only just come to its
+ * place, or that came there while the pointer rested.
  * @template {{ id: bigint }} Row
  * @param {HTMLElement} container
  * @param {(row: Row) => HTMLElement} render
@@ -46,6 +50,10 @@ export function list(container, render) {
   let shown;
   /** When the visitor last took aim, while a pointer is over the list. */
   let aimedAt = Infinity;
+  /** @type {readonly Row[] | undefined} */
+  let latest;
+  let pressed = false;
+  const held = () => container.classList.contains("held");
 
   const guard = (/** @type {MouseEvent} */ event) => {
     const clicked = shown?.find(({ element }) => event.composedPath().includes(element));
@@ -53,7 +61,7 @@ export function list(container, render) {
     if (!clicked || event.detail === 0) return;
     const unaimed = aimedAt < clicked.placedAt;
     if (unaimed) aimedAt = performance.now();
-    if (!unaimed && performance.now() - clicked.placedAt >= settleMs) return;
+    if (!unaimed && performance.now() - clicked.placedAt >= (held() ? heldSettleMs : settleMs)) return;
     event.stopPropagation();
     if (event.detail === 1) warn(moved);
   };
@@ -62,15 +70,39 @@ export function list(container, render) {
   if (last) container.removeEventListener("click", last, true);
   guards.set(container, guard);
   container.addEventListener("click", guard, true);
-  container.onpointermove = () => {
+  container.onpointermove = ({ pointerType }) => {
     aimedAt = performance.now();
+    container.classList.toggle("held", pointerType === "mouse");
   };
   container.onpointerleave = () => {
     aimedAt = Infinity;
+    pressed = false;
+    container.classList.remove("held");
+    if (latest) update(latest);
+  };
+  // A button that is replaced between the press and the release gets no click.
+  container.onpointerdown = () => {
+    pressed = held();
+  };
+  container.onpointerup = () => {
+    pressed = false;
+    if (held()) setTimeout(() => latest && update(latest));
   };
   container.replaceChildren();
 
-  return (/** @type {readonly Row[]} */ rows) => {
+  /** @param {readonly Row[]} rows */
+  function update(rows) {
+    latest = rows;
+    // Nothing stays on show for a user who has lost access.
+    const kept = held() && rows.length > 0 && shown?.length ? shown : undefined;
+    if (kept && pressed) return;
+    const current = (/** @type {Row} */ { id }) => rows.find((row) => row.id === id);
+    arrange(kept?.map(({ row }) => current(row) ?? row) ?? rows);
+    for (const { row, element } of shown ?? []) element.classList.toggle("left", !current(row));
+  }
+
+  /** @param {readonly Row[]} rows */
+  function arrange(rows) {
     const before = shown ?? [];
     const active = document.activeElement;
     const focused = before.findIndex(({ element }) => element.contains(active));
@@ -97,7 +129,9 @@ export function list(container, render) {
     const button = active instanceof HTMLButtonElement ? same?.querySelector("button") : undefined;
     const heir = button ?? Object.assign(same ?? successor ?? container, { tabIndex: -1 });
     heir.focus({ preventScroll: true });
-  };
+  }
+
+  return update;
 }
 
 /**

@@ -84,11 +84,12 @@ export class Pane {
     });
     this.#client.onEvent((event) => this.#note(event));
 
+    /** @type {HTMLButtonElement} */
     const button = find(".access", this.root);
     const access = /** @type {Sql<{ active: boolean }>} */ (sql`SELECT active FROM region_members`);
     this.watch("access", access, ([membership]) => {
-      button.style.visibility = membership ? "visible" : "hidden";
-      button.textContent = membership?.active ? "Revoke access" : "Restore access";
+      button.disabled = !membership;
+      button.textContent = membership?.active === false ? "Restore access" : "Revoke access";
       button.onclick = reporting(async () => {
         await post("access", { user: user.id, on: !membership?.active });
         return `${nameOf(user)} ${membership?.active ? "lost" : "regained"} access to region ${user.region}.`;

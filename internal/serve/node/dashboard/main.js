@@ -77,7 +77,11 @@ function queryColumns(queries) {
   const bar = (/** @type {Query} */ q) =>
     Object.assign(element("meter", ""), { value: most > 0 ? cores(q) / most : 0 });
   return [
-    { title: "Query", className: "sql", cell: (q) => element("span", "", q.sql) },
+    {
+      title: "Query",
+      className: "sql",
+      cell: (q) => Object.assign(element("span", "", q.sql), { tabIndex: 0, title: "Click for all of it" }),
+    },
     { title: "CPU, ms/s", className: "words", cell: (q) => element("span", "", bar(q), count(1000 * cores(q))) },
     { title: "On first results", cell: (q) => share(q.open_cores, cores(q)) },
     { title: "Rows/s", cell: (q) => count(q.rows_per_s) },
