@@ -122,6 +122,11 @@ func TestARevocationReachesEveryNodeAndLasts(t *testing.T) {
 		node.Kill()
 	}
 	check(t, os.RemoveAll(last.Dir))
+	check(t, first.Start())
+	testkit.Eventually(t, "a node that has heard no peer says that it alone has a change", func() bool {
+		return strings.Contains(output(t, 1, "revoke", "--admin", first.Admin, "--claim", "sub=other"), "stored on ["+first.Address()+"], and not on [")
+	})
+	first.Kill()
 	for _, node := range cluster.Nodes {
 		node.Env["FANLIGHT_ADMIN_PASSWORD"] = "hunter2"
 		check(t, node.Start())

@@ -40,6 +40,10 @@ a slow client can refresh to another user and still have minutes of the first on
 
 On three nodes on one machine, all sockets had closed 68 ms after the command's process was started, and 149 ms under the race detector on busy cores.
 
+A tester found two more. A node that restarted while cut off had heard of no peer, so it alone was a majority, and the command succeeded. The addresses of `--join` now count.
+And a token whose `iat` was 3 s ahead kept its open stream, though it had signed in before the revocation. A connection now counts as no newer than its sign-in.
+Such a token can still sign in again, since nothing in it says that it is older. `--newer-too` is the cure.
+
 ## Several issuers
 
 A token's unverified `iss` chooses the keys, so no issuer can sign for another. That does not stop a policy on `auth.uid()` from taking one provider's user 42 for the other's.

@@ -35,7 +35,16 @@ The engine imports no tracing. A traced subscription carries two times for it to
 
 ## What they cost
 
-Not measured yet.
+One node on the stand-in, on three cores of a busy machine, took 2,000 users with 5 queries each, and then 600,000 deliveries. These are its CPU times in three rounds, in which the variants took turns.
+
+| | µs a subscription, with a fifth of a sign-in | µs a delivery |
+|---|---|---|
+| Before | 119, 113, 107 | 4.08, 3.93, 3.88 |
+| Both off | 119, 96, 106 | 4.15, 3.85, 3.82 |
+| Audit log | 116, 123, 121 | 3.90, 3.67, 3.60 |
+| All spans | 143, 142, 149 | 3.98, 3.82, 4.12 |
+
+So the audit log adds about 10 µs and 280 bytes to a subscription, and spans about 35 µs. Neither touches a delivery. The binary grows by about 5 MB. `slice` was not run.
 
 ## Not done: a quiet idle cluster
 

@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/fanlight/fanlight/internal/format/revocation"
@@ -112,6 +114,14 @@ func reach(entry revocation.Entry) string {
 	return "if issued by " + entry.At.Format(time.RFC3339)
 }
 
+// printable quotes a text that would act on a terminal.
+func printable(text string) string {
+	if strings.ContainsFunc(text, unicode.IsControl) {
+		return strconv.Quote(text)
+	}
+	return text
+}
+
 type revocationList []revocation.Entry
 
 func (l revocationList) String() string {
@@ -122,7 +132,7 @@ func (l revocationList) String() string {
 	table := tabwriter.NewWriter(&out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "CLAIM\tISSUER\tREFUSED")
 	for _, entry := range l {
-		fmt.Fprintf(table, "%s=%s\t%s\t%s\n", entry.Claim, entry.Value, cmp.Or(entry.Issuer, auth.AnyIssuer), reach(entry))
+		fmt.Fprintf(table, "%s\t%s\t%s\n", printable(entry.Claim+"="+entry.Value), printable(cmp.Or(entry.Issuer, auth.AnyIssuer)), reach(entry))
 	}
 	table.Flush()
 	return out.String()

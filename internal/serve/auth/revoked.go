@@ -14,14 +14,21 @@ import (
 var ErrRevoked = sqlerr.New(sqlerr.InvalidAuthorization, "invalid JWT: the token was revoked")
 
 // Revoked reports whether a token that Verify took has been revoked since. It takes the grant's AllClaims.
-func (v *Verifier) Revoked(allClaims string) bool {
+func (v *Verifier) Revoked(allClaims string) bool { return v.RevokedIfSeen(allClaims, time.Time{}) }
+
+// RevokedIfSeen is Revoked for a token that was shown at a time, and so is no newer, whatever its issuer's clock said.
+func (v *Verifier) RevokedIfSeen(allClaims string, seen time.Time) bool {
 	list := v.revocations.List()
 	if allClaims == "" || list.InForce() == 0 {
 		return false
 	}
 	claims := readClaims(allClaims)
 	issuer, _ := claims.GetIssuer()
-	return list.Refuses(issuer, issuedAt(claims), func(claim string) []string { return v.valuesOf(claims, claim) })
+	issued := issuedAt(claims)
+	if !seen.IsZero() && seen.Before(issued) {
+		issued = seen
+	}
+	return list.Refuses(issuer, issued, func(claim string) []string { return v.valuesOf(claims, claim) })
 }
 
 // Has reports whether a claim among a grant's AllClaims has a value, or is a list that holds it. An empty issuer is any.

@@ -21,6 +21,8 @@ var errManyIdentities = &delivery.Refusal{Message: "the token's claims changed t
 // borne has the AllClaims of the tokens that a connection's output is for.
 type borne struct {
 	latest string
+	// seenAt is when that came, in Unix seconds.
+	seenAt int64
 	// former are those of other contexts. They count only while output of theirs may be left.
 	former []string
 }
@@ -44,7 +46,7 @@ func (c *connection) bear(who delivery.Identity, next bearer) error {
 		}
 		b.former = append(b.former, b.latest)
 	}
-	b.latest = who.AllClaims
+	b.latest, b.seenAt = who.AllClaims, time.Now().Unix()
 	if c.gateway.config.Verifier.Revoked(b.latest) {
 		return auth.ErrRevoked
 	}
@@ -54,14 +56,14 @@ func (c *connection) bear(who delivery.Identity, next bearer) error {
 // Revoke ends the connections that new entries of the Verifier's list refuse, and drops the output that waits for them.
 func (g *Gateway) Revoke(news []revocation.Entry) {
 	may := revocation.Sift(news)
-	revoked := func(claims string) bool { return may(claims) && g.config.Verifier.Revoked(claims) }
 	for _, c := range g.openConnections() {
 		c.mu.Lock()
-		latest, former := c.borne.latest, c.borne.former
+		latest, former, seen := c.borne.latest, c.borne.former, time.Unix(c.borne.seenAt, 0)
 		if former != nil && !c.formerMatter() {
 			former = nil
 		}
 		c.mu.Unlock()
+		revoked := func(claims string) bool { return may(claims) && g.config.Verifier.RevokedIfSeen(claims, seen) }
 		if revoked(latest) {
 			c.cutNow(auth.ErrRevoked)
 		} else if slices.ContainsFunc(former, revoked) {

@@ -27,7 +27,7 @@ func TestARevocationDropsTheOutputThatWaits(t *testing.T) {
 			n := gt.Start(t, withLimits(gateway.Limits{Stall: untimed}))
 			l := &lagging{peer: dial(t, n, nil)}
 			gt.Check(t, l.conn.(*net.TCPConn).SetReadBuffer(64<<10))
-			l.send(protocol.Request{Kind: protocol.RequestHello, Token: gt.Token(t, "ann")})
+			l.send(protocol.Request{Kind: protocol.RequestHello, Token: gt.Token(t, "ann", "iat", time.Now().Unix()+20)}) // Its issuer's clock is ahead.
 			l.session = n.Session()
 			l.session.Send(gt.Prepend(1, strings.Repeat("x", 12<<20), 1))
 			before(l)

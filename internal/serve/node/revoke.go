@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/fanlight/fanlight/internal/serve/auditlog"
 	"github.com/fanlight/fanlight/internal/serve/auth"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
+	"github.com/fanlight/fanlight/internal/serve/node/status"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
@@ -44,12 +46,24 @@ func (n *node) serveRevoke(w http.ResponseWriter, r *http.Request) {
 	entry := n.revocations.List().Next(word, time.Now())
 	n.audit.Write(&auditlog.Line{Event: auditlog.Revocation, Party: auditlog.Party{Remote: r.RemoteAddr}, Revocation: &entry})
 	spread := n.member.Revoke(r.Context(), entry)
+	spread.Away = append(spread.Away, n.unheard(r.Context(), slices.Concat(spread.Stored, spread.Away, spread.Failed))...)
 	if len(spread.Failed) > 0 || len(spread.Stored) <= len(spread.Away) {
 		writeFailure(w, sqlerr.New(codeCannotConnectNow, "the change is stored on [%s], and not on [%s]. Those take it from a peer once they can, unless they run an earlier release",
 			strings.Join(spread.Stored, ", "), strings.Join(slices.Concat(spread.Failed, spread.Away), ", ")))
 		return
 	}
 	writeJSON(w, http.StatusOK, Revoked{entry, spread})
+}
+
+// unheard lists the addresses of --join that are not just another name for one of some nodes.
+func (n *node) unheard(ctx context.Context, known []string) []string {
+	ctx, cancel := context.WithTimeout(ctx, unheardTimeout)
+	defer cancel()
+	addresses := n.member.Status().Unheard
+	answers := ask[status.Report](ctx, n, addresses, question{})
+	return slices.DeleteFunc(addresses, func(address string) bool {
+		return slices.Contains(known, address) || slices.Contains(known, answers[address].Node.Address)
+	})
 }
 
 // checkRevocation also spells "any" issuer as the list does.
