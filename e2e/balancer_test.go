@@ -1,9 +1,12 @@
 package e2e
 
 import (
+	"bytes"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -32,5 +35,25 @@ func TestHAProxyUsesTheNodesThatRunWhenNoneIsReady(t *testing.T) {
 	testkit.Eventually(t, "all nodes are marked down", func() bool { return min(checks[0].Load(), checks[1].Load(), checks[2].Load()) > 4 })
 	for range nodes {
 		check(t, exec.CommandContext(t.Context(), testkit.Need(t, "curl"), "-sf", "-m", "20", "--noproxy", "*", "http://"+address).Run())
+	}
+}
+
+func TestNginxPassesTheLargestTokenAndParameters(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }))
+	t.Cleanup(server.Close)
+	node := &local.Node{URL: "ws://" + server.Listener.Addr().String()}
+	address := startBalancer(t, "nginx", []*local.Node{node, node, node})
+	var response *http.Response
+	testkit.Eventually(t, "nginx answers", func() bool {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+address+"/query", bytes.NewReader(make([]byte, 2<<20)))
+		check(t, err)
+		request.Header.Set("Authorization", "Bearer "+strings.Repeat("x", 32<<10))
+		if response, err = http.DefaultClient.Do(request); err == nil {
+			response.Body.Close()
+		}
+		return err == nil
+	})
+	if response.StatusCode != http.StatusOK {
+		t.Errorf("it answers %s", response.Status)
 	}
 }
