@@ -171,6 +171,7 @@ func TestTwoIssuersKeepTheirUsersApart(t *testing.T) {
 		wantParts(t, wantVerdict(t, node, bySSO("a", "ob"), http.StatusOK), "private-two")
 		wantVerdict(t, node, userToken(t, cluster.JWTSecret, "private-bob"), http.StatusUnauthorized)
 	}
+	wantParts(t, output(t, 1, "revoke", "--admin", first.Admin, "--claim", "role=user", "--issuer", "sso"), "stands for the database role")
 	wantParts(t, output(t, 1, "revoke", "--admin", first.Admin, "--claim", "sub=private-ann"), "--issuer may be sso")
 	untilItPasses(t, "revoke", "--admin", first.Admin, "--claim", "sub=private-ann", "--issuer", "sso")
 	wantVerdict(t, first, bySSO("a", "private-ann"), http.StatusUnauthorized)

@@ -43,17 +43,19 @@ func TestNginxPassesTheLargestTokenAndParameters(t *testing.T) {
 	t.Cleanup(server.Close)
 	node := &local.Node{URL: "ws://" + server.Listener.Addr().String()}
 	address := startBalancer(t, "nginx", []*local.Node{node, node, node})
-	var response *http.Response
+	var code int
 	testkit.Eventually(t, "nginx answers", func() bool {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+address+"/query", bytes.NewReader(make([]byte, 2<<20)))
 		check(t, err)
 		request.Header.Set("Authorization", "Bearer "+strings.Repeat("x", 32<<10))
-		if response, err = http.DefaultClient.Do(request); err == nil {
+		response, err := http.DefaultClient.Do(request)
+		if err == nil {
+			code = response.StatusCode
 			response.Body.Close()
 		}
 		return err == nil
 	})
-	if response.StatusCode != http.StatusOK {
-		t.Errorf("it answers %s", response.Status)
+	if code != http.StatusOK {
+		t.Errorf("it answers %d", code)
 	}
 }

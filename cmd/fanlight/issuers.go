@@ -48,14 +48,21 @@ type issuerEntry struct {
 	SubPrefix      *string  `json:"sub-prefix"`
 }
 
-// nameList is a JSON list of strings, or one by itself.
+// nameList is a JSON list of strings, or one string with commas, as for a flag.
 type nameList []string
 
 func (l *nameList) UnmarshalJSON(text []byte) error {
-	if strings.HasPrefix(string(text), `"`) {
-		text = []byte("[" + string(text) + "]")
+	var joined string
+	if json.Unmarshal(text, &joined) != nil {
+		return json.Unmarshal(text, (*[]string)(l))
 	}
-	return json.Unmarshal(text, (*[]string)(l))
+	*l = nameList{}
+	for name := range strings.SplitSeq(joined, ",") {
+		if name = strings.TrimSpace(name); name != "" {
+			*l = append(*l, name)
+		}
+	}
+	return nil
 }
 
 func (e *issuerEntry) config() auth.Issuer {

@@ -45,6 +45,9 @@ func TestNoRepeatedFlagIsDropped(t *testing.T) {
 }
 
 func TestTheFileOfIssuersIsStrict(t *testing.T) {
+	if got, err := parseIssuers(strings.NewReader(`[{"roles":"anon, staff"}]`), false); err != nil || !slices.Equal(got[0].Roles, []string{"anon", "staff"}) {
+		t.Errorf("a list with a comma gave %v, %v", got, err)
+	}
 	for text, want := range map[string]string{
 		`[{"jwt-issuer":"a","jwt-audience":"x","roles":["r"],"sub-prefix":""}]`: "",
 		`[{"jwt-issuer":"a"}]`:                            "needs a sub-prefix",

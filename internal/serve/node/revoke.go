@@ -82,6 +82,8 @@ func (n *node) checkRevocation(word *revocation.Entry) error {
 		return sqlerr.New(codePrerequisiteUnmet, "%s is not revoked: see fanlight revoke --list", word.Target)
 	case word.Undone:
 		return nil
+	case word.Claim == "role" && !slices.Contains(n.config.Auth.AllRoles(), word.Value):
+		return sqlerr.New(codePrerequisiteUnmet, "the claim role stands for the database role, which is one of %s", strings.Join(n.config.Auth.AllRoles(), ", "))
 	case (!found || last.Undone) && list.InForce() >= maxRevocations:
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the limit is %d revocations: undo those whose tokens have expired", maxRevocations)
 	}
