@@ -98,7 +98,7 @@ type revokedReport struct{ node.Revoked }
 func (r revokedReport) String() string {
 	text := fmt.Sprintf("Tokens with %s are refused, %s.\n", r.Target, reach(r.Entry))
 	if r.Undone {
-		text = fmt.Sprintf("Tokens with %s are no longer refused.\n", r.Target)
+		text = fmt.Sprintf("The revocation of %s is undone. Any others still hold.\n", r.Target)
 	}
 	text += fmt.Sprintf("Stored on %s.\n", strings.Join(r.Stored, ", "))
 	if r.Away != nil {

@@ -110,7 +110,7 @@ func TestSecurityPage(t *testing.T) {
 	page := doctest.Open(t, "docs/operations/security.md")
 	sh.Set("FANLIGHT_ADMIN", cluster.Nodes[0].Admin)
 	// It fails while one of two nodes is out of touch, as on a busy machine.
-	wantPrinted(t, sh.Run("until (\n"+page.Take("fanlight revoke")+"\n); do sleep 0.1; done"), "sub=42  any", "no longer refused")
+	wantPrinted(t, sh.Run("until (\n"+page.Take("fanlight revoke")+"\n); do sleep 0.1; done"), "sub=42  any", "is undone")
 	sh.Run("unset FANLIGHT_ADMIN")
 	wantPrinted(t, sh.Run(page.Take("queries")), "supported  queries/board.sql:2")
 
