@@ -14,7 +14,7 @@ import (
 type setupCommand struct {
 	DB             string   `env:"FANLIGHT_SETUP_DB" help:"URL of the PostgreSQL database, with its owner's login." placeholder:"URL"`
 	EnginePassword string   `help:"Password for the role that nodes log in as. Without it, the first run makes a random one and later runs keep it." placeholder:"PASSWORD"`
-	LeaveOut       []string `help:"Tables never to publish, though a client's role can reach them. * stands for any text. It replaces the last list, and an empty one clears that." placeholder:"SCHEMA.TABLE"`
+	LeaveOut       []string `help:"Tables never to publish, or columns never to hold, though a client's role can reach them. * stands for any text. It replaces the last list, and an empty one clears that." placeholder:"SCHEMA.TABLE[.COLUMN]"`
 	// Print lets the SQL be reviewed. It is off because it prepares nothing. Turn it on where changes to the database need
 	// approval. It gains nothing that was measured, and has no journal entry.
 	Print bool `help:"Print the SQL for review instead of running it."`
@@ -34,7 +34,7 @@ func (*setupCommand) Help() string {
 Examples:
 
   fanlight setup --db postgres://owner:secret@localhost/app
-  fanlight setup --db postgres://owner:secret@localhost/app --leave-out 'public.events,archive.*'
+  fanlight setup --db postgres://owner:secret@localhost/app --leave-out 'public.events,archive.*,public.users.ssn'
   fanlight setup --db postgres://owner:secret@localhost/app --setting app.tenant_id=tenant_id --fixed-setting app.region
   fanlight setup --db postgres://owner:secret@localhost/app --accept word-lists,math
   fanlight setup --print > fanlight.sql

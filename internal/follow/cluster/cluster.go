@@ -69,6 +69,8 @@ type Cluster struct {
 	}
 	options     setupOptions
 	revocations revocations
+	// earlierPeerUntil is counted from started.
+	earlierPeerUntil atomic.Int64
 
 	// ctx ends when the node stops, with the reason as its cause.
 	ctx     context.Context
@@ -131,7 +133,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 	c.database, err = source.Open(source.Config{
 		URL: config.DB, AlternatePassword: config.AlternateDBPassword, Node: config.Advertise, Roles: config.Roles,
 		Registerer: config.Registerer, Applied: c.applied, Dir: c.dir, Timeline: timeline, Fenced: config.Fenced,
-		Secret: config.Secret, AlternateSecret: config.AlternateSecret, LogicalOnly: config.LogicalOnly,
+		Secret: config.Secret, AlternateSecret: config.AlternateSecret, LogicalOnly: config.LogicalOnly, HasEarlierPeer: c.hasEarlierPeer,
 	})
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
+	"github.com/fanlight/fanlight/internal/follow/cluster/replica"
 	"github.com/fanlight/fanlight/internal/follow/source"
 	"github.com/fanlight/fanlight/internal/follow/source/choice"
 )
@@ -25,7 +26,7 @@ const takeoverBeats = 5
 type host struct{ *Cluster }
 
 func (h host) Send(to string, status member.Status) {
-	status.Record = h.database.Timeline()
+	status.Format, status.Record = replica.Format, h.database.Timeline()
 	status.Timeline = status.Record.Flat()
 	h.tellOptions(&status)
 	status.Revocations = h.config.Revocations.List().Digest()

@@ -19,6 +19,7 @@ type handler struct{ *Cluster }
 
 func (h handler) Receive(status member.Status) {
 	h.hearOptions(status)
+	h.hearFormat(status)
 	if !h.hearTimeline(status) {
 		return
 	}
@@ -72,7 +73,7 @@ func (c *Cluster) relay(ctx context.Context, cursor *replica.Cursor, peerFormat 
 	return cursor.Each(ctx, func(batches []*chain.Batch) error {
 		for _, batch := range batches {
 			if !replica.Follows(peerFormat, batch) {
-				return errors.Join(sender.Flush(), errors.New("the log goes on with a large table's copy, which needs a later release: upgrade the node that needs it"))
+				return errors.Join(sender.Flush(), errors.New("the log goes on with a large table's copy or without some columns, which needs a later release: upgrade the node that needs it"))
 			}
 			if err := writer.Batch(batch); err != nil {
 				return err

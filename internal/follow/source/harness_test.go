@@ -270,7 +270,9 @@ func (m *mirror) storedRows(table *catalog.Table) (rows []string) {
 		var cells [][]byte
 		for i, column := range table.Columns {
 			switch v := row.Value(i); {
-			case column.Dropped || column.Generated != "":
+			case column.Unheld && !v.IsNull():
+				m.t.Errorf("column %s of table %s is not held, and has a value", column.Name, table.Name)
+			case column.Blank() || column.Generated != "":
 			case v.IsNull():
 				cells = append(cells, nil)
 			default:

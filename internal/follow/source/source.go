@@ -57,6 +57,8 @@ type Config struct {
 	KeepSlot bool
 	// Applied, if set, gives the position of the node's tables. The copy of a rewritten table keeps pace with it.
 	Applied func() lsn.Position
+	// HasEarlierPeer, if set, reports whether a node of an earlier release is about. No column is dropped for being unread until none is.
+	HasEarlierPeer func() bool
 	// Dir, if set, takes what a large transaction cannot keep in memory. Its entry is then packed.
 	Dir vfs.Dir
 	// Timeline is what Source.Timeline last gave, before the node restarted.

@@ -139,7 +139,7 @@ func (s *Source) open(ctx context.Context, from Start, duties func(context.Conte
 		st.merge = transcript.NewMerge(st.commits, st.noteArrival)
 		st.fence = fence.New(st.withWitness(decoder, fence.Config{
 			Lookout: s.conns.Lookout, Replicate: s.conns.ReplicateBeside, Head: head, HeadMicros: headMicros, Catalog: cat,
-			In: st.commits, Out: st.entries, Expect: decoder.Expect, Seals: s.seals,
+			In: st.commits, Out: st.entries, Expect: decoder.Expect, Seals: s.seals, HasEarlierPeer: s.config.HasEarlierPeer,
 		}))
 		st.running.Go(func() { stop(s.checkFence(st.fence.Run(ctx))) })
 		st.keepTables(ctx)

@@ -237,7 +237,14 @@ type Column struct {
 	Grants  []Grant `json:"grants,omitempty"`
 	// Domain names the domain that Type is the base of, as DomainOf reads it.
 	Domain string `json:"domain,omitempty"`
+	// Unheld is set by the reader of the log if nodes hold none of its values, since nothing may read them or they are
+	// left out. Queries that read it are refused. LeftOut is the pattern that has named this very column, if any.
+	Unheld  bool   `json:"unheld,omitempty"`
+	LeftOut string `json:"left_out,omitempty"`
 }
+
+// Blank reports whether rows have NULL in a column that could have held values.
+func (c *Column) Blank() bool { return c.Dropped || c.Unheld && c.Generated == "" }
 
 // Index is a B-tree index over plain columns.
 type Index struct {

@@ -41,6 +41,8 @@ type Stamp struct {
 	Changed lsn.Position `json:"changed,omitempty"`
 	// Ahead is what the stream had not reached when the stamp was taken.
 	Ahead *Ahead `json:"ahead,omitempty"`
+	// Narrow is set once the columns that nothing may read are Unheld. That waits for the last node of an earlier release.
+	Narrow bool `json:"narrow,omitempty"`
 	// Edition is that of the reader which took the stamp. One of an earlier release drops it, with all else that it does not know.
 	Edition int `json:"edition,omitempty"`
 }

@@ -17,6 +17,8 @@ type Status struct {
 	Incarnation uint64
 	// Stamp is the sender's clock, which began with its process. It comes back in Echo and Vouch.
 	Stamp time.Duration
+	// Format is that of the sender's directory, and passes from Host to Host. Up to release 0.3.0 it is zero.
+	Format int
 	// Zone is the operator's name for the sender's place, if any.
 	Zone string
 	// Distance is a bare round trip to the primary, or zero if that is unknown.

@@ -21,16 +21,18 @@ import (
 // note, and the store's own stream follows, compressed.
 const streamFormat = 2
 
-// rangesFormat is the first whose log can have a copy that goes range by range.
-const rangesFormat = 5
+// NarrowFormat is the first whose log can lack some columns' values, or have a copy that goes range by range.
+const NarrowFormat = 5
 
 // Follows reports whether a peer that reads up to a format can take a batch, having taken all before it.
 func Follows(peerFormat int, batch *chain.Batch) bool {
-	if peerFormat >= rangesFormat || len(batch.Catalog) == 0 {
+	if peerFormat >= NarrowFormat || len(batch.Catalog) == 0 {
 		return true
 	}
 	tables, err := catalog.Decode(batch.Catalog)
-	return err != nil || !slices.ContainsFunc(tables.Tables, func(t *catalog.Table) bool { return t.CopyProgress != nil })
+	return err != nil || !slices.ContainsFunc(tables.Tables, func(t *catalog.Table) bool {
+		return t.CopyProgress != nil || slices.ContainsFunc(t.Columns, func(c *catalog.Column) bool { return c.Unheld })
+	})
 }
 
 // convertStream fills an image from a checkpoint in streamFormat.

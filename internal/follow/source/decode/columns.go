@@ -90,7 +90,7 @@ func laterValues(table *catalog.Table, rows *catalog.Rows, sent []int) ([]value.
 	later := make([]value.Value, len(table.Columns)-len(rows.Earlier))
 	for i := range later {
 		n := len(rows.Earlier) + i
-		if column := table.Columns[n]; column.Missing != nil && !slices.Contains(sent, n) {
+		if column := table.Columns[n]; column.Missing != nil && !column.Unheld && !slices.Contains(sent, n) {
 			var err error
 			if later[i], err = value.Parse(column.Type, *column.Missing); err != nil {
 				return nil, fmt.Errorf("the default of column %q cannot be read", column.Name)

@@ -34,7 +34,7 @@ func (c *Copy) Rows(text string) ([]value.Row, error) {
 	for line := range strings.Lines(text) {
 		line = strings.TrimSuffix(line, "\n")
 		d.new = c.layout.blank(d.new)
-		more := len(c.layout.fields) > 0 || line != ""
+		more := len(c.layout.fields) > 0 // Without a list of columns, COPY sends all.
 		for i := range c.layout.fields {
 			if !more {
 				return nil, fmt.Errorf("%w: a row of table %q is too short", errMalformed, c.layout.table.Name)

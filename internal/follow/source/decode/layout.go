@@ -35,7 +35,7 @@ type field struct {
 	typ    value.Type
 }
 
-func stored(column *catalog.Column) bool { return !column.Dropped && column.Generated == "" }
+func stored(column *catalog.Column) bool { return !column.Blank() && column.Generated == "" }
 
 func newLayout(cat *catalog.Catalog, rel *relation) *layout {
 	l := &layout{catalog: cat, table: cat.Table(rel.table)}

@@ -32,9 +32,8 @@ func (f *Fence) auditIfDue(ctx context.Context) error {
 		if _, err := conn.Exec(ctx, beginLook+"; SET LOCAL search_path = pg_catalog"); err != nil {
 			return err
 		}
-		described, err := describeAll(ctx, conn, func(context.Context, *pgx.Conn) (string, error) { return before.Zones, nil }, false)
+		described, err := describeAll(ctx, conn, func(context.Context, *pgx.Conn) (string, error) { return before.Zones, nil }, before)
 		if err == nil && len(described.Stamp.Unread) == 0 {
-			described.MixedZones, described.OrderSecret = before.MixedZones, before.OrderSecret
 			f.audited.Store(&audit{before, described})
 		}
 		return err

@@ -52,7 +52,7 @@ func TestANameThatPassedDuringTheFirstDescriptionIsPutRight(t *testing.T) {
 	_, err := conn.Exec(t.Context(), "SET search_path = pg_catalog;"+beginLook+"; SELECT")
 	check(t, err)
 	r.exec("ALTER FUNCTION shown RENAME TO passing")
-	cat, err := describeAll(t.Context(), conn, surveyOnce, true)
+	cat, err := describeAll(t.Context(), conn, surveyOnce, nil)
 	check(t, err)
 	r.exec("ALTER FUNCTION passing RENAME TO shown")
 	r.start(cat)

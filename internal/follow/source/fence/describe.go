@@ -19,18 +19,21 @@ import (
 // Describe gives the catalog at the snapshot of the transaction that conn is in, and ends that transaction.
 // It marks the tables that cannot be copied at that snapshot. The session must be new, since it shows the settings.
 func Describe(ctx context.Context, conn *pgx.Conn) (*catalog.Catalog, error) {
-	return describeAll(ctx, conn, zones.Survey, true)
+	return describeAll(ctx, conn, zones.Survey, nil)
 }
 
-// describeAll gives up at the first failure, unless it must keep its snapshot.
-func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Context, *pgx.Conn) (string, error), persists bool) (cat *catalog.Catalog, err error) {
+// describeAll takes the catalog that is being audited, or nil. An audit gives up at the first failure, and takes over what only the history tells.
+func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Context, *pgx.Conn) (string, error), audited *catalog.Catalog) (cat *catalog.Catalog, err error) {
 	if _, err := conn.Exec(ctx, "SAVEPOINT describing"); err != nil {
 		return nil, err
 	}
 	var loaded time.Time
 	var read *description
 	var settings fields
-	stamp := &catalog.Stamp{Edition: edition}
+	stamp, old := &catalog.Stamp{Edition: edition, Narrow: true}, &catalog.Catalog{OrderSecret: catalog.NewOrderSecret()}
+	if audited != nil {
+		stamp.Narrow, old = audited.Stamp.Narrow, &catalog.Catalog{Tables: audited.Tables, MixedZones: audited.MixedZones, OrderSecret: audited.OrderSecret}
+	}
 	attempt := func() error {
 		session, err := awaitTold(ctx, conn)
 		if err != nil {
@@ -56,7 +59,7 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 	}
 	var failed failures
 	for err := attempt(); err != nil; err = attempt() {
-		if _, undoErr := conn.Exec(ctx, "ROLLBACK TO describing"); undoErr != nil || !persists {
+		if _, undoErr := conn.Exec(ctx, "ROLLBACK TO describing"); undoErr != nil || audited != nil {
 			return nil, err
 		}
 		if err := failed.count(ctx, conn, err); err != nil {
@@ -71,7 +74,7 @@ func describeAll(ctx context.Context, conn *pgx.Conn, survey func(context.Contex
 		if err = (&libraryQuestion{server: stamp.Server}).ask(ctx, conn, settings); err != nil {
 			return err
 		}
-		if cat, err = read.assemble(&catalog.Catalog{OrderSecret: catalog.NewOrderSecret()}, stamp, settings); err == nil {
+		if cat, err = read.assemble(old, stamp, settings); err == nil {
 			cat.Zones, err = survey(ctx, conn)
 		}
 		return err
@@ -149,6 +152,7 @@ type description struct {
 	coverage []coverage
 	rows     []byte
 	bounds   []printedBound
+	holding  holding
 }
 
 // coverage is a row of the view of that name.
@@ -188,6 +192,7 @@ func askDescription(b *batch, _ toldSession, s scope) *description {
 		b.Queue(supportsSQL).Query(collect(&d.supports))
 	}
 	b.Queue(boundsSQL).Query(collect(&d.bounds))
+	b.Queue(holdingSQL).QueryRow(scan(&d.holding))
 	b.Queue(coverageSQL).QueryRow(scan(&d.coverage, &d.rows))
 	return d
 }
@@ -225,7 +230,7 @@ func (d *description) assemble(old *catalog.Catalog, stamp *catalog.Stamp, setti
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Schema, b.Schema))
 	})
 	cat.Stamp = stamp
-	return cat, d.cover(cat)
+	return cat, d.cover(cat, old)
 }
 
 // otherFields gives the document of a catalog without its tables and views.
@@ -254,7 +259,7 @@ func keepOthers(cat, old *catalog.Catalog, described scope) {
 
 func followed(table *catalog.Table) bool { return table.Unsupported == "" && !table.Partitioned }
 
-func (d *description) cover(cat *catalog.Catalog) error {
+func (d *description) cover(cat, old *catalog.Catalog) error {
 	tables, holdsEdited := tablesByID(cat), holdsEditedType(cat)
 	for _, c := range d.coverage {
 		if table := tables[catalog.TableID(c.ID)]; table != nil {
@@ -270,6 +275,7 @@ func (d *description) cover(cat *catalog.Catalog) error {
 			}
 		}
 	}
+	d.holding.markColumns(cat, old)
 	for _, b := range d.bounds {
 		if table := tables[catalog.TableID(b.ID)]; table != nil && table.Bound == nil {
 			table.Bound = b.of(table)

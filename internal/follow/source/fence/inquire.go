@@ -57,14 +57,14 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 
 // hasNews reports whether the look has something to describe.
 func (f *finding) hasNews(first bool) bool {
-	return len(f.changes) > 0 || f.reloaded || len(f.before.Stamp.Unread) > 0 || f.zones != f.before.Zones || f.contradicted ||
+	return len(f.changes) > 0 || f.narrows || f.reloaded || len(f.before.Stamp.Unread) > 0 || f.zones != f.before.Zones || f.contradicted ||
 		first && (f.unwatched != nil || f.before.Doubt != nil || f.foreign)
 }
 
 // find begins a look's transaction, and compares the stamp with the database.
 func (f *Fence) find(ctx context.Context, a *alarm, first bool) (*finding, error) {
 	found := &finding{before: new(*f.account.catalog), earlier: f.inventory, floor: f.floor, changes: changes{}, passing: changes{}, unticked: a.unticked}
-	found.words = f.words()
+	found.words, found.narrows = f.words(), f.mayNarrow()
 	found.stamp, found.lost = found.before.Stamp.On(f.watch.server, f.config.Head)
 	found.before.Stamp = found.stamp
 	if found.earlier == nil {
@@ -299,7 +299,7 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 		return err
 	}
 	stamp := &catalog.Stamp{Versions: found.versions, Known: found.known, Dropped: found.dropped, Server: f.watch.server, LoadedMicros: found.before.Stamp.LoadedMicros}
-	stamp.Edition, stamp.Inventory = edition, found.inventory.encode()
+	stamp.Edition, stamp.Inventory, stamp.Narrow = edition, found.inventory.encode(), found.before.Stamp.Narrow || found.narrows
 	cat, err := read.assemble(found.before, stamp, settings)
 	if err != nil {
 		return err
@@ -334,7 +334,7 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 		f.unlockedUntil = until
 	}
 	f.account.learn(cat, found.markTables, doubt, until)
-	if found.outdatesStamp(cat) || found.lost != nil || found.before.Stamp.Edition != edition {
+	if found.outdatesStamp(cat) || found.lost != nil || found.narrows || found.before.Stamp.Edition != edition {
 		f.account.restamp(until)
 	}
 	if f.account.due {

@@ -23,6 +23,8 @@ type finding struct {
 	seenUpTo lsn.Position
 	// contradicted is set if an audit has found what no look has.
 	contradicted bool
+	// narrows is set if this look begins to hold only the columns that are needed.
+	narrows bool
 	// mislabelled lists the enums whose stored values are not to be trusted.
 	mislabelled []uint32
 	// stamp is as much of the last one as holds. before has it too, until spareContents has changed that.
@@ -295,14 +297,14 @@ func attributeDoubt(after *catalog.Catalog) *catalog.Doubt {
 	return doubt
 }
 
-// withoutMarks leaves out what only says whether rows are there, which parks their readers by itself, and what their copy found.
+// withoutMarks leaves out what only says whether rows and columns are there, which parks their readers by itself, and what their copy found.
 func withoutMarks(cat *catalog.Catalog) *catalog.Catalog {
 	bare := *cat
 	bare.Tables = make([]*catalog.Table, 0, len(cat.Tables))
 	for _, table := range cat.Tables {
 		if table.ID != catalog.BacklogID {
 			table = new(*table)
-			table.Drifted, table.CopyProgress = nil, nil
+			table.Drifted, table.CopyProgress, table.Columns = nil, nil, allHeld(table.Columns)
 			table.Copying, table.CopyFailure, table.Publication, bare.Tables = 0, "", "", append(bare.Tables, table)
 		}
 	}

@@ -109,7 +109,7 @@ func (r *rig) truth() *catalog.Catalog {
 	defer conn.Close(r.t.Context())
 	_, err := conn.Exec(r.t.Context(), "SET search_path = pg_catalog; "+beginLook)
 	check(r.t, err)
-	cat, err := describeAll(r.t.Context(), conn, surveyOnce, true)
+	cat, err := describeAll(r.t.Context(), conn, surveyOnce, nil)
 	check(r.t, err)
 	if r.Fence != nil && r.account != nil {
 		cat.OrderSecret = r.account.catalog.OrderSecret

@@ -22,7 +22,7 @@ func (f *finding) markTables(after *catalog.Catalog, mark int64) {
 			}
 			c.rows.Unwritten = f.unwritten[table.ID]
 			continue
-		case !c.sameRows() || f.distrusts(table.ID, c.rows) || f.respells(c.rows) && (f.unlabelled[table.ID] == nil || c.old.Copying != 0):
+		case !c.sameRows() || c.holdsOtherwise() || f.distrusts(table.ID, c.rows) || f.respells(c.rows) && (f.unlabelled[table.ID] == nil || c.old.Copying != 0):
 			table.Copying = mark
 		default:
 			table.Copying, table.CopyFailure, table.CopyProgress, table.Drifted = c.old.Copying, c.old.CopyFailure, c.old.CopyProgress, c.old.Drifted

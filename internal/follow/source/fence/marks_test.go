@@ -13,7 +13,7 @@ import (
 // one under synchronous_commit = off.
 func (r *rig) seeLost(change string) {
 	r.exec("BEGIN; " + change + "; SET LOCAL search_path = pg_catalog")
-	cat, err := describeAll(r.t.Context(), r.owner, surveyOnce, true)
+	cat, err := describeAll(r.t.Context(), r.owner, surveyOnce, nil)
 	check(r.t, err)
 	r.start(cat)
 }

@@ -13,7 +13,7 @@ func leaveOutPatterns(given []string) ([]string, error) {
 	patterns := []string{}
 	for _, pattern := range given {
 		if !strings.Contains(pattern, ".") {
-			return nil, fmt.Errorf("cannot leave out %q: give SCHEMA.TABLE, in which * stands for any text", pattern)
+			return nil, fmt.Errorf("cannot leave out %q: give SCHEMA.TABLE or SCHEMA.TABLE.COLUMN, in which * stands for any text", pattern)
 		}
 		patterns = append(patterns, strings.TrimSpace(pattern))
 	}
@@ -27,13 +27,18 @@ func reportLeftOut(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	}
 	for _, pattern := range patterns {
-		var tables *string
+		var tables, columns *string
 		err := conn.QueryRow(ctx, `WITH held AS (SELECT id FROM fanlight.left_out_by($1::text[]))
-			SELECT string_agg(DISTINCT format('%s', id::regclass), ', ') FROM held
-			WHERE id NOT IN (SELECT inhrelid FROM pg_inherits JOIN held ON inhparent = id)`, []string{pattern}).Scan(&tables)
+			SELECT string_agg(DISTINCT format('%s', id::regclass), ', '), (
+				SELECT string_agg(format('%s.%I', id::regclass, attname), ', ' ORDER BY id, number)
+				FROM fanlight.columns_like($1::text[]) JOIN pg_attribute ON attrelid = id AND attnum = number
+				WHERE id NOT IN (SELECT inhrelid FROM pg_inherits JOIN fanlight.columns_like($1::text[]) above ON inhparent = above.id)) FROM held
+			WHERE id NOT IN (SELECT inhrelid FROM pg_inherits JOIN held ON inhparent = id)`, []string{pattern}).Scan(&tables, &columns)
 		switch {
 		case err != nil:
 			return err
+		case tables == nil && columns != nil:
+			slog.Info("left out", "pattern", pattern, "columns", *columns)
 		case tables == nil:
 			slog.Warn("no table matches this part of --leave-out, so it leaves nothing out yet", "pattern", pattern)
 		default:

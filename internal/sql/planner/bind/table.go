@@ -82,14 +82,24 @@ func newRow(t *catalog.Table) []*logical.Var {
 }
 
 func (b *Binder) newScan(t *catalog.Table) *logical.Scan {
-	// A table that no client may read is not published, and its query gets PostgreSQL's own error.
-	if t.Unsupported != "" {
-		if err := b.denial.standing(); err == nil || onlyCalls(err) {
-			fail(sqlerr.FeatureNotSupported, "table %s is not supported: %s", t.Name, t.Unsupported)
-		}
+	if t.Unsupported != "" && !b.isDenied() {
+		refuseFor("table "+t.Name, t.Unsupported)
 	}
 	b.budget.Spend(8 + len(t.Columns)/4)
 	return &logical.Scan{Table: b.asScanned(t), Vars: newRow(t), Current: b.own.isCurrent()}
+}
+
+// isDenied reports whether the text in hand lacks a privilege. Nodes hold nothing that no client may read, and its query gets PostgreSQL's own error.
+func (b *Binder) isDenied() bool {
+	err := b.denial.standing()
+	return err != nil && !onlyCalls(err)
+}
+
+func (b *Binder) refuseUnheld(t *catalog.Table, c *catalog.Column) {
+	if !b.isDenied() {
+		refuseFor(fmt.Sprintf("column %s of table %s", c.Name, t.Name),
+			"nodes do not hold it, since fanlight setup --leave-out names it, or none of the reading node's --roles can reach it")
+	}
 }
 
 // refuseFor refuses an object if the catalog gives a reason to.
@@ -172,7 +182,9 @@ func (s *scope) rowEntry(t *catalog.Table, row []*logical.Var) *entry {
 		named := &column{name: c.Name, operand: operand{expr: s.cell(t, row, i), typ: c.Type, domain: c.Domain, collation: c.Collation}}
 		named.onUse = func() { s.catalog.NoteColumn(c.Name) }
 		e.columns = append(e.columns, named)
-		if c.Generated != "" {
+		if c.Unheld {
+			named.onUse = func() { s.catalog.NoteColumn(c.Name); s.refuseUnheld(t, c) }
+		} else if c.Generated != "" {
 			generated = append(generated, named)
 		} else if c.NotNull && e.present == nil {
 			s.catalog.NoteColumn(c.Name) // A new one may have been NULL at first.
@@ -223,9 +235,9 @@ func (s *scope) tableEntry(t *catalog.Table, row []*logical.Var, alias *pg.Alias
 	for _, c := range e.columns {
 		definition, use := t.Columns[t.ColumnIndex(c.name)], c.onUse
 		c.onUse = func() {
+			denial.require(s.reader.MayColumn("SELECT", &t.Object, definition), "table", t.Name)
 			use()
 			e.read = true
-			denial.require(s.reader.MayColumn("SELECT", &t.Object, definition), "table", t.Name)
 		}
 	}
 	if len(alias.GetColnames()) > 0 { // They go by place.

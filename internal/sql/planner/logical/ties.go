@@ -103,7 +103,7 @@ func (r *Scan) Key() (key []*Var) {
 
 func (r *Scan) stored() (columns []*Var) {
 	for i, c := range r.Table.Columns {
-		if !c.Dropped && c.Generated == "" {
+		if !c.Blank() && c.Generated == "" {
 			columns = append(columns, r.Vars[i])
 		}
 	}

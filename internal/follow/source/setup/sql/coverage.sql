@@ -119,6 +119,16 @@ BEGIN
     AND nspname || '.' || relname LIKE pattern;
 END $$;
 
+-- The columns that each pattern names. One of only two parts names none, whatever its * could stand for.
+CREATE OR REPLACE FUNCTION fanlight.columns_like(patterns text[]) RETURNS TABLE (pattern text, id oid, number int2) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  FOR pattern IN SELECT given FROM unnest(patterns) given WHERE given LIKE '%.%.%' LOOP
+    RETURN QUERY SELECT DISTINCT pattern, c.oid, attnum FROM fanlight.like_patterns(ARRAY[pattern]) shape,
+      pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid
+    WHERE c.oid >= 16384 AND relkind IN ('r', 'p') AND attnum > 0 AND NOT attisdropped AND nspname || '.' || relname || '.' || attname LIKE shape;
+  END LOOP;
+END $$;
+
 -- The tables that have been left out, and their aliases, which have no ID. After a restore, the schema's copy
 -- of the options knows the dump's tables, and the newest publication those that came later.
 CREATE OR REPLACE FUNCTION fanlight.remembered_tables() RETURNS TABLE (pattern text, schema name, name name, id int8, system text)
@@ -144,7 +154,8 @@ BEGIN
     RETURN;
   END IF;
   census := fanlight.last_census();
-  watched := ARRAY(SELECT unnest(patterns) INTERSECT SELECT unnest(fanlight.option('left_out'::text)));
+  watched := ARRAY(SELECT unnest(patterns) INTERSECT SELECT unnest(fanlight.option('left_out'::text))
+    EXCEPT SELECT c.pattern FROM fanlight.columns_like(patterns) c);
   RETURN QUERY WITH RECURSIVE tables AS MATERIALIZED (
     SELECT c.oid, nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'f') AND relpersistence <> 't'

@@ -1,11 +1,16 @@
 -- The tables that a client's query can read. When in doubt a table counts, since queries on any
 -- other are refused.
 
+CREATE OR REPLACE FUNCTION fanlight.client_roles() RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN coalesce((SELECT array_agg(role) FROM unnest(fanlight.option('roles'::text)) role), '{anon,authenticated}');
+END $$;
+
 -- The settings, and IS TRUE, keep the plans linear whatever the catalogs' statistics say.
 CREATE OR REPLACE FUNCTION fanlight.reached() RETURNS SETOF oid LANGUAGE plpgsql STABLE
 SET jit = off SET enable_nestloop = on SET enable_seqscan = off AS $$
 DECLARE
-  roles text[] := coalesce((SELECT array_agg(role) FROM unnest(fanlight.option('roles'::text)) role), '{anon,authenticated}');
+  roles text[] := fanlight.client_roles();
   -- The fence takes a scan of the index on roles' names for a sign that they have changed.
   clients oid[] := ARRAY(SELECT oid FROM pg_roles WHERE (rolname = ANY (roles)) IS TRUE);
   -- These hold relations, functions and operators alike. If two share an OID, both count.

@@ -1,0 +1,128 @@
+package fence
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/reach"
+)
+
+// Nodes hold only the columns that something may read. The decoder and the copy put NULL in the others. To hold one less
+// is like dropping it, and to hold one more takes a copy of its table. See journal/holding-columns.md.
+
+// holding is what decides that besides the catalog.
+type holding struct {
+	// Roles are the clients'.
+	Roles []string
+	// Patterns are those of --leave-out, and Matches the columns that they name now.
+	Patterns []string
+	Matches  []leftOutColumn
+}
+
+// leftOutColumn has a column's index, and a pattern that names it.
+type leftOutColumn struct {
+	Table   catalog.TableID
+	Column  int
+	Pattern string
+}
+
+const holdingSQL = `SELECT json_build_object('roles', fanlight.client_roles(), 'patterns', patterns, 'matches', (
+		SELECT json_agg(json_build_object('table', id::int8, 'column', number - 1, 'pattern', pattern) ORDER BY pattern)
+		FROM fanlight.columns_like(patterns)))
+	FROM fanlight.option('left_out'::text) patterns`
+
+// markColumns sets Unheld and LeftOut in a catalog that was just described, and follows old.
+func (h *holding) markColumns(cat, old *catalog.Catalog) {
+	tables, patterns := tablesByID(old), h.patternsByColumn(old)
+	leftOut, needed := reach.None(cat), reach.Needed(cat, h.Roles)
+	for _, table := range cat.Tables {
+		for i, column := range table.Columns {
+			if !column.Dropped && patterns[columnPlace{table.ID, i}] != "" {
+				leftOut.Add(table, column)
+			}
+		}
+	}
+	// A definition that could not be printed may read anything. But what it reads was held, unless it is new and in doubt.
+	if len(cat.Stamp.Unread) > 0 {
+		needAllHeld(needed, cat, tables)
+	}
+	for _, table := range cat.Tables {
+		table.Columns = slices.Clone(table.Columns)
+		for i, column := range table.Columns {
+			marked := *column
+			if marked.Unheld, marked.LeftOut = false, ""; !column.Dropped {
+				marked.Unheld = cat.Stamp.Narrow && table.Unsupported == "" && !needed.Has(table, column)
+			}
+			if !column.Dropped && leftOut.Has(table, column) {
+				marked.Unheld, marked.LeftOut = !slices.Contains(table.Key, i), patterns[columnPlace{table.ID, i}]
+				if table.Unsupported == "" && !marked.Unheld {
+					table.Unsupported, table.Publication = fmt.Sprintf("its key has the column %s, which is left out by fanlight setup --leave-out", column.Name), ""
+				}
+			}
+			if marked.Unheld != column.Unheld || marked.LeftOut != column.LeftOut {
+				table.Columns[i] = new(marked)
+			}
+		}
+	}
+}
+
+type columnPlace struct {
+	table  catalog.TableID
+	column int
+}
+
+// patternsByColumn keeps a column out under a new name, for as long as the pattern that named it is given.
+func (h *holding) patternsByColumn(old *catalog.Catalog) map[columnPlace]string {
+	patterns := map[columnPlace]string{}
+	for _, m := range h.Matches {
+		patterns[columnPlace{m.Table, m.Column}] = m.Pattern
+	}
+	for _, table := range old.Tables {
+		for i, column := range table.Columns {
+			if column.LeftOut != "" && slices.Contains(h.Patterns, column.LeftOut) {
+				patterns[columnPlace{table.ID, i}] = column.LeftOut
+			}
+		}
+	}
+	return patterns
+}
+
+func needAllHeld(needed reach.Columns, cat *catalog.Catalog, old map[catalog.TableID]*catalog.Table) {
+	for _, table := range cat.Tables {
+		was := old[table.ID]
+		for i, column := range table.Columns {
+			if was == nil || i >= len(was.Columns) || !was.Columns[i].Unheld {
+				needed.Add(table, column)
+			}
+		}
+	}
+}
+
+// allHeld gives columns as the database has them.
+func allHeld(columns []*catalog.Column) []*catalog.Column {
+	columns = slices.Clone(columns)
+	for i, column := range columns {
+		if column.Unheld || column.LeftOut != "" {
+			columns[i] = new(*column)
+			columns[i].Unheld, columns[i].LeftOut = false, ""
+		}
+	}
+	return columns
+}
+
+// holdsOtherwise reports whether the stored rows cannot serve for the columns that are held now. They lack one that is new
+// to those. Without a key, one that goes told them apart, and a copy that is under way would bring it back.
+func (c *tableChange) holdsOtherwise() bool {
+	for i, was := range c.old.Columns {
+		if is := c.now.Columns[i]; !is.Dropped && was.Blank() != is.Blank() && (was.Blank() || len(c.now.Key) == 0 || c.old.Copying != 0) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayNarrow reports whether the next description is to be the first that holds only the columns that are needed.
+func (f *Fence) mayNarrow() bool {
+	return !f.account.catalog.Stamp.Narrow && (f.config.HasEarlierPeer == nil || !f.config.HasEarlierPeer())
+}

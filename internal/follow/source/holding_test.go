@@ -1,0 +1,124 @@
+package source
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
+	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
+)
+
+// followAsClient is follow for the role that applications have.
+func followAsClient(t *testing.T, schema string, hasEarlierPeer func() bool) *mirror {
+	m := prepare(t, pgtest.Start(t).URL(), schema)
+	m.source.config.Roles, m.source.config.HasEarlierPeer = []string{"authenticated"}, hasEarlierPeer
+	m.copy()
+	return m
+}
+
+func (m *mirror) unheld(table string) (names []string) {
+	for _, c := range m.table(table).Columns {
+		if c.Unheld {
+			names = append(names, c.Name)
+		}
+	}
+	return names
+}
+
+func (m *mirror) leaveOut(patterns ...string) {
+	must(setup.Install(m.t.Context(), m.ownerURL, setup.Options{KeepPassword: true, LeaveOut: append([]string{}, patterns...)}))(m.t)
+}
+
+// Grants and views come and go amid writes and changes of reader. The column called never is in no entry.
+func TestRandomGrantsLeaveExactlyTheColumnsThatCanBeRead(t *testing.T) {
+	t.Parallel()
+	const columns = "(id int NOT NULL, a text, b text, c text, never text)"
+	m := followAsClient(t, `
+		CREATE TABLE keyed `+columns+`; ALTER TABLE keyed ADD PRIMARY KEY (id); CREATE INDEX ON keyed (a, never);
+		CREATE TABLE keyless `+columns+`; ALTER TABLE keyless REPLICA IDENTITY FULL;
+		CREATE TABLE parted `+columns+` PARTITION BY HASH (id); ALTER TABLE parted ADD PRIMARY KEY (id);
+		CREATE TABLE part0 PARTITION OF parted FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+		CREATE TABLE part1 (never text, c text, b text, a text, id int NOT NULL); ALTER TABLE parted ATTACH PARTITION part1 FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+		ALTER TABLE keyed ALTER b SET STORAGE EXTERNAL; CREATE SEQUENCE ids;
+		INSERT INTO keyed VALUES (0, 'a', 'b', 'c', 'secret'); GRANT SELECT (id) ON keyed, keyless, parted TO authenticated`, nil)
+	check(t, m.connect())
+	m.observe = func(e *entry.Entry) {
+		for _, op := range e.Ops {
+			if strings.Contains(string(op.Old+op.New), "secret") {
+				t.Errorf("the entry at %s has a value that nothing may read", e.Position)
+			}
+		}
+	}
+	random, tables, readable := rand.New(rand.NewPCG(1, 2)), []string{"keyed", "keyless", "parted"}, map[string]string{}
+	write := func(table string) string {
+		return fmt.Sprintf(`INSERT INTO %s SELECT n, 'a' || n, repeat('b', 3000), 'c' || n, 'secret' FROM nextval('ids') n;
+			UPDATE %[1]s SET a = a || '+', c = c || '+' WHERE id %% 3 = %d; DELETE FROM %[1]s WHERE id %% 11 = %d;`, table, random.IntN(3), random.IntN(11))
+	}
+	for step := range 16 {
+		for range 1 + random.IntN(3) {
+			table, column := tables[random.IntN(len(tables))], string(rune('a'+random.IntN(3)))
+			view, change := table+"_"+column, readable[table+"_"+column]
+			switch readable[view] = ""; {
+			case change != "":
+			case random.IntN(2) == 0:
+				change, readable[view] = fmt.Sprintf("GRANT SELECT (%s) ON %s TO authenticated;", column, table), fmt.Sprintf("REVOKE SELECT (%s) ON %s FROM authenticated;", column, table)
+			default:
+				change, readable[view] = fmt.Sprintf("CREATE VIEW %s AS SELECT %s FROM %s; GRANT SELECT ON %[1]s TO authenticated;", view, column, table), "DROP VIEW "+view+";"
+			}
+			m.exec(write(table) + change + write(table))
+			if m.exec(write(table)); random.IntN(2) == 0 {
+				m.beatAndApply() // The next change may meet a copy.
+			}
+		}
+		if step%5 == 4 {
+			m.stream.Close()
+			check(t, m.connect())
+		}
+		m.verify()
+		for _, table := range tables {
+			want := slices.DeleteFunc([]string{"a", "b", "c", "never"}, func(column string) bool { return readable[table+"_"+column] != "" })
+			wantEqual(t, fmt.Sprint("what ", table, " lacks after step ", step), fmt.Sprint(m.unheld(table)), fmt.Sprint(want))
+		}
+	}
+}
+
+const sessions = `CREATE TABLE session (id int PRIMARY KEY, owner text, token text); INSERT INTO session VALUES (1, 'ann', 'secret');
+	GRANT SELECT ON session TO authenticated;`
+
+func TestAColumnIsLeftOutUnderAnyNameUntilItsPatternGoes(t *testing.T) {
+	t.Parallel()
+	m := followAsClient(t, sessions, nil)
+	check(t, m.connect())
+	m.leaveOut("public.*ken", "public.sess*.TOKEN")
+	wantEqual(t, "the copies for one column less", countOps(m.verify(), entry.Truncate), 0)
+	m.exec("ALTER TABLE session RENAME token TO bearer; INSERT INTO session VALUES (2, 'bob', 'secret')")
+	m.verify()
+	wantEqual(t, "the columns that are left out", fmt.Sprint(m.unheld("session")), "[bearer]")
+	m.leaveOut("public.session.id")
+	m.verify()
+	wantEqual(t, "a refusal that names the key", strings.Contains(m.table("session").Unsupported, "column id"), true)
+	m.leaveOut()
+	m.verify()
+	wantEqual(t, "the columns that are left out at last", len(m.unheld("session")), 0)
+}
+
+func TestColumnsStayUntilTheLastEarlierNodeHasGone(t *testing.T) {
+	t.Parallel()
+	var upgraded atomic.Bool
+	m := followAsClient(t, sessions, func() bool { return !upgraded.Load() })
+	m.catalog().Stamp.Narrow = false // As an earlier release left it.
+	check(t, m.connect())
+	m.exec("REVOKE SELECT ON session FROM authenticated; GRANT SELECT (owner) ON session TO authenticated")
+	m.verify()
+	wantEqual(t, "the columns that are not held beside an earlier node", len(m.unheld("session")), 0)
+	upgraded.Store(true)
+	eventually(t, "the token to go", func() bool {
+		wantEqual(t, "the copies", countOps(m.verify(), entry.Truncate), 0)
+		return slices.Equal(m.unheld("session"), []string{"token"})
+	})
+}
