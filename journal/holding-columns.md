@@ -1,0 +1,48 @@
+# Holding only the columns that something may read
+
+Topic: Following PostgreSQL
+
+## Problem
+
+A policy that looks a session up by its id had the whole table of sessions published, so every bearer token lay in plain text on every node's disk. And an unread column of 1 KB made rows fifty times as large.
+
+## Where a column is dropped
+
+| option | outcome |
+|---|---|
+| A publication's column list | It would spare the sender too. But it fails the application's updates under `REPLICA IDENTITY FULL`, and the physical log has all columns anyway. Not built. |
+| Each node drops what it does not want | The values would still be in every node's log. |
+| **The reader's decoder and `COPY`** | Chosen. [Transcripts](transcribing-the-log.md) go through the same decoder, and their digests are of the messages, so they needed no change. |
+
+The catalog marks a column `Unheld`, so all nodes agree at each position. To hold one less is a dropped column for the store and the windows, which already blank it, scrub the disk and reset nobody.
+To hold one more is a copy of the table. A table without a key is copied for both, and so is one whose copy is under way, since rows that were already read have the old columns.
+
+## Who decides
+
+| option | outcome |
+|---|---|
+| `pg_depend`, in SQL, as for tables | It has columns for views and policies, but nothing for a body that is a string, which is how such look-ups are written. |
+| The planner binds every reached definition | Exact, but it needs arguments for each function and a pass for each role, while commits wait at the fence. |
+| Every word of a text counts | `to_jsonb(s)` names no column. And `->> 'token'`, or the `INSERT` of a sign-in function, would keep the token. |
+| **Tokens, with the aliases of `FROM`** | Chosen, in package `reach`. Any form that it does not know takes all columns. |
+
+The binder refuses an unheld column at the place where it checks the privilege. So a miss is a refusal by name, and never a NULL in a result. A role without the privilege still gets PostgreSQL's own error.
+A generated test has the planner judge `reach`: what plans with all columns must plan with those that are left.
+
+Partitions, heirs and parents hold the same columns by name. Otherwise a leaf could lose one under a window on its parent, which would not know.
+
+## Upgrades
+
+A node of 0.3.0 would take an unheld column for one full of NULLs, and as the reader it would forget the mark. So it is relayed no log past the first such catalog. For a rolling upgrade to stay unnoticed,
+the reader drops nothing until it has heard no such node for 30 s, and the stamp then remembers that. `--leave-out` does not wait.
+
+## Wrong guesses
+
+- That a change of `Unheld` could be doubted like any change of a column. Whoever has only column grants depends on all of a table's columns, so another role's `REVOKE` reset them. The mark is the reader's own, like `Drifted`, and needs no doubt.
+- That a left-out key column could simply be blank. The store refused the catalog. Now its table is refused, and holds no row.
+- The binder used the first `NOT NULL` column to tell a row from an outer join's padding, without reading it for the user. An unheld one would have made every such row look absent. That was found by reading.
+
+## What it costs
+
+A column that is added in one transaction and granted in the next now has its table copied, if no client has a grant on the whole table. So does a policy that is dropped and made again in two.
+To remember that no value has been dropped yet would spare the first. That was not built.
