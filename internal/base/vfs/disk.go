@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/fanlight/fanlight/internal/base/nonblock"
 	"github.com/fanlight/fanlight/internal/base/wait"
 )
 
@@ -104,6 +105,20 @@ func (d *Disk) List() ([]string, error) {
 func (d *Disk) Sync() error { return d.dir.Sync() }
 
 type diskFile struct{ *os.File }
+
+func (f diskFile) ReadAt(p []byte, offset int64) (int, error) {
+	return nonblock.ReadAt(f.File, p, offset)
+}
+
+// Scatter says that a file will be read in small pieces, and in no order.
+func Scatter(file File) {
+	switch f := file.(type) {
+	case watchedFile:
+		Scatter(f.File)
+	case diskFile:
+		nonblock.Scatter(f.File)
+	}
+}
 
 func (f diskFile) Size() (int64, error) {
 	info, err := f.Stat()

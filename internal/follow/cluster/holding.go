@@ -139,7 +139,10 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 	brake := func() { h.brake.slow(h.ctx, tables.Strain) }
 	receipts := ledger.New(tables.Head(), c.config.ledgerLimits())
 	h.receipts.Store(receipts)
-	applier := replica.Applier{Spill: advance, Brake: brake, Read: receipts.Add}
+	applier := replica.Applier{Spill: advance, Brake: brake, Read: receipts.Add, Starved: func(rowsPerSecond int) {
+		c.config.Logger.Warn("commits change rows that are not in memory about as fast as this node can read them, or faster", "rows_per_second", rowsPerSecond,
+			"remedy", "give it a disk with more random reads a second, or raise --max-tables-mib")
+	}}
 	replayed := c.newMeter("catching up with the log")
 	return cursor.Each(h.ctx, func(batches []*chain.Batch) error {
 		last := batches[len(batches)-1]

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -141,10 +142,13 @@ func (f *files) Create(name string, _ pebblefs.DiskWriteCategory) (pebblefs.File
 	return created, nil
 }
 
-func (f *files) Open(name string, _ ...pebblefs.OpenOption) (pebblefs.File, error) {
+func (f *files) Open(name string, options ...pebblefs.OpenOption) (pebblefs.File, error) {
 	opened, err := f.dir.Open(f.onDisk(name))
 	if err != nil {
 		return nil, f.noteRead(err)
+	}
+	if slices.Contains(options, pebblefs.RandomReadsOption) { // For a long scan, Pebble opens the file again.
+		vfs.Scatter(opened)
 	}
 	return &file{files: f, name: name, open: opened}, nil
 }

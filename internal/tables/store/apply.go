@@ -454,13 +454,17 @@ func (d *draft) supersededBytes() (bytes int) {
 
 // arrivedBytes is the memory of the rows that are new, or that came from the disk and had not changed since.
 func (d *draft) arrivedBytes(v *view) int64 {
-	partial, rows, bytes := v.partial.Load() != nil, 0, 0
+	partial, rows, bytes, bareBytes := v.partial.Load() != nil, 0, 0, 0
 	for i := range d.changes {
-		if c := &d.changes[i]; c.old == "" || partial && v.versions.at(c.oldVersion).begin() == 0 {
+		switch c := &d.changes[i]; {
+		case c.old != "" && (!partial || v.versions.at(c.oldVersion).begin() != 0):
+		case v.staysBare(c):
+			bareBytes += len(c.new) + rowOverheadBytes + v.entryBytes(v.primary)
+		default:
 			rows, bytes = rows+1, bytes+len(c.new)
 		}
 	}
-	return v.memoryFor(rows, bytes+rows*transitBytes)
+	return v.memoryFor(rows, bytes+rows*transitBytes) + int64(bareBytes*bareWeight/arrivalWeight)
 }
 
 func (d *draft) appendChanges(dst []entry.TableChange) []entry.TableChange {

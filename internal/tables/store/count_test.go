@@ -167,7 +167,7 @@ func TestATableWhoseSizeWasUnderestimatedIsStillRead(t *testing.T) {
 	const rows = 200
 	s, _ := coldJobs(t, rows, 1)
 	s.schema.Load().views[jobs].rowBytes.Store(-rows)
-	s.Fetch([]*entry.Entry{{Ops: []entry.Op{update(job(1, "open", 1))}}})
+	s.ReadAhead([]*entry.Entry{{Ops: []entry.Op{update(job(1, "open", 1))}}})()
 	if got := len(allRows(t, s, jobs)); got != rows {
 		t.Errorf("it has %d rows", got)
 	}

@@ -18,7 +18,7 @@ import (
 
 const (
 	// The log has up to maxFetchers helpers. A helper has at least fetcherRows.
-	maxFetchers, fetcherRows = 16, 8
+	maxFetchers, fetcherRows = 64, 4
 	// maxPageReads bounds what queries ask of the disk at once. The log does not queue behind them.
 	// They share as many helpers. With many more, reads that the kernel has cached would crowd the log off the cores.
 	maxPageReads    = 8

@@ -122,7 +122,9 @@ func (s *Store) evictRows(v *view, leaving []change) {
 		v.partial.Load().marks.at(leaving[i].slot).Store(evicted)
 	}
 	rows, bytes, _ := v.placeVersions(leaving, s.tx.position, s.horizon)
-	s.writeIndexes(v, leaving, 0, s.horizon)
+	for _, ix := range v.indexList() {
+		s.editIndex(v, ix, ix.edits(v, v.inIndex(ix, leaving, &s.tx.scratch), s.tx.position, &s.tx.scratch), s.horizon)
+	}
 	freed := v.memoryFor(-rows, -bytes)
 	s.residence.leaving.push(endedKeys{s.tx.position, freed})
 	s.residence.leavingBytes.Add(freed)

@@ -64,21 +64,24 @@ func (f *fetching) read(d *disk, maxBytes int) error {
 	})
 }
 
-// Fetch brings the rows that entries will change from the disk into memory. Their reads overlap, and no lock is held meanwhile.
-// It brings only as many as there is room for. Apply needs no Fetch: it reads what is still missing by itself, and reports a failure.
-func (s *Store) Fetch(entries []*entry.Entry) {
-	if s.disk.inUse.Load() {
-		s.fetch(len(entries), func(i int) []entry.Op { return entries[i].Ops })
-	}
+// ReadAhead reads from the disk the rows that entries will change, as far as there is room. It takes no lock, so any goroutine may
+// call it while earlier entries are applied. install must be called. It brings the rows into memory, and counts them.
+//
+// Apply does not depend on it: that reads what is still missing by itself, and reports a failure.
+func (s *Store) ReadAhead(entries []*entry.Entry) (install func() (rows int)) {
+	return s.readAhead(len(entries), func(i int) []entry.Op { return entries[i].Ops }, MaxReadsAhead)
 }
 
-// FetchParts is Fetch for the parts of a transaction.
+// MaxReadsAhead is how many calls of ReadAhead share the room for fetched rows.
+const MaxReadsAhead = 3
+
+// FetchParts brings in the rows that the parts of a transaction will change.
 func (s *Store) FetchParts(parts []*entry.Part) {
 	if s.disk.inUse.Load() {
-		s.fetch(len(parts), func(i int) []entry.Op {
+		s.readAhead(len(parts), func(i int) []entry.Op {
 			ops, _ := parts[i].Ops() // Joining the parts finds the error again.
 			return ops
-		})
+		}, 1)()
 	}
 }
 
@@ -100,9 +103,9 @@ func (s *Store) FetchAhead(parts []*entry.Part) {
 	}
 }
 
-func (s *Store) fetch(runs int, run func(i int) []entry.Op) {
+// readAhead takes one part in share of the room.
+func (s *Store) readAhead(runs int, run func(i int) []entry.Op, share int) (install func() int) {
 	pin := s.pinImage()
-	defer pin.Release()
 	current := s.schema.Load()
 	var tables []*fetching
 	for i := range runs {
@@ -119,20 +122,34 @@ func (s *Store) fetch(runs int, run func(i int) []entry.Op) {
 			tables[at].add(&ops[j])
 		}
 	}
+	room := int(s.residence.fetchableBytes.Load()) / share
 	for _, f := range tables {
-		room := int(s.residence.fetchableBytes.Load())
 		f.rows = f.rows[:min(len(f.rows), max(room, 0)/(1+f.view.meanRowBytes()))]
 		if f.read(&s.disk, room) != nil {
-			return
+			f.rows = nil
 		}
-		for rows := range slices.Chunk(f.rows, installRows) {
-			s.writer.Lock()
-			if s.isCurrent(f.view) {
-				s.install(f.view.table, rows)
-			}
-			s.writer.Unlock()
-		}
+		room -= f.bytes()
 	}
+	return func() (count int) {
+		defer pin.Release()
+		for _, f := range tables {
+			for rows := range slices.Chunk(f.rows, installRows) {
+				s.writer.Lock()
+				if count += len(rows); s.isCurrent(f.view) {
+					s.installBare(f.view.table, rows)
+				}
+				s.writer.Unlock()
+			}
+		}
+		return count
+	}
+}
+
+func (f *fetching) bytes() (bytes int) {
+	for _, saved := range f.rows {
+		bytes += len(saved.row)
+	}
+	return bytes
 }
 
 // fetchNow gives memory every row of a partial table that ops name, or fails with errOverflow and gives it none.
@@ -154,9 +171,7 @@ func (s *Store) fetchNow(v *view, ops []*entry.Op, mayRewrite bool) error {
 	if f.cut {
 		return errOverflow
 	}
-	for _, saved := range f.rows {
-		s.tx.fetchedBytes += len(saved.row)
-	}
-	s.install(v.table, f.rows)
+	s.tx.fetchedBytes += f.bytes()
+	s.installBare(v.table, f.rows)
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -62,17 +63,17 @@ var ErrKeyTaken = errors.New("a row was inserted with the key of one on disk")
 
 // checkNewKeys makes sure that the keys which Apply took to be free are so in the image.
 func (save *tableSave) checkNewKeys(in image.Image, pace *pace) error {
-	prefix, keys, taken := string(save.record.Number.rowPrefix()), []string(nil), false
+	var keys []savedRow
+	helpers := make(chan struct{}, maxPageReads) // Each random key takes a read.
 	probe := func() error {
-		err := in.Get(keys, func(int, []byte) { taken = true })
-		keys = keys[:0]
-		if taken {
+		found, err := getRows(in, save.record.Number, keys, math.MaxInt, helpers)
+		if keys = keys[:0]; slices.ContainsFunc(found, func(saved savedRow) bool { return saved.row != "" }) {
 			return fmt.Errorf("table %s: %w", save.view.definition.Name, ErrKeyTaken)
 		}
 		return cmp.Or(err, pace.report())
 	}
 	for key := range save.newKeys {
-		if keys = append(keys, prefix+key); len(keys) < maxPageRows {
+		if keys = append(keys, savedRow{key: key}); len(keys) < maxPageRows {
 			continue
 		}
 		if err := probe(); err != nil {

@@ -101,7 +101,7 @@ func BenchmarkLargeTable(b *testing.B) {
 			}
 			stage(state+" update of "+batch.name, batch.times, func(n int) {
 				own := ops[n*batch.rows:][:batch.rows]
-				s.Fetch([]*entry.Entry{{Ops: own}})
+				s.ReadAhead([]*entry.Entry{{Ops: own}})()
 				commit(b, s, own...)
 			})
 		}

@@ -138,8 +138,8 @@ func (p *page) fetch(from image.Image, floor lsn.Position, helpers chan struct{}
 	return err
 }
 
-// preferMemory leaves known rows to the cursor. But an index that was dropped lacks the rows that were installed since, so
-// they are taken from the primary one. Its entries in the image are no longer kept current either, so each key is checked.
+// preferMemory leaves the primary index's known rows to the cursor. Any other may lack them, as bare rows or because it was dropped,
+// so they are taken from the primary one. The image's entries may be behind those rows, so each key is checked.
 func (p *page) preferMemory(floor lsn.Position) {
 	v := p.view
 	for i := range p.entries {
@@ -147,11 +147,10 @@ func (p *page) preferMemory(floor lsn.Position) {
 			e.known, _ = v.knows(e.key, floor)
 		}
 	}
-	dropped := !slices.Contains(v.indexList(), p.index)
 	var scratch batch
 	for i := range p.entries {
 		e := &p.entries[i]
-		if e.known && (dropped || p.byKey) {
+		if e.known && (p.index != v.primary || p.byKey) {
 			e.row = v.storedAt(e.key, p.at)
 		} else if e.known {
 			e.row = ""
@@ -181,6 +180,7 @@ func (s *Store) keepPage(p *page) {
 	defer func() { s.residence.readBytes += v.memory() - before }()
 	s.install(v.table, rows)
 	if whole && (p.cover || len(rows) == 0) {
+		s.takeInPage(p)
 		p.index.disk.covers.add(p.low, p.high, v.partial.Load().lap.Load())
 	}
 }

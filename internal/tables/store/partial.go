@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -32,6 +31,7 @@ type partial struct {
 	hand string
 	// The hand rests until restUntil, by the history's clock.
 	restUntil int64
+	bare      bareSlots
 
 	// These belong to Save and Tend.
 	pass  *pass
@@ -104,7 +104,17 @@ func (s *Store) isCurrent(v *view) bool {
 // install brings rows from the image into memory, apart from those that it knows by now. Their keys are different. The
 // writer's lock is held, and so has been pinImage, or that lock, since before they were read.
 func (s *Store) install(t *table, rows []savedRow) {
-	var changes []change
+	installed := s.installBare(t, rows)
+	for _, ix := range t.indexList()[1:] {
+		ix.takeIn(installed, s.horizon)
+	}
+	for i := range installed {
+		t.partial.Load().bare.remove(installed[i].slot)
+	}
+}
+
+// installBare is install for the primary index alone. It gives an insert for each row that was new to memory.
+func (s *Store) installBare(t *table, rows []savedRow) (changes []change) {
 	var begins []lsn.Position
 	for _, saved := range rows {
 		if known, evictedAt := t.knows(saved.key, s.horizon); !known && saved.row != "" {
@@ -112,7 +122,7 @@ func (s *Store) install(t *table, rows []savedRow) {
 		}
 	}
 	if len(changes) == 0 {
-		return
+		return nil
 	}
 	// The versions begin at 0. One that began later could be taken for a freed one that another's far still names.
 	_, bytes, _ := t.placeVersions(changes, 0, s.horizon)
@@ -121,6 +131,7 @@ func (s *Store) install(t *table, rows []savedRow) {
 	s.residence.fetchableBytes.Add(-taken)
 	for i := range changes {
 		t.partial.Load().touch(changes[i].slot)
+		t.partial.Load().bare.add(changes[i].slot)
 	}
 	entries := func(ix *index) []tree.Entry {
 		b := batch{entries: make([]tree.Entry, len(changes))}
@@ -131,17 +142,12 @@ func (s *Store) install(t *table, rows []savedRow) {
 		tree.Sort(b.entries)
 		return b.entries
 	}
-	for _, ix := range slices.Backward(t.indexList()) { // A row that the primary index knows must be in all others.
-		edits := entries(ix)
-		if ix.budgeted {
-			ix.weight.count(edits, 0, s.horizon)
-		}
-		ix.tree.Apply(edits, s.horizon)
-	}
+	t.primary.tree.Apply(entries(t.primary), s.horizon)
 	if b := t.building; b != nil {
 		b.missed = append(b.missed, entries(b.index)...)
 		for i := range changes {
 			b.installed = append(b.installed, changes[i].slot)
 		}
 	}
+	return changes
 }

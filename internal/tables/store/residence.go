@@ -23,7 +23,8 @@ const (
 	overdueShare, minOverdueBytes = 4, 16 << 20
 	// A row that the log brings into a partial table stays for two lengths of the history: one until it may be evicted, and
 	// one until its memory is free. It counts double that, since the wait for each of those saves is in no other count.
-	arrivalWeight = 4
+	// One that stays bare counts bareWeight times what it takes itself.
+	arrivalWeight, bareWeight = 4, 3
 	// transitBytes is about what listing and saving such a row take beside itself.
 	transitBytes = 128
 )
@@ -65,9 +66,13 @@ func threeQuarters(bytes int64) int64 { return bytes - bytes/4 }
 func (t *table) memoryFor(rows, rowBytes int) int64 {
 	each := rowOverheadBytes
 	for _, ix := range t.indexList() {
-		each += max(indexedBytes, (ix.tree.KeyBytes()+ix.expectedKeyBytes)/max(t.residentRows, 1))
+		each += t.entryBytes(ix)
 	}
 	return int64(rowBytes + rows*each)
+}
+
+func (t *table) entryBytes(ix *index) int {
+	return max(indexedBytes, (ix.tree.KeyBytes()+ix.expectedKeyBytes)/max(t.residentRows, 1))
 }
 
 // memory is about what a table's current rows take. The writer's lock is held.
@@ -106,7 +111,7 @@ func (s *Store) weigh(current *schema, ops int) {
 		r.period, r.readBytes = period, 0
 	}
 	r.spareBytes.Store(max(room-divided-r.leavingBytes.Load(), room/readShare-r.readBytes))
-	r.fetchableBytes.Store(max(room, minOverdueBytes) - max(divided-s.history.maxBytes/arrivalWeight-room, 0))
+	r.fetchableBytes.Store(max(room, minOverdueBytes) - max(divided-s.history.maxBytes/bareWeight-room, 0))
 	overdueBytes := max(max(r.maxBytes, s.history.maxBytes)/overdueShare, minOverdueBytes)
 	savable := s.oldest
 	if s.disk.saving.Load() { // Its own pin holds that back.

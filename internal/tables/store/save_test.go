@@ -89,6 +89,19 @@ type following struct {
 	// rewriting has many entries rewrite their tables, and rewrites counts those that have.
 	rewriting bool
 	rewrites  int
+	// install ends the last read ahead.
+	install func() int
+}
+
+// readAheadInVain reads the rows of an earlier entry, and keeps them across some commits and saves. Many then stay as the log brought them.
+func (f *following) readAheadInVain(step int) {
+	if f.install != nil && step%3 == 0 {
+		f.install()
+		f.install = nil
+	}
+	if f.install == nil {
+		f.install = f.s.ReadAhead([]*entry.Entry{f.entries[(1+step)/2], f.entries[step]})
+	}
 }
 
 var followingOptions = Options{Retain: 40 * time.Millisecond}
@@ -109,8 +122,9 @@ func (f *following) apply(step int) {
 		e = packed(e, 2)
 	}
 	if step%2 == 0 {
-		f.s.Fetch([]*entry.Entry{e, e})
+		f.s.ReadAhead([]*entry.Entry{e, e})()
 	}
+	f.readAheadInVain(step)
 	commit, err := f.s.Apply(e)
 	if err != nil {
 		f.t.Fatal(err)
@@ -155,7 +169,7 @@ func (f *following) save() {
 }
 
 func (f *following) restart(options Options) {
-	f.s = load(f.t, f.saved, options)
+	f.s, f.install = load(f.t, f.saved, options), nil
 	f.s.firstPageRows, f.s.runBytes = 2, 8<<10
 	for step := f.savedStep + 1; step < len(f.entries); step++ {
 		f.apply(step)

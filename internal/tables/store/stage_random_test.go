@@ -80,7 +80,7 @@ func (w *twins) apply(entries ...*entry.Entry) {
 			e.Position = entries[i-1].Position + 2
 		}
 	}
-	w.guessing.Fetch(entries)
+	w.guessing.ReadAhead(entries)()
 	w.guessing.Prefetch(entries)
 	for _, e := range entries {
 		churn(w.guessing, w.Rand)

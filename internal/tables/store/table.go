@@ -82,19 +82,24 @@ func (t *table) meanRowBytes() int { return int(max(t.rowBytes.Load(), 0) / max(
 // All leave the columns in same alone.
 func (s *Store) writeIndexes(v *view, changes []change, same entry.ColumnSet, horizon lsn.Position) {
 	at := s.tx.position
+	s.takeInMoving(v, changes)
 	for _, ix := range v.indexList() {
 		var edits []tree.Entry
 		if !same.Covers(ix.uses()) {
 			edits = ix.edits(v, changes, at, &s.tx.scratch)
 		}
-		if s.outgrows(v, ix, edits) {
-			v.dropIndexes(func(other *index) bool { return other == ix })
-			continue
-		}
-		tree.Sort(edits)
-		ix.tree.Apply(edits, horizon)
+		s.editIndex(v, ix, edits, horizon)
 	}
 	if b := v.building; b != nil {
 		b.missed = append(b.missed, b.index.edits(v, changes, at, &batch{})...)
 	}
+}
+
+func (s *Store) editIndex(v *view, ix *index, edits []tree.Entry, horizon lsn.Position) {
+	if s.outgrows(v, ix, edits) {
+		v.dropIndexes(func(other *index) bool { return other == ix })
+		return
+	}
+	tree.Sort(edits)
+	ix.tree.Apply(edits, horizon)
 }

@@ -298,6 +298,7 @@ func (t *table) vacuum(horizon lsn.Position, budget int) {
 func (t *table) freeSlot(slot uint32) {
 	if p := t.partial.Load(); p != nil {
 		p.marks.at(slot).Store(unused)
+		p.bare.remove(slot)
 	}
 	t.slots.give(slot)
 }

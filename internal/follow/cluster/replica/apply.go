@@ -25,9 +25,12 @@ type Applier struct {
 	Brake func()
 	// Read, if set, sees each entry before the tables do. It must not keep them.
 	Read func([]*entry.Entry)
+	// Starved, if set, is called now and then while nearly all the time goes to reading cold rows, with how many come each second.
+	Starved func(rowsPerSecond int)
 
-	arena   entry.Arena
-	commits []entry.Commit
+	diskWait diskWait
+	arena    entry.Arena
+	commits  []entry.Commit
 	// bytes is that of commits, and spilledBytes of those before them since the last Brake.
 	bytes, spilledBytes int
 }
@@ -66,8 +69,9 @@ func (a *Applier) add(commit entry.Commit) {
 func (a *Applier) Apply(tables *store.Store, batches []*chain.Batch) ([]entry.Commit, error) {
 	a.reset()
 	a.spilledBytes = 0
-	for _, batch := range batches {
-		if err := a.apply(tables, batch); errors.Is(err, spool.ErrDisk) {
+	for count := 0; len(batches) > 0; batches = batches[count:] {
+		count = together(tables, batches)
+		if err := a.apply(tables, batches[0], batches[1:count]); errors.Is(err, spool.ErrDisk) {
 			return nil, err
 		} else if errors.Is(err, access.ErrUnavailable) {
 			return nil, asCorrupt(err)
@@ -78,7 +82,17 @@ func (a *Applier) Apply(tables *store.Store, batches []*chain.Batch) ([]entry.Co
 	return a.commits, nil
 }
 
-func (a *Applier) apply(tables *store.Store, batch *chain.Batch) error {
+// together counts the first batches that are to share their waits for the disk.
+func together(tables *store.Store, batches []*chain.Batch) int {
+	count := 1
+	for tables.ReadsDisk() && count < len(batches) && len(batches[0].Parts)+len(batches[count].Parts) == 0 && batches[count].Prev == batches[count-1].Last {
+		count++
+	}
+	return count
+}
+
+// apply takes a batch, and any that follow it and have no parts.
+func (a *Applier) apply(tables *store.Store, batch *chain.Batch, more []*chain.Batch) error {
 	head, applied := tables.Head(), 0
 	if batch.Prev.Position != head { // A checkpoint may be amid a batch.
 		applied = 1 + slices.IndexFunc(batch.Items, func(item chain.Item) bool { return item.Position == head })
@@ -97,10 +111,23 @@ func (a *Applier) apply(tables *store.Store, batch *chain.Batch) error {
 		return err
 	}
 	entries = entries[applied:]
+	for _, batch := range more {
+		later, err := batch.Entries(&a.arena)
+		if err != nil {
+			return err
+		}
+		entries = append(entries, later...)
+	}
 	if a.Read != nil {
 		a.Read(entries)
 	}
-	tables.Fetch(entries)
+	if !tables.ReadsDisk() {
+		return a.applyEntries(tables, entries, staged)
+	}
+	return a.applyReadingAhead(tables, entries, func(piece []*entry.Entry) error { return a.applyEntries(tables, piece, staged) })
+}
+
+func (a *Applier) applyEntries(tables *store.Store, entries []*entry.Entry, staged bool) error {
 	for i, e := range entries {
 		if a.bytes > spillBytes || len(e.Parts) > 0 {
 			a.spill()
