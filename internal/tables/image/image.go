@@ -21,9 +21,22 @@ var Everything = Span{"", "\xff"}
 // sectionBytes is the size of the prefix that the keys of one table or index share. No 0xff follows it.
 const sectionBytes = 4
 
-// Image is safe for concurrent use, if writes that overlap have no key in common. Once a call has failed for damage or
-// for the disk, the files stay as a crash at that moment would have left them, and all later calls fail.
+// Image is a Flat whose sections can be forked. layers.go explains that.
 type Image interface {
+	Flat
+	// Fork gives each of some unused sections all the entries of an earlier one. Later changes to that one show in the fork too,
+	// except at the keys that the fork has written. No value in either may be empty. A scan of a fork is not all of one
+	// moment, and a Clear of either takes effect only just after the rest of its Write.
+	Fork(origins map[string]string) error
+	// Fold does a step towards making forks as cheap to read as other sections, and reports whether there was one. It must not
+	// overlap with a Write, except to a fork whose origin has not been cleared.
+	Fold(progress func(bytes int) error) (worked bool, err error)
+	Layers() Layers
+}
+
+// Flat is safe for concurrent use, if writes that overlap have no key in common. Once a call has failed for damage or
+// for the disk, the files stay as a crash at that moment would have left them, and all later calls fail.
+type Flat interface {
 	// Scan passes the entries in a span to yield, in order and all of one moment. Their memory is reused.
 	// An error from yield ends the scan, and is returned as it is.
 	Scan(span Span, yield func(key, value []byte) error) error
@@ -48,7 +61,7 @@ type Image interface {
 	Close()
 }
 
-// Writer takes changes in rising order of their keys, which may not repeat or lie in a cleared span.
+// Writer takes changes in rising order of their keys, which may not repeat or lie in a cleared span. See Layers.Place.
 // It keeps none of their memory.
 type Writer interface {
 	Set(key, value []byte) error

@@ -119,7 +119,7 @@ func openPebble(dir vfs.Dir, prefix string, options *pebble.Options) (Image, err
 		d.Close()
 		return nil, err
 	}
-	return d, nil
+	return WithForks(d)
 }
 
 func (d *database) configure() {

@@ -122,7 +122,7 @@ func (ix *index) editsFor(changes []rowChange, room *[]indexEdit) iter.Seq[index
 			keys.keepRoom()
 		}
 		slices.SortFunc(edits, func(a, b indexEdit) int { return cmp.Compare(a.key, b.key) })
-		slices.Values(edits)(yield)
+		slices.Values(slices.Compact(edits))(yield) // A patch has several changes to one row.
 	}
 }
 

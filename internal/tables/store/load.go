@@ -64,6 +64,9 @@ func Load(from image.Image, options Options, progress func(bytes int) error) (*S
 		s.disk.lingering[number] = 0
 		s.disk.inUse.Store(true)
 	}
+	if len(from.Layers()) > 0 { // Tend may have one to fold.
+		s.disk.inUse.Store(true)
+	}
 	s.weigh(l.schema, 0)
 	return s, nil
 }

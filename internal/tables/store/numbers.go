@@ -79,6 +79,12 @@ func (t *table) numbers() []tableNumber {
 // strays finds the numbers that have entries in an image, though its record does not list them.
 func (r *Record) strays(in image.Image) (strays []tableNumber, err error) {
 	listed := r.numbers()
+	for section, stack := range in.Layers() { // One may have no entries.
+		if number := tableNumber(binary.BigEndian.Uint32([]byte(section))); len(stack) > 0 && !slices.Contains(listed, number) {
+			strays = append(strays, number)
+		}
+	}
+	listed = slices.Sorted(slices.Values(slices.Concat(listed, strays)))
 	for next := tableNumber(1); ; next++ {
 		if _, found := slices.BinarySearch(listed, next); found {
 			continue

@@ -23,6 +23,8 @@ type tableNumber uint32
 
 func (n tableNumber) prefix() []byte { return binary.BigEndian.AppendUint32(nil, uint32(n)) }
 
+func (n tableNumber) section() string { return string(n.prefix()) }
+
 const rowPrefixBytes = 5
 
 // rowPrefix comes before the primary key of each row.

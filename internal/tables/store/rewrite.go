@@ -23,6 +23,7 @@ import (
 // A commit whose changes to a table would not fit in memory rewrites that table: its rows, merged with the ops, go straight
 // to the image under new numbers. So does one that gives a large table another key, or its first clash. The result is a new partial
 // table, as after a TRUNCATE. The old one stays for its readers, and is the record's until a Save passes the commit.
+// Where most rows stay as they are, patch.go spares writing those.
 
 // rewriting is a transaction's work in the image.
 type rewriting struct {
@@ -141,11 +142,14 @@ func (tx *transaction) rewriteInto(next *view, d *draft) error {
 	s, old := tx.store, tx.schema.views[d.table]
 	if rows, began := old.rows.Load(), time.Now(); rows+int64(d.pending.count) >= loudRewriteRows {
 		log := slog.With("table", old.definition.Name)
-		log.Info("a table or its changes are too large for memory, so it is rewritten on the disk, and later commits wait", "rows", rows, "changes", d.pending.count)
+		log.Info("a table or its changes are too large for memory, so they go straight to the disk, and later commits wait", "rows", rows, "changes", d.pending.count)
 		defer func() { log.Info("the table's rewrite has ended", "took", time.Since(began).Round(time.Millisecond)) }()
 	}
 	s.residence.spareBytes.Store(0) // A read that kept its rows would wait for the writer.
-	err := tx.file(old, next, d.pending)
+	scrubbed, err := tx.patch(old, next, d.pending)
+	if errors.Is(err, errUnpatchable) {
+		scrubbed, err = len(next.dropped), tx.file(old, next, d.pending)
+	}
 	if errors.Is(err, errSharedKey) && !next.exact {
 		next.beExact()
 		err = tx.file(old, next, d.pending)
@@ -155,9 +159,13 @@ func (tx *transaction) rewriteInto(next *view, d *draft) error {
 		return fmt.Errorf("table %s: %w", old.definition.Name, err)
 	}
 	next.faults = next.tally.faults(next)
-	next.becomePartial(tx.position, 0).first = next.filedRecord()
+	first := next.filedRecord()
+	first.Dropped = scrubbed
+	next.becomePartial(tx.position, 0).first = first
 	for _, ix := range next.indexList() {
-		s.markComplete(ix)
+		if ix.disk.number != 0 {
+			s.markComplete(ix)
+		}
 	}
 	tx.rewriting.made = append(tx.rewriting.made, next)
 	return nil
@@ -256,6 +264,14 @@ func (r *rewriter) addAfterOps(key string, row value.Row) (err error) {
 	if r.old.primary.keyless {
 		return r.addCopy(key, row)
 	}
+	if row, err = r.afterOps(key, row); row == "" || err != nil {
+		return err
+	}
+	return r.add(row)
+}
+
+// afterOps gives a row that is good until the next call.
+func (r *rewriter) afterOps(key string, row value.Row) (_ value.Row, err error) {
 	for ; r.more && r.op.key == key; r.op, r.more = r.nextOp() {
 		op := entry.Op{Kind: r.op.kind, New: r.op.row}
 		if r.op.movedFrom != "" {
@@ -265,15 +281,12 @@ func (r *rewriter) addAfterOps(key string, row value.Row) (err error) {
 			err = r.old.replay(&op, op.New == "" || r.old.isWhole(op.New), &row, &row)
 		}
 		if err != nil {
-			return err
+			return "", err
 		}
 		r.row = append(r.row[:0], row...)
 		row = value.Row(tree.Borrow(r.row))
 	}
-	if row == "" {
-		return nil
-	}
-	return r.add(row)
+	return row, nil
 }
 
 // addCopy is addAfterOps for a table without a key, in which many rows may have one name.

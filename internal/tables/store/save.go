@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"maps"
@@ -89,7 +90,9 @@ func (s Snapshot) Save(to image.Image, note json.RawMessage, progress func(bytes
 		}
 	}
 	s.store.retire(before, &record)
-	err = to.Write(func(w image.Writer) error { return s.writeImage(&rowWriter{Writer: w, pace: pace}, record, saves) })
+	err = to.Write(func(w image.Writer) error {
+		return s.writeImage(&rowWriter{Writer: w, pace: pace}, to.Layers(), record, saves)
+	})
 	if err != nil {
 		return err
 	}
@@ -179,7 +182,7 @@ func (save *tableSave) chooseRows(before tableRecord, at lsn.Position, pace *pac
 	return err
 }
 
-func (s Snapshot) writeImage(w *rowWriter, record Record, saves []*tableSave) error {
+func (s Snapshot) writeImage(w *rowWriter, layers image.Layers, record Record, saves []*tableSave) error {
 	writes := map[tableNumber]func() error{0: func() error { return record.write(w) }}
 	for _, number := range record.Cleared {
 		writes[number] = func() error { return w.Clear(number.span()) }
@@ -193,7 +196,8 @@ func (s Snapshot) writeImage(w *rowWriter, record Record, saves []*tableSave) er
 			}
 		}
 	}
-	for _, number := range slices.Sorted(maps.Keys(writes)) {
+	byPlace := func(a, b tableNumber) int { return cmp.Compare(layers.Place(a.section()), layers.Place(b.section())) }
+	for _, number := range slices.SortedFunc(maps.Keys(writes), byPlace) {
 		if err := writes[number](); err != nil {
 			return err
 		}

@@ -86,9 +86,9 @@ type following struct {
 	savedStep int
 	history   []model
 	entries   []*entry.Entry
-	// rewriting has many entries rewrite their tables, and rewrites counts those that have.
-	rewriting bool
-	rewrites  int
+	// rewriting has many entries rewrite their tables, and rewrites counts those that have. patches is a part of that.
+	rewriting         bool
+	rewrites, patches int
 	// install ends the last read ahead.
 	install func() int
 }
@@ -110,6 +110,7 @@ func (f *following) apply(step int) {
 	e := f.entries[step]
 	f.s.wasteBytes, f.s.wholeBytes = 0, f.size.maxOps*draftOpBytes/8
 	if f.rewriting {
+		f.s.patchShare = []int{0, 0, 0, patchShare}[step%4]
 		f.s.commitBytes = f.s.residence.maxBytes * []int64{1, 1000}[min(f.w.IntN(3), 1)] / 2
 	}
 	if step > 1 && f.w.IntN(30) == 0 {
@@ -132,6 +133,7 @@ func (f *following) apply(step int) {
 	for _, v := range f.s.schema.Load().views {
 		if p := v.partial.Load(); p != nil && p.savedAt.Load() == uint64(e.Position) {
 			f.rewrites++
+			f.patches += min(len(f.saved.Layers()[p.number.section()]), 1)
 		}
 	}
 	if f.s.residence.maxBytes > 0 {

@@ -71,7 +71,7 @@ type Store struct {
 	commitBytes     int64           // and rewrite small tables
 	filedSpareBytes int64           // and crowd them on the disk
 	// These are fields so that tests need few rows.
-	firstPageRows, runBytes, sortBytes int
+	firstPageRows, runBytes, sortBytes, patchShare int
 	// broken is why no entry can be applied any more.
 	broken    error
 	abandoned atomic.Bool
@@ -96,6 +96,7 @@ func newStore(first *schema, nowMicros int64, options Options) *Store {
 		firstPageRows: firstPageRows,
 		sortBytes:     sortBytes,
 		runBytes:      runBytesFor(options.MaxBytes),
+		patchShare:    patchShare,
 		disk: disk{
 			pageReads: make(chan struct{}, maxPageReads), fetchesAhead: make(chan struct{}, maxFetchesAhead),
 			pageHelpers: make(chan struct{}, maxPageReads), logHelpers: make(chan struct{}, maxFetchers),

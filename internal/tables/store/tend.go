@@ -54,6 +54,9 @@ func (s *Store) Tend(in image.Image, progress func(bytes int) error) (worked boo
 	if len(unread) > 0 {
 		return true, s.clearUnread(in, unread)
 	}
+	if worked, err := in.Fold((&pace{progress: progress}).add); worked || err != nil {
+		return true, err
+	}
 	for _, v := range s.schema.Load().ordered() {
 		p := v.partial.Load()
 		if p == nil {
@@ -112,7 +115,8 @@ func (s *Store) clearUnread(in image.Image, numbers []tableNumber) error {
 // startPass gives nil if a table needs none.
 func (s *Store) startPass(in image.Image, v *view, oldest lsn.Position) (*pass, error) {
 	started := &pass{indexes: slices.DeleteFunc(slices.Clone(v.indexList()), func(ix *index) bool { return ix.disk.complete.Load() })}
-	if due := v.partial.Load().scrub; due != nil && due.since <= oldest {
+	// A scrub would not reach the layers below a patch.
+	if due := v.partial.Load().scrub; due != nil && due.since <= oldest && len(in.Layers()[v.partial.Load().number.section()]) <= 1 {
 		started.scrub = due
 	} else if len(started.indexes) == 0 {
 		return nil, nil

@@ -20,7 +20,7 @@ import (
 type fakeImages struct{}
 
 func (fakeImages) Create(dir vfs.Dir, prefix string) (image.Image, error) {
-	return &fakeImage{dir: dir, name: prefix + "entries", entries: map[string]string{}}, nil
+	return image.WithForks(&fakeImage{dir: dir, name: prefix + "entries", entries: map[string]string{}})
 }
 
 func (fakeImages) Open(dir vfs.Dir, prefix string) (image.Image, error) {
@@ -39,7 +39,10 @@ func (fakeImages) Open(dir vfs.Dir, prefix string) (image.Image, error) {
 		key := next()
 		f.entries[key] = next()
 	}
-	return f, err
+	if err != nil {
+		return nil, err
+	}
+	return image.WithForks(f)
 }
 
 func (images fakeImages) Receive(dir vfs.Dir, prefix string, from io.Reader) (image.Image, error) {
