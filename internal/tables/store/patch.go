@@ -19,6 +19,8 @@ import (
 const (
 	// A table is patched unless it has over one op for each patchShare rows. A scan then reads them sooner, and leaves nothing to fold.
 	patchShare = 2
+	// maxLayers bounds what a read of a patched table costs. The bound on the history keeps a node well below it.
+	maxLayers = 8
 	// maxPatchKeys is how many rows are looked up together.
 	maxPatchKeys = 1 << 16
 )
@@ -34,6 +36,9 @@ func (tx *transaction) patch(old, next *view, pending pendingOps) (scrubbed int,
 		return 0, errUnpatchable
 	}
 	p := &patcher{rewriter: rewriter{tx: tx, image: *tx.store.disk.image.Load(), old: old, next: next, pending: pending}}
+	if len(p.image.Layers()[old.partial.Load().number.section()]) >= maxLayers {
+		return 0, errUnpatchable
+	}
 	if scrubbed, err = old.scrubbedColumns(p.image); err == nil {
 		err = p.fork()
 	}
