@@ -76,7 +76,8 @@ func mentionsIn(text string) *mentions {
 		case syntax == "from" && before != "distinct", syntax == "join", syntax == "," && here.inFrom, (syntax == "only" || syntax == "lateral") && i == itemAt:
 			here.inFrom, itemAt = true, i+1
 		case syntax == "(" || syntax == "[":
-			if nested = append(nested, nesting{i == itemAt, i == itemAt}); i == itemAt {
+			nested = append(nested, nesting{i == itemAt, i == itemAt})
+			if i == itemAt {
 				itemAt++
 			}
 		case (syntax == ")" || syntax == "]") && len(nested) > 1:
@@ -89,16 +90,23 @@ func mentionsIn(text string) *mentions {
 		case endsFrom[syntax] && before != ".":
 			*here, m.alone[t.name] = nesting{}, true // A few of these can also be names.
 		case t.name != "" && i == itemAt:
-			if aliasAt = ts.aliasAfter(i); aliasAt >= 0 {
-				m.aliases[t.name] = append(m.aliases[t.name], ts[aliasAt].name)
-			}
-			// A list after the alias names the columns by their places.
-			m.alone[t.name] = m.alone[t.name] || next == "*" || aliasAt >= 0 && ts.at(aliasAt+1).syntax == "("
+			aliasAt = m.noteItem(ts, i)
 		case t.name != "":
 			m.alone[t.name] = true
 		}
 	}
 	return m
+}
+
+// noteItem takes the name of an item of FROM, and gives the place of its alias, or -1.
+func (m *mentions) noteItem(ts tokens, i int) (aliasAt int) {
+	name := ts[i].name
+	if aliasAt = ts.aliasAfter(i); aliasAt >= 0 {
+		m.aliases[name] = append(m.aliases[name], ts[aliasAt].name)
+	}
+	// A list after the alias names the columns by their places.
+	m.alone[name] = m.alone[name] || ts.at(i+1).syntax == "*" || aliasAt >= 0 && ts.at(aliasAt+1).syntax == "("
+	return aliasAt
 }
 
 // aliasAfter gives the place of the alias of an item of FROM that ends at i, or -1.

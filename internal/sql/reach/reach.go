@@ -103,7 +103,8 @@ func (w *walk) granted(o *catalog.Object) func(*catalog.Column) bool {
 // start leaves out the functions that have their caller's rights. Those add columns only where something else calls them.
 func (w *walk) start(cat *catalog.Catalog) {
 	index := func(o *catalog.Object, object any, usable bool) {
-		if w.objects[o.Name] = append(w.objects[o.Name], object); usable {
+		w.objects[o.Name] = append(w.objects[o.Name], object)
+		if usable {
 			w.reach(object)
 		}
 	}

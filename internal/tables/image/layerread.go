@@ -150,7 +150,8 @@ func (m *layered) Get(keys []string, yield func(i int, value []byte)) error {
 		}
 		err := m.Flat.Get(asked, func(n int, value []byte) {
 			i := places[n]
-			if found[i] = true; len(value) > 0 || state.Layers[keys[i][:min(len(keys[i]), sectionBytes)]] == nil {
+			found[i] = true
+			if len(value) > 0 || state.Layers[keys[i][:min(len(keys[i]), sectionBytes)]] == nil {
 				yield(i, value)
 			}
 		})

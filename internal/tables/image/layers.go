@@ -205,7 +205,8 @@ func (m *layered) Fold(progress func(bytes int) error) (worked bool, err error) 
 	err = m.Flat.Write(func(w Writer) error {
 		var moved []byte
 		err := m.Flat.Scan(sectionSpan(upper), func(key, value []byte) error {
-			if moved = append(append(moved[:0], lowest...), key[sectionBytes:]...); len(value) == 0 {
+			moved = append(append(moved[:0], lowest...), key[sectionBytes:]...)
+			if len(value) == 0 {
 				return cmp.Or(w.Delete(moved), progress(len(key)))
 			}
 			return cmp.Or(w.Set(moved, value), progress(len(key)+len(value)))

@@ -99,7 +99,8 @@ func (f *forking) compare(t *testing.T, in Image) {
 		for _, scan := range []func(Span, yieldFunc) error{in.Scan, in.ScanBackward} {
 			var seen []string
 			check(t, scan(Span{span.From, max(span.From, span.To)}, func(key, value []byte) error {
-				if seen = append(seen, string(key)); want[string(key)] != string(value) {
+				seen = append(seen, string(key))
+				if want[string(key)] != string(value) {
 					return fmt.Errorf("a scan gives another value at %s", key)
 				}
 				return nil

@@ -135,7 +135,8 @@ func (s *Store) readAhead(runs int, run func(i int) []entry.Op, share int) (inst
 		for _, f := range tables {
 			for rows := range slices.Chunk(f.rows, installRows) {
 				s.writer.Lock()
-				if count += len(rows); s.isCurrent(f.view) {
+				count += len(rows)
+				if s.isCurrent(f.view) {
 					s.installBare(f.view.table, rows)
 				}
 				s.writer.Unlock()

@@ -67,7 +67,8 @@ func (save *tableSave) checkNewKeys(in image.Image, pace *pace) error {
 	helpers := make(chan struct{}, maxPageReads) // Each random key takes a read.
 	probe := func() error {
 		found, err := getRows(in, save.record.Number, keys, math.MaxInt, helpers)
-		if keys = keys[:0]; slices.ContainsFunc(found, func(saved savedRow) bool { return saved.row != "" }) {
+		keys = keys[:0]
+		if slices.ContainsFunc(found, func(saved savedRow) bool { return saved.row != "" }) {
 			return fmt.Errorf("table %s: %w", save.view.definition.Name, ErrKeyTaken)
 		}
 		return cmp.Or(err, pace.report())

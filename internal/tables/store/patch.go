@@ -168,7 +168,8 @@ func (p *patcher) addAt(names []string) error {
 
 func (p *patcher) addChange(name string, saved savedRow) error {
 	v, c := p.old, change{}
-	if p.key.text = p.key.text[:0]; saved.row != "" {
+	p.key.text = p.key.text[:0]
+	if saved.row != "" {
 		if c.old = v.fit(saved.row); v.name(&p.key, c.old) != name {
 			return errUnpatchable
 		}

@@ -23,7 +23,8 @@ func (a *Applier) applyReadingAhead(tables *store.Store, entries []*entry.Entry,
 		began := time.Now()
 		for err == nil && len(reads) < min(i+store.MaxReadsAhead, len(pieces)) {
 			read, piece := make(chan func() int, 1), pieces[len(reads)]
-			if reads = append(reads, read); len(pieces) == 1 {
+			reads = append(reads, read)
+			if len(pieces) == 1 {
 				read <- tables.ReadAhead(piece)
 			} else {
 				go func() { read <- tables.ReadAhead(piece) }()

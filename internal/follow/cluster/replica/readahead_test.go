@@ -37,7 +37,8 @@ func TestRunsOfColdCommitsArriveWholeAndInOrder(t *testing.T) {
 	change := func() entry.Op {
 		key := random.Int64N(keys)
 		old, op := rows[key], entry.Op{Kind: entry.Update, Table: 1, New: value.NewRow(value.Int(key), value.Int(key%50+random.Int64N(8)/7), value.Int(random.Int64()))}
-		if rows[key] = op.New; old == "" {
+		rows[key] = op.New
+		if old == "" {
 			op.Kind = entry.Insert
 		} else if random.IntN(6) == 0 {
 			op = entry.Op{Kind: entry.Delete, Table: 1, Old: old}

@@ -51,7 +51,8 @@ func (h *holding) markColumns(cat, old *catalog.Catalog) {
 		table.Columns = slices.Clone(table.Columns)
 		for i, column := range table.Columns {
 			marked := *column
-			if marked.Unheld, marked.LeftOut = false, ""; !column.Dropped {
+			marked.Unheld, marked.LeftOut = false, ""
+			if !column.Dropped {
 				marked.Unheld = cat.Stamp.Narrow && table.Unsupported == "" && !needed.Has(table, column)
 			}
 			if !column.Dropped && leftOut.Has(table, column) {

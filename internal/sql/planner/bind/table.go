@@ -182,11 +182,12 @@ func (s *scope) rowEntry(t *catalog.Table, row []*logical.Var) *entry {
 		named := &column{name: c.Name, operand: operand{expr: s.cell(t, row, i), typ: c.Type, domain: c.Domain, collation: c.Collation}}
 		named.onUse = func() { s.catalog.NoteColumn(c.Name) }
 		e.columns = append(e.columns, named)
-		if c.Unheld {
+		switch {
+		case c.Unheld:
 			named.onUse = func() { s.catalog.NoteColumn(c.Name); s.refuseUnheld(t, c) }
-		} else if c.Generated != "" {
+		case c.Generated != "":
 			generated = append(generated, named)
-		} else if c.NotNull && e.present == nil {
+		case c.NotNull && e.present == nil:
 			s.catalog.NoteColumn(c.Name) // A new one may have been NULL at first.
 			e.present = row[i]
 		}
