@@ -29,6 +29,8 @@ An index may call a less trusted role's function on a column, and no lock keeps 
 | **An index or statistics make a value of a domain.** Planning runs the constant parts of its checks. | `plans_safely` refuses a less trusted owner's expressions that name any type but a base type or an enum. |
 | **An enum has an implicit cast to text.** The search for a label then compared as text, and called that cast for each row. | The labels go as an array of the enum. |
 | `mood \|\| 'x'` inlines a built-in function in SQL, whose body finds the owner's cast. No dependency shows it. | `plans_safely` refuses polymorphic functions in SQL. |
+| A trusted role's helper in PL/pgSQL, such as `label(anyelement)`, finds that cast too. | It refuses any function that is not in C, if an argument is polymorphic or of a less trusted role's type. |
+| **`ARRAY[]::holder[]`, a function's result and a strict call on `NULL` make a constant with no dependency on its type.** `hstore`'s `populate_record` then ran a domain's check. With no extension, `quote_nullable` ran an enum's cast in a generated column. | `fanlight.types_in` reads the types from the stored expression, in place of `pg_depend`. A column of a domain is let through, and so is a range of a built-in type with no `subtype_diff` of a less trusted role's. |
 | By reading: an owner's operator over a built-in function has another as its negator. | It refuses such operators. |
 | The schema is renamed, and another table or a view takes the name between the check and the query. | Each query starts with a call that fails at planning for any other table. Views are restricted. |
 | By reading: the database sets `constraint_exclusion`, and a whole copy of logged columns plans the table's checks. | Every query turns it off. |
@@ -49,12 +51,12 @@ The function takes two addresses and no query. Our first one took a query, and s
 Code that it meets can still replace the session's prepared statements, which no rollback undoes, so those are dropped after it.
 
 It is used only where the expression or the indexes reach something of the application's. **It costs** such a read a transaction ID, and DDL that event triggers see unless a superuser ran the setup.
-Without a superuser, the owner needs `TEMPORARY` on the database, or the column is refused. So is one whose type belongs to a third role, which could add a cast and gain the owner's rights.
+Without a superuser, the owner needs `TEMPORARY` on the database, or the column is refused, and the log gives the `GRANT`. So is one whose type belongs to a third role, which could add a cast and gain the owner's rights.
 
 **Why a trusted owner's table needs none of this.** `ANALYZE` runs the same expressions as that owner, who has the rights of the login that made the nodes' role. So whoever can change them has more already.
 
 **The lock broke a promise.** After two reads had given way, the third let `VACUUM`, `ANALYZE` and `CREATE INDEX CONCURRENTLY` wait for its lock. Now every read gives way to them. So a table whose read outlasts the pause between two such statements stays stale until they stop.
 
-**Not built.** Every query could be planned as the owner, through a cursor, which would end both the lock and `plans_safely`. That list has been too short twice. But each range and each search in the fence would then take DDL, and an owner's code would run in the reader's session as a matter of course.
+**Not built.** Every query could be planned as the owner, through a cursor, which would end both the lock and `plans_safely`. That list has been too short three times, the last of them to a second tester (a model), on real nodes and with no race. But each range and each search in the fence would then take DDL, and an owner's code would run in the reader's session as a matter of course.
 
 **Tests.** `source/expressions_test.go`. The operator, the setting and the table that was given away have none.

@@ -141,11 +141,21 @@ const spelling = `CREATE FUNCTION spelled(mood) RETURNS text LANGUAGE sql IMMUTA
 func TestAReadRunsNoFunctionThatAnExpressionOnlyLeadsTo(t *testing.T) {
 	t.Parallel()
 	m := prepare(t, pgtest.Start(t).URL(), anonsTables+"; "+spelling+`; ALTER TABLE doubled ADD m mood;
-		CREATE DOMAIN checked AS int CHECK (VALUE > public.witness()); CREATE DOMAIN twice_checked AS checked`)
+		CREATE DOMAIN checked AS int CHECK (VALUE > public.witness()); CREATE DOMAIN twice_checked AS checked;
+		CREATE EXTENSION hstore; CREATE TYPE holder AS (n checked); CREATE TYPE holders AS RANGE (subtype = holder, multirange_type_name = many);
+		ALTER TABLE plain ADD held holder[], ADD c checked; ALTER TABLE doubled ADD held holder[]; ALTER TYPE mood OWNER TO anon;
+		CREATE FUNCTION any_label(anyelement) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN $1::text; END';
+		CREATE FUNCTION label(mood) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN $1::text; END';
+		GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA public TO PUBLIC`)
 	m.ambushing()
 	inRange, compared := m.inOneRange(), m.computing("doubled", "")
 	compared.table.Columns[1].Generated = "2 * id"
-	for _, e := range []string{"id::checked", "id::twice_checked", "ARRAY[id]::checked[]", "m || 'x'::text"} {
+	expressions := []string{"id::checked", "id::twice_checked", "ARRAY[id]::checked[]", "m || 'x'::text", "any_label('sad'::mood)", "label('sad')"}
+	// These make a constant of a type on which the expression has no dependency.
+	for _, holder := range []string{"(ARRAY[]::holder[])[1]", "(trim_array(held, NULL))[1]", "lower(many())"} {
+		expressions = append(expressions, "populate_record("+holder+", 'n=>1'::hstore) IS NULL")
+	}
+	for _, e := range expressions {
 		for _, create := range []string{"CREATE INDEX %[1]s_x ON %[1]s ((%[2]s));", "CREATE STATISTICS %[1]s_x ON (%[2]s) FROM %[1]s;"} {
 			m.exec(fmt.Sprintf(create, "plain", e) + fmt.Sprintf(create, "doubled", e))
 			_, err := m.source.read(t.Context(), inRange)
@@ -161,8 +171,23 @@ func TestAReadRunsNoFunctionThatAnExpressionOnlyLeadsTo(t *testing.T) {
 			m.exec("DROP INDEX IF EXISTS plain_x, doubled_x; DROP STATISTICS IF EXISTS plain_x, doubled_x")
 		}
 	}
-	m.exec("CREATE INDEX ON plain (id) WHERE m = 'sad' OR m = ANY ('{glad}'); CREATE INDEX ON plain (lower(id::text))")
+	m.exec("CREATE INDEX ON plain (id) WHERE m = 'sad' OR m = ANY ('{glad}'); CREATE INDEX ON plain (lower(id::text)) WHERE c > 0")
+	m.exec("CREATE TYPE span AS RANGE (subtype = int); ALTER TYPE span OWNER TO anon; ALTER TABLE plain ADD EXCLUDE USING gist (span(id, id) WITH &&)")
 	must(m.source.read(t.Context(), inRange))(t)
+}
+
+// The expression has no dependency on the enum, and the inlined built-in finds its cast.
+func TestAComparisonRunsNoCastThatItsExpressionOnlyLeadsTo(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), anonsTables+`; ALTER TYPE mood OWNER TO anon;
+		CREATE FUNCTION spelled(mood) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN public.witness(); END';
+		ALTER FUNCTION spelled OWNER TO anon; GRANT EXECUTE ON FUNCTION spelled TO PUBLIC; CREATE CAST (mood AS text) WITH FUNCTION spelled;
+		ALTER TABLE plain ADD quoted text GENERATED ALWAYS AS (quote_nullable((ARRAY[]::mood[])[1])) STORED`)
+	m.ambushing()
+	must(m.source.read(t.Context(), m.computing("plain", "id")))(t)
+	wantEqual(t, "whether the function ran", m.witnessRan(), false)
+	must(pgtest.Connect(t, m.engineURL).Exec(t.Context(), "SELECT quote_nullable((ARRAY[]::public.mood[])[1])"))(t)
+	wantEqual(t, "whether a plain query runs it", m.witnessRan(), true)
 }
 
 func TestAReadPlansNothingThatHasTakenItsTablesName(t *testing.T) {

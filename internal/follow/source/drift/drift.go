@@ -54,7 +54,7 @@ const listFormulas = `SELECT adnum - 1, fanlight.difference(adrelid, adnum), unt
 		pg_relation_size(adrelid) / int4in(textout(current_setting('block_size')))
 	FROM pg_attrdef d JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) JOIN pg_class r ON r.oid = adrelid, LATERAL (
 		WITH RECURSIVE types (id, made) AS (
-			SELECT atttypid, true
+			SELECT atttypid, true UNION SELECT held.id, false FROM fanlight.types_in(concat(adbin)) held
 			UNION SELECT coalesce(a.atttypid, refobjid), a.atttypid IS NULL FROM pg_depend
 			LEFT JOIN pg_attribute a ON refclassid = 'pg_class'::regclass AND (a.attrelid, a.attnum) = (refobjid, refobjsubid)
 			WHERE (classid, objid) = (d.tableoid, d.oid) AND (refclassid = 'pg_type'::regclass OR a.attnum > 0)

@@ -7,9 +7,17 @@ LEFT JOIN pg_operator o ON d.refclassid = 'pg_operator'::regclass AND o.oid = d.
 JOIN pg_proc p ON p.oid = CASE d.refclassid WHEN 'pg_proc'::regclass THEN d.refobjid ELSE o.oprcode::oid END
 WHERE NOT pg_has_role(p.proowner, fanlight.publisher(), 'USAGE');
 
+-- The application's types in the text of a stored expression, and whether each is only a column's. pg_depend lacks many, such as those of
+-- a function's result and of an empty array. Any number counts that is a type's OID, so no kind of node is missed.
+CREATE OR REPLACE FUNCTION fanlight.types_in(tree text) RETURNS TABLE (id oid, of_column boolean) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN QUERY SELECT DISTINCT t.oid, token[1] IS NOT NULL FROM regexp_matches(tree, '(:vartype)? ([0-9]{5,10})', 'g') token
+    JOIN pg_type t ON t.oid = CASE WHEN int8in(textout(token[2])) BETWEEN 16384 AND 4294967295 THEN oidin(textout(token[2])) END;
+END $$;
+
 -- Whether the engine may query a table. Planning runs the constant parts of its index and statistics expressions.
 -- A less trusted owner has other ways there than a function's name: an operator's negator, the checks of a domain, which other types
--- can hold, and a cast, which a polymorphic function in SQL finds when it is inlined. And its table must be one that can be locked.
+-- can hold, and a cast, which the body of a function finds for its argument. And its table must be one that can be locked.
 CREATE OR REPLACE FUNCTION fanlight.plans_safely(table_id oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 DECLARE
   owner oid := (SELECT relowner FROM pg_class WHERE oid = table_id);
@@ -20,13 +28,15 @@ BEGIN
       SELECT tableoid, oid, concat(stxexprs) FROM pg_statistic_ext WHERE stxrelid = table_id
       UNION ALL SELECT 'pg_class'::regclass, indexrelid, concat(indexprs, indpred) FROM pg_index WHERE indrelid = table_id) e (class, id, tree)
     WHERE tree <> '' AND (EXISTS (SELECT FROM fanlight.distrusted WHERE (classid, objid) = (class, id)) OR NOT trusted AND (
-      EXISTS (SELECT FROM pg_depend
-        LEFT JOIN pg_operator o ON (o.tableoid, o.oid) = (refclassid, refobjid)
-        LEFT JOIN pg_type t ON (t.tableoid, t.oid) = (refclassid, refobjid) LEFT JOIN pg_type element ON element.oid = t.typelem
-        WHERE (classid, objid) = (class, id)
-          AND (NOT pg_has_role(oprowner, fanlight.publisher(), 'USAGE') OR coalesce(element.typtype, t.typtype) NOT IN ('b', 'e')))
+      EXISTS (SELECT FROM pg_depend JOIN pg_operator o ON (o.tableoid, o.oid) = (refclassid, refobjid)
+        WHERE (classid, objid) = (class, id) AND NOT pg_has_role(oprowner, fanlight.publisher(), 'USAGE'))
+      OR EXISTS (SELECT FROM fanlight.types_in(tree) held JOIN pg_type t ON t.oid = held.id LEFT JOIN pg_type element ON element.oid = t.typelem
+        WHERE coalesce(element.typtype, t.typtype) NOT IN ('b', 'e') AND NOT (of_column AND t.typtype = 'd') AND NOT EXISTS (
+          SELECT FROM pg_range LEFT JOIN pg_proc difference ON difference.oid = rngsubdiff
+          WHERE rngtypid = t.oid AND rngsubtype < 16384 AND pg_has_role(proowner, fanlight.publisher(), 'USAGE') IS NOT false))
       OR EXISTS (SELECT FROM regexp_matches(tree, 'funcid ([0-9]+)', 'g') called JOIN pg_proc p ON p.oid = oidin(textout(called[1]))
-        JOIN pg_language l ON l.oid = prolang JOIN pg_type t ON t.oid = ANY (proargtypes) WHERE lanname = 'sql' AND typtype = 'p'))));
+        JOIN pg_language l ON l.oid = prolang JOIN pg_type t ON t.oid = ANY (proargtypes)
+        WHERE lanname NOT IN ('internal', 'c') AND (typtype = 'p' OR NOT pg_has_role(typowner, fanlight.publisher(), 'USAGE'))))));
 END $$;
 
 -- No lock keeps a schema's name, so a query may find another table than the one that was judged. A call of this, first in its condition,

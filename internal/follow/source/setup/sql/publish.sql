@@ -90,6 +90,8 @@ BEGIN
   PERFORM fanlight.check_caller();
   IF owner IS NULL THEN
     RAISE insufficient_privilege USING MESSAGE = 'permission denied: that is not the table of a less trusted role';
+  ELSIF NOT has_database_privilege(owner, current_database(), 'TEMPORARY') AND NOT (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN
+    RAISE insufficient_privilege USING MESSAGE = format('the table''s owner lacks a privilege: GRANT TEMPORARY ON DATABASE %I TO %s', current_database(), owner);
   END IF;
   -- Through a view, forced row security hides no row from the owner.
   PERFORM fanlight.run(format($ddl$
