@@ -34,6 +34,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [first-copy](first-copy.md): A first copy that always ends
 - [following-from-outside](following-from-outside.md): Following PostgreSQL's catalog from outside
 - [harmless-migrations](harmless-migrations.md): Telling a harmless migration from one that was undone
+- [holding-columns](holding-columns.md): Holding only the columns that something may read
 - [huge-transactions](huge-transactions.md): A transaction of any size
 - [large-catalogs](large-catalogs.md): Reading and logging only what a migration changed
 - [large-transactions](large-transactions.md): Getting a large transaction to every node
@@ -70,6 +71,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [after-a-bulk-update](after-a-bulk-update.md): Where the time goes after a bulk update
 - [catching-up](catching-up.md): Why a late node caught up slowly
 - [cheaper-marking](cheaper-marking.md): Cheaper marking
+- [cohorts](cohorts.md): Computing several visits, and then writing them all
 - [collector](collector.md): The garbage collector sets the p99
 - [cost-of-following](cost-of-following.md): What a node's CPU goes on
 - [costly-input](costly-input.md): Bounding what a query costs
@@ -126,11 +128,13 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 
 - [automatic-indexes](automatic-indexes.md): Choosing and building indexes without statistics
 - [cold-rows-under-load](cold-rows-under-load.md): Cold rows under load
+- [cold-writes](cold-writes.md): Following writes to cold rows
 - [commits-beyond-memory](commits-beyond-memory.md): Commits beyond memory
 - [image-as-checkpoint](image-as-checkpoint.md): The image as the checkpoint
 - [inheritance](inheritance.md): Inheritance between a user's windows
 - [lookouts](lookouts.md): Keeping nothing for other tenants' rows
 - [partial-tables](partial-tables.md): Tables larger than memory
+- [patching-tables](patching-tables.md): A large commit patches its table
 - [rebuilding](rebuilding.md): Opening everyone's windows again
 - [shared-work](shared-work.md): Work that is done once for a node
 - [store-layout](store-layout.md): How the store holds versions
@@ -167,6 +171,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [early-heartbeats](early-heartbeats.md): First results without waiting for the next heartbeat
 - [handing-over](handing-over.md): Handing a stopping node's clients over
 - [handshakes-yield](handshakes-yield.md): Why storms made connected users late
+- [helm-chart](helm-chart.md): A Helm chart in place of the manifest
 - [leaving-a-lost-node](leaving-a-lost-node.md): Leaving a lost node at once
 - [losing-a-node](losing-a-node.md): Losing a node sooner and more quietly
 - [operating-a-fleet](operating-a-fleet.md): Seeing a cluster, and changing it while it runs

@@ -41,7 +41,3 @@ Topic: Testing and measuring
 
 The commit "Keep the work that followed b3c56ee2 and never landed" has features and speed work that nobody tested from outside. None of it is in the tree,
 except the fixes that were brought over one by one.
-
-| commit | what it has | what it lacks |
-|---|---|---|
-| 768c0743 | A fifth fewer allocations in opening a window | A test against the general path |
