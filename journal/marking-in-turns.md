@@ -5,6 +5,7 @@ Topic: Latency and load
 **Problem.** [At the peak](where-the-time-goes.md), each node marks for 1.6 s every 92 s with no core to spare, and that sets the p99. [Changes to our own code](cheaper-marking.md) did not end it.
 
 **Packages and the image now change Go's collector, so that a cycle takes about half a core while it lasts, where it took 1.4. `go install` cannot, and gives the collector as it was.**
+It hid a cycle on a node that needed 1.5 cores of 2.7. **It gained nothing on one that needed 2.3,** so the aim of an invisible cycle is missed there. Memory at `slice` fell to 4.6 GiB. The peak has not been run with it.
 
 ## The limit
 
@@ -55,6 +56,25 @@ Next a hog took 33% of each core, at 18,000 tx/s. These are thousands of steps t
 
 Four more rounds followed, in which other work took most of the cores. The node was then seconds behind in every way, also with no cycle, and gentle cycles lasted 6 to 14 s against 5 to 7.
 
+### On PostgreSQL, at full size, it gained nothing
+
+The same trial ran at the whole `slice` on PostgreSQL 18 with TLS, where the one node also reads the log, and needs 2.3 cores. It was unaudited, and the host withheld 20 CPU-seconds. Each 5 s has about 185,000 steps.
+
+| thousands, in four rounds | hog of 14%: over 20 ms | over 100 ms | hog of 33%: over 20 ms | over 100 ms |
+|---|---|---|---|---|
+| no cycle | 0, 0, 1, 5 | 0, 0, 0, 0 | 13, 7, 2, 43 | 0, 0, 0, 8 |
+| as Go has it | 28, 19, 69, 16 | 6, 2, 50, 0 | 101, 101, 65, 56 | 89, 87, 48, 39 |
+| batches and no repeats | 23, 4, 36, 20 | 8, 0, 22, 0 | | |
+| all | 8, 83, 1, 44 | 0, 34, 0, 24 | 135, 98, 55, 156 | 97, 29, 0, 117 |
+
+At 33% only 0.35 cores are spare, so no cycle fits. At 14% one should, and two of four did not. We did not find out why: checkpoints, which did not rest for these forced cycles, and the host are both possible.
+Batches cut marking from 0.72 to 1.49 CPU-seconds to 0.43 to 0.82. **Gentle cycles come twice as often, so a node that they do not fit is worse off than before.** A cycle that hurries once deliveries are late is untried.
+
+One audited run of 180 s used the packages' build, with the bulk updates and no hog or TLS. Its p99 was 23.0 ms, its peak memory 4,666 MiB and its cores 2.31, with none of 396,838 results wrong.
+Earlier runs of 300 s with Go's collector had 20.5 to 39.6 ms and 5.7 to 6.2 GiB. They did not alternate with this one, and had older code.
+
+We kept it for the memory, and because the peak's plain nodes are like the first kind. A run of the peak with half of its nodes on each build should decide whether it stays.
+
 ## The checkpoint was a second collector
 
 A trace of the peak has the checkpoint on a whole core for 1.25 s, though it is meant to take a third. We take that for the sort of its keys, which never rested, and was 4.3 of its 27 CPU-seconds in the profiles. Now the sort rests too, in every build.
@@ -63,7 +83,7 @@ A checkpoint also rests five times as long during a gentle cycle. Neither was me
 ## Wrong guesses
 
 - We expected prefetching to make marking five times cheaper, and it gave a third. The time moved into the prefetches themselves, so we suspect walks of the virtual machine's page tables.
-- We had written that thin marking makes the total larger, because barriers last longer. It does, by 1.3 CPU-seconds a cycle, or 0.5 with the other changes. But lateness comes from the rate, and not from the total.
+- We had written that thin marking makes the total larger, because barriers last longer. It does, by 1.3 CPU-seconds a cycle, or 0.5 with the other changes. That costs nothing only while the rate fits in the spare cores.
 
 ## What could go wrong
 
