@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"log/slog"
 	"reflect"
 	"slices"
 	"strings"
@@ -9,7 +10,8 @@ import (
 	"github.com/alecthomas/kong"
 )
 
-// BeforeApply refuses a flag that takes one value and is given several, since kong would keep only the last.
+// BeforeApply looks for a flag that takes one value and is given several, of which kong keeps the last. Scripts
+// override their defaults so, and get a warning. But one that says who gets in is refused.
 func (*cli) BeforeApply(parsed *kong.Context) error {
 	given := map[*kong.Flag]int{}
 	for _, step := range parsed.Path {
@@ -21,8 +23,10 @@ func (*cli) BeforeApply(parsed *kong.Context) error {
 			case given[flag] == 1 || flag.IsMap() || flag.IsBool() || flag.IsSlice() && flag.Tag.Type != "filecontent":
 			case flag.Group != nil && flag.Group.Key == "Tokens":
 				return fmt.Errorf("--%s is given twice, and takes one value: list further issuers in --issuers", flag.Name)
-			default:
+			case flag.Name == "claim":
 				return fmt.Errorf("--%s is given twice, and takes one value", flag.Name)
+			default:
+				slog.Warn("a flag that takes one value is given twice, so only the last counts", "flag", flag.Name)
 			}
 		}
 	}

@@ -30,12 +30,13 @@ func TestListsAreTrimmed(t *testing.T) {
 
 func TestNoRepeatedFlagIsDropped(t *testing.T) {
 	for args, want := range map[string]string{
-		"node --jwks-url=a --jwks-url=b":               "--jwks-url is given twice, and takes one value: list further issuers",
-		"revoke --claim a=1 --claim b=2":               "--claim is given twice",
-		"token --jwt-secret=s --claim a=1 --claim a=2": "--claim is given twice for one name",
-		"token --jwt-secret=s --claim a=1 --claim b=2": "",
-		"setup --leave-out a --leave-out b":            "",
-		"status --json --json":                         "",
+		"node --jwks-url=a --jwks-url=b":                 "--jwks-url is given twice, and takes one value: list further issuers",
+		"revoke --claim a=1 --claim b=2":                 "--claim is given twice",
+		"token --jwt-secret=s --claim a=1 --claim a=2":   "--claim is given twice for one name",
+		"token --jwt-secret=s --claim a=1 --claim b=2":   "",
+		"setup --leave-out a --leave-out b":              "",
+		"status --json --json":                           "",
+		"bench --duration 3s --duration 5s --workload .": "",
 	} {
 		_, err := newParser(t.Context()).Parse(strings.Fields(args))
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {

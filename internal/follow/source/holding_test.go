@@ -46,6 +46,7 @@ func TestRandomGrantsLeaveExactlyTheColumnsThatCanBeRead(t *testing.T) {
 		CREATE TABLE part1 (never text, c text, b text, a text, id int NOT NULL); ALTER TABLE parted ATTACH PARTITION part1 FOR VALUES WITH (MODULUS 2, REMAINDER 1);
 		ALTER TABLE keyed ALTER b SET STORAGE EXTERNAL; CREATE SEQUENCE ids;
 		INSERT INTO keyed VALUES (0, 'a', 'b', 'c', 'secret'); GRANT SELECT (id) ON keyed, keyless, parted TO authenticated`, nil)
+	m.source.surplusFor = 0
 	check(t, m.connect())
 	m.observe = func(e *entry.Entry) {
 		for _, op := range e.Ops {
@@ -105,6 +106,26 @@ func TestAColumnIsLeftOutUnderAnyNameUntilItsPatternGoes(t *testing.T) {
 	m.leaveOut()
 	m.verify()
 	wantEqual(t, "the columns that are left out at last", len(m.unheld("session")), 0)
+}
+
+func TestAColumnThatWasReadGoesOnlyAfterAWhile(t *testing.T) {
+	t.Parallel()
+	m := followAsClient(t, sessions, nil)
+	check(t, m.connect())
+	const revoke = "REVOKE SELECT ON session FROM authenticated; GRANT SELECT (owner) ON session TO authenticated"
+	for _, change := range []string{revoke, "UPDATE session SET token = 'new'", "GRANT SELECT ON session TO authenticated", revoke + "; ALTER TABLE session ADD pin text"} {
+		m.exec(change)
+		wantEqual(t, "the copies after "+change, countOps(m.verify(), entry.Truncate), 0)
+	}
+	wantEqual(t, "the columns that were never held", fmt.Sprint(m.unheld("session")), "[pin]")
+	m.stream.Close()
+	m.catalog().Stamp.Surplus.Until -= int64(surplusFor.Seconds())
+	check(t, m.connect())
+	eventually(t, "the next reader to let go of the token", func() bool {
+		wantEqual(t, "the copies", countOps(m.verify(), entry.Truncate), 0)
+		return slices.Equal(m.unheld("session"), []string{"token", "pin"})
+	})
+	wantEqual(t, "the columns that are still to go", m.catalog().Stamp.Surplus.Columns, 0)
 }
 
 func TestColumnsStayUntilTheLastEarlierNodeHasGone(t *testing.T) {

@@ -119,6 +119,7 @@ type Source struct {
 	maxEarlyBytes int
 	maxHeldBytes  int
 	costlyBytes   int
+	surplusFor    time.Duration
 	// senderLimit is the first for a sender that seems busy, and sends nothing.
 	senderLimit    time.Duration
 	senderPatience silence.Patience
@@ -141,7 +142,7 @@ func Open(config Config) (*Source, error) {
 	id := strings.ToLower(rand.Text()[:8])
 	s := &Source{config: config, senderLimit: 2 * silence.WorkLimit, stallLimit: stallLimit, starvedFor: starvedFor, copyLimits: defaultCopyLimits}
 	s.seals = decode.NewClusterSeals(config.Secret, config.AlternateSecret)
-	s.maxEarlyBytes, s.maxHeldBytes, s.costlyBytes = maxEarlyBytes, maxHeldBytes, costlyBytes
+	s.maxEarlyBytes, s.maxHeldBytes, s.costlyBytes, s.surplusFor = maxEarlyBytes, maxHeldBytes, costlyBytes, surplusFor
 	conns, err := connect.Open(connect.Config{
 		URL: config.URL, AlternatePassword: config.AlternatePassword, ID: id, Node: config.Node, Private: config.Private,
 		Timeline: config.Timeline, Fenced: config.Fenced || config.Private, Registerer: config.Registerer, Lookup: config.lookup,

@@ -31,6 +31,9 @@ import (
 // reportBytes is how much of one transaction arrives between two lines of progress.
 const reportBytes = 128 << 20
 
+// surplusFor is how long a column is still held once nothing reads it. That outlasts the steps of a migration.
+const surplusFor = 10 * time.Minute
+
 // costlyBytes is the size of transaction that takes longer to read again than a takeover does.
 const costlyBytes = 64 << 20
 
@@ -140,6 +143,7 @@ func (s *Source) open(ctx context.Context, from Start, duties func(context.Conte
 		st.fence = fence.New(st.withWitness(decoder, fence.Config{
 			Lookout: s.conns.Lookout, Replicate: s.conns.ReplicateBeside, Head: head, HeadMicros: headMicros, Catalog: cat,
 			In: st.commits, Out: st.entries, Expect: decoder.Expect, Seals: s.seals, HasEarlierPeer: s.config.HasEarlierPeer,
+			SurplusFor: s.surplusFor,
 		}))
 		st.running.Go(func() { stop(s.checkFence(st.fence.Run(ctx))) })
 		st.keepTables(ctx)

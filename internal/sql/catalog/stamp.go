@@ -42,9 +42,16 @@ type Stamp struct {
 	// Ahead is what the stream had not reached when the stamp was taken.
 	Ahead *Ahead `json:"ahead,omitempty"`
 	// Narrow is set once the columns that nothing may read are Unheld. That waits for the last node of an earlier release.
-	Narrow bool `json:"narrow,omitempty"`
+	Narrow  bool    `json:"narrow,omitempty"`
+	Surplus Surplus `json:"surplus,omitzero"`
 	// Edition is that of the reader which took the stamp. One of an earlier release drops it, with all else that it does not know.
 	Edition int `json:"edition,omitempty"`
+}
+
+// Surplus counts the columns that are still held though nothing reads them now. They go at Until, in Unix seconds.
+type Surplus struct {
+	Columns int   `json:"columns"`
+	Until   int64 `json:"until"`
 }
 
 // Ahead lists the parts of a stamp that hold only if the log up to a position is not lost.

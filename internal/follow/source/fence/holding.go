@@ -3,6 +3,7 @@ package fence
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/reach"
@@ -18,6 +19,8 @@ type holding struct {
 	// Patterns are those of --leave-out, and Matches the columns that they name now.
 	Patterns []string
 	Matches  []leftOutColumn
+	// surplusFor is how long a column stays once nothing reads it. It is zero in a look that lets go of all such.
+	surplusFor time.Duration
 }
 
 // leftOutColumn has a column's index, and a pattern that names it.
@@ -31,6 +34,31 @@ const holdingSQL = `SELECT json_build_object('roles', fanlight.client_roles(), '
 		SELECT json_agg(json_build_object('table', id::int8, 'column', number - 1, 'pattern', pattern) ORDER BY pattern)
 		FROM fanlight.columns_like(patterns)))
 	FROM fanlight.option('left_out'::text) patterns`
+
+// keepSurplus adds to needed what was held in old, until a look lets go of it. A migration often takes a right away and
+// gives it back in its next transaction, which must cost no copy.
+func (h *holding) keepSurplus(needed reach.Columns, cat, old *catalog.Catalog) {
+	tables, surplus := tablesByID(old), catalog.Surplus{}
+	for _, table := range cat.Tables {
+		was := tables[table.ID]
+		if was == nil || was.Unsupported != "" || table.Unsupported != "" {
+			continue
+		}
+		for i, column := range table.Columns[:min(len(table.Columns), len(was.Columns))] {
+			if !column.Dropped && !was.Columns[i].Unheld && !needed.Has(table, column) {
+				needed.Add(table, column)
+				surplus.Columns++
+			}
+		}
+	}
+	switch before := old.Stamp.Surplus; {
+	case surplus.Columns > before.Columns:
+		surplus.Until = time.Now().Add(h.surplusFor).Unix()
+	case surplus.Columns > 0:
+		surplus.Until = before.Until
+	}
+	cat.Stamp.Surplus = surplus
+}
 
 // markColumns sets Unheld and LeftOut in a catalog that was just described, and follows old.
 func (h *holding) markColumns(cat, old *catalog.Catalog) {
@@ -46,6 +74,9 @@ func (h *holding) markColumns(cat, old *catalog.Catalog) {
 	// A definition that could not be printed may read anything. But what it reads was held, unless it is new and in doubt.
 	if len(cat.Stamp.Unread) > 0 {
 		needAllHeld(needed, cat, tables)
+	}
+	if h.surplusFor > 0 && cat.Stamp.Narrow {
+		h.keepSurplus(needed, cat, old)
 	}
 	for _, table := range cat.Tables {
 		table.Columns = slices.Clone(table.Columns)
@@ -123,7 +154,9 @@ func (c *tableChange) holdsOtherwise() bool {
 	return false
 }
 
-// mayNarrow reports whether the next description is to be the first that holds only the columns that are needed.
+// mayNarrow reports whether the next description is to let go of all columns that are not needed.
 func (f *Fence) mayNarrow() bool {
-	return !f.account.catalog.Stamp.Narrow && (f.config.HasEarlierPeer == nil || !f.config.HasEarlierPeer())
+	stamp := f.account.catalog.Stamp
+	due := !stamp.Narrow || stamp.Surplus.Columns > 0 && time.Now().Unix() >= stamp.Surplus.Until
+	return due && (f.config.HasEarlierPeer == nil || !f.config.HasEarlierPeer())
 }

@@ -23,7 +23,7 @@ type finding struct {
 	seenUpTo lsn.Position
 	// contradicted is set if an audit has found what no look has.
 	contradicted bool
-	// narrows is set if this look begins to hold only the columns that are needed.
+	// narrows is set if this look lets go of all columns that are not needed.
 	narrows bool
 	// mislabelled lists the enums whose stored values are not to be trusted.
 	mislabelled []uint32
