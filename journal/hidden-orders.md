@@ -71,3 +71,4 @@ Whether a view shows the places is known only once it is bound, and its aggregat
 
 Lists of one function in one enclosure are hashed together, or the labels and the values of a chart would not pair. A stored array keeps its order, which is data, and so does the caller's list.
 The generated test found two faults of the first version: a list that was compared with a hidden column only through another list, and a recursion whose looked-up name was taken for a shown counter.
+A tester found [six more shapes](bugs/list-places-rank.md), which are open.

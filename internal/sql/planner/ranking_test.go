@@ -310,6 +310,28 @@ func TestAListKeepsItsOrderWhereThatRanksNothing(t *testing.T) {
 	}
 }
 
+func TestListsThatStillRankAHiddenColumn(t *testing.T) {
+	t.Parallel()
+	db := sqltest.Open(t, staffSchema, "ALTER TABLE staff ADD blank text")
+	const listed, found = " FROM generate_series(1, 30) n", " JOIN staff ON salary = n"
+	for i, body := range []string{
+		"SELECT name, n::text || blank" + listed + found,
+		"SELECT name, m" + listed + found + " LEFT JOIN LATERAL (SELECT n m) x ON id = 0",
+		"WITH RECURSIVE l (n, z) AS (SELECT 1, 0 UNION ALL SELECT n + 1, z * 2 FROM l WHERE n < 30) SELECT name, z FROM l" + found,
+		"WITH RECURSIVE l (n) AS (SELECT 1 UNION ALL SELECT n + id FROM l, bands WHERE id = 1 AND n < 30) SELECT name, 0 FROM l" + found,
+		"SELECT (SELECT jsonb_object_agg(salary, name) FROM staff) ->> n::text, 0" + listed,
+		`SELECT name, to_char(d, 'Mon') FROM generate_series((SELECT '2001-01-01'::timestamp FROM bands WHERE id = 1), '2030-01-01', '1 year') d
+			JOIN staff ON salary = extract(year FROM d) - 2000`,
+	} {
+		db.Exec(fmt.Sprintf("CREATE VIEW v%[1]d (a, b) AS %s; GRANT SELECT ON v%[1]d TO authenticated", i, body))
+		var wrong error
+		if names := namesUnder(t, db, "a", fmt.Sprintf("SELECT a FROM v%d WHERE a IS NOT NULL", i), false); string(names) == ranked {
+			wrong = fmt.Errorf("the names are in the order of their salaries in %s", body)
+		}
+		testkit.KnownBug(t, "list-places-rank", wrong)
+	}
+}
+
 func TestAChartsListsPairWhenOneOfThemIsHashed(t *testing.T) {
 	t.Parallel()
 	db := sqltest.Open(t, staffSchema, `CREATE VIEW chart AS WITH list AS (SELECT n FROM generate_series(1, 12) n)
