@@ -39,3 +39,8 @@ We believed the comment, and made a look wait for the witness. Of 50 migrations 
 Printing the doubts showed that all 35 of another 100 were about one custom setting, `fanlight.looked_at`. The setup's own functions name it, so it counted as the application's. A session has an empty value of it
 once it has set it, and looks read the settings from any session of the pool. So the catalog went to and fro. It reset nobody, since no query reads that name.
 The search for named settings now leaves out the setup's functions, and 0 of 50 migrations were doubted. A test that allows retries had hidden a failure rate of a third.
+
+## A third, whose cause is not proven
+
+One full run failed the case "no commit in the span" of `TestAnUnwatchedAttributeIsDoubtedWhereAHeartbeatCouldShowIt`, and 47 loaded repeats passed. By reading, the fence can make a commit of its own after
+the test's last heartbeat. That commit then lies in the span, and the doubt is right. The test now makes sure that its heartbeat was the last transaction, and starts again if not. It did not have to in 72 cases.

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -48,8 +50,7 @@ func TestAnUnwatchedAttributeIsDoubtedWhereAHeartbeatCouldShowIt(t *testing.T) {
 				return m.catalog().Doubt == nil && !m.copying()
 			})
 			owner := pgtest.Connect(t, m.ownerURL)
-			m.beatAndApply()
-			m.stream.Close()
+			m.closeAtLastCommit(owner)
 			m.source.conns.Lookout.Close()
 			for _, step := range c.steps {
 				switch step {
@@ -80,4 +81,23 @@ func TestAnUnwatchedAttributeIsDoubtedWhereAHeartbeatCouldShowIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// closeAtLastCommit ends the stream with every commit applied. A fence makes commits of its own, which can follow any heartbeat.
+func (m *mirror) closeAtLastCommit(owner *pgx.Conn) {
+	m.t.Helper()
+	newTransaction := func() (id int64) {
+		check(m.t, owner.QueryRow(m.t.Context(), "SELECT txid_current()").Scan(&id))
+		return id
+	}
+	eventually(m.t, "a heartbeat to be the last commit", func() bool {
+		before := newTransaction()
+		m.beatAndApply()
+		m.stream.Close()
+		if newTransaction() == before+2 {
+			return true
+		}
+		check(m.t, m.connect())
+		return false
+	})
 }
