@@ -28,6 +28,7 @@ func TestAStreamEndsOnlyIfItsSenderCannotBeHeard(t *testing.T) {
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
+	m.senderHeld = true
 	var err error
 	for ; err == nil; time.Sleep(reportEvery) { // Heartbeats still come from the physical log.
 		_, err = m.tryBeat(ctx)
