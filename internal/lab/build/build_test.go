@@ -11,6 +11,13 @@ import (
 )
 
 func TestTheChangedCollectorMissesNothingAndMarksOnlyInTurns(t *testing.T) {
+	runChanged(t, "churn", "GODEBUG=gccheckmark=1")
+}
+
+func TestWhoeverWaitsForAGentleCycleNeedsNoTurns(t *testing.T) { runChanged(t, "waits") }
+
+// runChanged runs a program of testdata with the changed collector.
+func runChanged(t *testing.T, name string, settings ...string) {
 	installed, err := findToolchain()
 	if err != nil {
 		t.Fatal(err)
@@ -18,15 +25,15 @@ func TestTheChangedCollectorMissesNothingAndMarksOnlyInTurns(t *testing.T) {
 	if err := installed.misfit(); err != nil {
 		testkit.Lacks(t, "an installed "+release)
 	}
-	program := filepath.Join(t.TempDir(), "churn")
+	program := filepath.Join(t.TempDir(), name)
 	// With -trimpath, the packages' own build has compiled the same runtime.
-	if err := build([]string{"-trimpath", "-o", program, "./testdata/churn"}); err != nil {
+	if err := build([]string{"-trimpath", "-o", program, "./testdata/" + name}); err != nil {
 		t.Fatal(err)
 	}
 	for _, cores := range []string{"1", "4"} {
-		churn := exec.CommandContext(t.Context(), program)
-		churn.Env = append(os.Environ(), "GODEBUG=gccheckmark=1", "GOMAXPROCS="+cores)
-		if output, err := churn.CombinedOutput(); err != nil {
+		command := exec.CommandContext(t.Context(), program)
+		command.Env = append(append(os.Environ(), settings...), "GOMAXPROCS="+cores)
+		if output, err := command.CombinedOutput(); err != nil {
 			t.Errorf("on %s cores: %v\n%.2000s", cores, err, output)
 		}
 	}

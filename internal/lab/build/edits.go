@@ -33,6 +33,8 @@ var edits = []edit{
 	{"mgcpacer.go", "n < max\n", 1, "!cycleIsGentle() && "},
 	{"mgc.go", "delta := now - gcController.markStartTime", 1, "if cycleIsGentle() { return markTurnIsOver(now) }; "},
 	{"mgc.go", "work.sweepWaiters.list.push(getg())", 1, "HurryCycle(); "},
+	{"mgcmark.go", "goparkunlock(&work.assistQueue.lock,", 1, "HurryCycle(); "},
+	{"mheap.go", "work.strongFromWeak.q.pushBack(getg())", 1, "HurryCycle(); "},
 
 	// Marking in batches.
 	{"mgcwork.go", "spanq spanQueue", 1, "batch markBatch; shaded recentlyShaded; "},
