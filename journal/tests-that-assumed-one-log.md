@@ -31,6 +31,9 @@ Repeating tests finds such a race by luck. So we made the rare order the usual o
 A commit now counts as costly where it arrives, from either log. Our first guess was that the harness alone was at fault, and the test still failed 4 of 6 runs with only that mended.
 With both, the two tests passed 10 of 10 runs under the probe.
 
+A model that had not written the change found one test that it weakened. `TestAStreamEndsOnlyIfItsSenderCannotBeHeard` stops the sender while heartbeats keep coming by the other log, and the new wait
+held it at the first. A planted bug, which took a transcribed commit for a sign of the sender, passed it. That test now skips the wait, and fails on that bug.
+
 ## A second one, with another cause
 
 Two stressed rounds of the newest tests then failed `TestAMigrationThatUndoesItselfResetsNobodyOnABusyServer` once. It passes if one of five migrations brings no doubt, and its comment blamed a starved witness.
