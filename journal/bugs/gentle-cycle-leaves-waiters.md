@@ -3,7 +3,7 @@
 **Found by** a model that read [the changed collector](../marking-in-turns.md) against Go's runtime. Only the packages' build had it, and no release.
 
 **How it showed.** A small program that granted no more turns deadlocked. A node that was made to start a gentle cycle each second waited for a weak pointer in 14 of 23 cycles, for up to 45 ms,
-and starved ones for up to 478 ms. No node was seen to hang.
+and starved ones for up to 1.2 s. Those had an assist parked in 3 of 238 cycles. No node was seen to hang.
 
 **Cause.** A gentle cycle has no workers, so whoever waits for it must hurry it. Only those who wait in `runtime.GC` or the like did. There are two more:
 
