@@ -20,8 +20,8 @@ What it proves goes ahead of the policy in an `OR`: `true`, or a plain rest such
 | Also in a subquery that the parent's own scan runs | No. A scan keeps the cells of rows that have left it, and those would go on reading the children of a hidden parent. |
 | Also through a `SECURITY DEFINER` function | Not possible. It reads with other rights, so a visible row proves nothing of it. `issue_board` has that form. |
 
-One case is new. A join applies the change to its right side first. So if one commit hides a parent and writes a child, the child is computed on and then taken back.
-No result has it. An error from it has the user's windows computed afresh, and is not reported. Its time can be measured with a clock, as [that of any hidden row](../docs/reference/sql.md) can.
+One case is new. If one commit hides a parent and writes a child, the voucher no longer holds, and its cell must not be refreshed.
+A join did that at first, and we took it for harmless, since no result had the child. [It was not](bugs/vouched-child-computed-on.md).
 
 ## A cell for each row that might be shared
 

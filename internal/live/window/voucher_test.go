@@ -84,13 +84,41 @@ func TestAVisibleParentIsNotLookedUpAgain(t *testing.T) {
 	h.closeAll()
 }
 
-// A join applies the change to its right side first, so the note is met before its task has gone.
-func TestAChildThatComesAsItsParentGoesRaisesNoError(t *testing.T) {
+// The division fails on the new note, and any error amid a commit has the windows computed afresh.
+func TestAChildThatComesAsItsParentGoesIsNotComputedOn(t *testing.T) {
+	for _, query := range []string{
+		`SELECT t.id, 1000 / n.at FROM tasks t LEFT JOIN notes n ON n.task = t.id WHERE t.org = 1 ORDER BY 1, 2`,
+		`SELECT t.id, n.id FROM tasks t JOIN notes n ON n.task = t.id WHERE t.org = 1 AND 1000 / n.at > 0 ORDER BY 1, 2 LIMIT 3`,
+		`SELECT t.id, (SELECT sum(1000 / at) FROM notes WHERE task = t.id) FROM tasks t ORDER BY 1`,
+		`SELECT t.id FROM tasks t WHERE EXISTS (SELECT FROM notes WHERE task = t.id AND 1000 / at > 0) ORDER BY 1`,
+		`SELECT t.id, n.* FROM tasks t, LATERAL (SELECT max(1000 / at) FROM notes WHERE task = t.id) n ORDER BY 1`,
+		`SELECT t.id, m.user_id, 1000 / n.at FROM tasks t LEFT JOIN members m USING (org) LEFT JOIN notes n ON n.task = t.id AND n.at <> m.user_id ORDER BY 1, 2, 3`,
+		`SELECT t.id, (SELECT sum(1000 / at) FROM notes WHERE task = t.id AND at <> m.user_id) FROM tasks t LEFT JOIN members m USING (org) ORDER BY 1, 2`,
+	} {
+		for _, hide := range []string{`UPDATE tasks SET title = 'hidden' WHERE id = 11`, `DELETE FROM tasks WHERE id = 11`, `DELETE FROM members WHERE user_id = 1`} {
+			h := newVouchedNotes(t, vouchedPolicies[0])
+			for h.forced = range 3 {
+				h.open(user(1), query)
+			}
+			h.commit(`INSERT INTO notes VALUES (3000, 11, 0)`, `INSERT INTO members VALUES (7, 1)`, hide)
+			if h.config.Counts.Rebuilds.Load() > 0 {
+				t.Errorf("after %s, a hidden note is met by %s", hide, query)
+			}
+			h.closeAll()
+		}
+	}
+}
+
+func TestALeftRowGoesWithTheRightRowsThatItHad(t *testing.T) {
 	h := newVouchedNotes(t, vouchedPolicies[0])
-	r := h.open(user(1), `SELECT t.id, 1000 / n.at FROM tasks t LEFT JOIN notes n ON n.task = t.id WHERE t.org = 1 ORDER BY 1, 2`)
-	h.commit(`INSERT INTO notes VALUES (3000, 11, 0)`, `UPDATE tasks SET title = 'hidden' WHERE id = 11`)
-	if r.err != nil {
-		t.Error(r.err)
+	for _, tasks := range []string{"t.id < 15", "t.id > 15"} { // The one that is pulled first refreshes the cell of both.
+		h.open(user(1), `SELECT t.id, m.user_id FROM tasks t LEFT JOIN members m ON m.org = t.org AND m.user_id > 1 WHERE `+tasks+` ORDER BY 1, 2`)
+	}
+	for _, write := range []string{`INSERT INTO members VALUES (7, 1), (8, 1)`, `UPDATE members SET user_id = 9 WHERE user_id = 7`, `DELETE FROM members WHERE user_id > 2`} {
+		h.commit(write, `UPDATE tasks SET id = id + CASE WHEN id < 15 THEN -100 ELSE 100 END WHERE org = 1 AND id NOT IN (1, 21)`)
+	}
+	if h.config.Counts.Rebuilds.Load() > 0 {
+		t.Error("a row was taken back that had not been given")
 	}
 	h.closeAll()
 }
