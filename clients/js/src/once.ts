@@ -1,7 +1,7 @@
 // A server's side of the outbox: each write is decided once, however often and however late it arrives.
 
 import { FanlightError } from "./errors.js";
-import { nested } from "./nesting.js";
+import { lend } from "./nesting.js";
 import type { Receipt } from "./position.js";
 import { receiptSql } from "./receipt.js";
 import { keyPrefix, type Refusal } from "./writekey.js";
@@ -98,7 +98,7 @@ async function decide<Db extends PoolConnection>(
       "INSERT INTO applied_writes (key, refusal) VALUES ($1, $2) ON CONFLICT DO NOTHING RETURNING refusal",
       [key, refusal ? JSON.stringify(refusal) : null],
     );
-    if (added.rows[0]) await apply(nested(db));
+    if (added.rows[0]) await lend(db, apply);
     const outcome =
       added.rows[0] ?? (await db.query("SELECT refusal FROM applied_writes WHERE key = $1", [key])).rows[0]!;
     const receipt = (await db.query(receiptSql)).rows[0]!.receipt as Receipt;

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { drizzle } from "drizzle-orm/node-postgres";
+import { Kysely, PostgresDialect, sql } from "kysely";
 import type { PoolClient } from "pg";
 import { randomID } from "../../src/outbox/writer.js";
 import { appliedWritesSql, applyOnce, RefusedWrite } from "../../src/server.js";
@@ -73,4 +74,47 @@ test("a transaction that the write opens itself does not commit the key, or take
   await applyOnce(pool, request, whole);
   await applyOnce(pool, request, whole);
   assert.deepEqual([await arrivals(4), await arrivals(5), await arrivals(6)], [1, 0, 1]);
+});
+
+test("a statement that comes after the write has failed is not sent", async () => {
+  const request = newWrite();
+  let late!: () => Promise<unknown>;
+  const failing = applyOnce(pool, request, (db) => {
+    late = () => db.query(insert(7)); // As another branch of a Promise.all does.
+    throw new Error("the price server is down");
+  });
+  await assert.rejects(failing, /price server/);
+  await assert.rejects(late, /has ended/);
+  await applyOnce(pool, request, (db) => db.query(insert(7)));
+  assert.equal(await arrivals(7), 1);
+});
+
+test("a COMMIT with a comment, or among other statements, saves no half of a refused write", async () => {
+  for (const statements of [
+    ["/* route='a;b' */ BEGIN", insert(8), "COMMIT -- done"],
+    [`BEGIN; ${insert(8)}; COMMIT;`],
+    ["BEGIN", insert(8), "COMMIT AND CHAIN", insert(8), "END AND NO CHAIN"],
+  ]) {
+    const { refusal } = await applyOnce(pool, newWrite(), async (db) => {
+      for (const text of statements) await db.query(text);
+      throw new RefusedWrite("too late");
+    });
+    assert.deepEqual([refusal?.message, await arrivals(8)], ["too late", 0]);
+  }
+});
+
+test("quoted text is sent as it is", async () => {
+  await applyOnce(pool, newWrite(), async (db) => {
+    const { rows } = await db.query(String.raw`SELECT ';END;' AS ";END;", E'\';END;' AS b, $x$;END;$$$x$ AS c -- ;END`);
+    assert.deepEqual(rows, [{ ";END;": ";END;", b: "';END;", c: ";END;$$" }]);
+  });
+});
+
+test("a query builder that releases its connection does not hand the transaction to the pool", async () => {
+  await applyOnce(pool, newWrite(), async (db) => {
+    const dialect = new PostgresDialect({ pool: { connect: async () => db, end: async () => {} } });
+    await sql.raw(insert(9)).execute(new Kysely({ dialect }));
+    assert.equal(await arrivals(9), 0);
+  });
+  assert.equal(await arrivals(9), 1);
 });
