@@ -5,8 +5,12 @@ import type { Receipt } from "./position.js";
 import type { Query, RowOf } from "./query.js";
 import { querySource } from "./sources.js";
 import { loading, type Result } from "./subscription.js";
+import { clearTimer, setTimer, type Timer } from "./time.js";
 
 type Key = string | number;
+
+/** How long a write under way may hold changes back. Ending that costs a pass over all rows. */
+const heldLimitMs = 250;
 
 export interface CollectionOptions<Q extends Query, Row extends object, K extends Key> {
   client: Client;
@@ -43,6 +47,7 @@ export function fanlightCollectionOptions<Q extends Query, K extends Key, Row ex
     });
     return () => {
       stop();
+      copy.stop();
       result = loading;
     };
   };
@@ -66,6 +71,8 @@ class Copy<Row extends object, K extends Key> {
   #rows: readonly Row[] = [];
   /** The same rows. One that a step leaves alone stays the same object, so only the others need their keys. */
   readonly #byKey = new Map<K, Row>();
+  /** Set while the collection holds changes back. */
+  #held: Timer | undefined;
 
   constructor(
     private readonly collection: Parameters<SyncConfig<Row, K>["sync"]>[0],
@@ -84,18 +91,28 @@ class Copy<Row extends object, K extends Key> {
     return result;
   }
 
-  /** A truncation does not wait for the writes that are under way, as other changes do. The rows may be revoked. */
+  stop(): void {
+    clearTimer(this.#held);
+    this.#held = undefined;
+  }
+
   #empty(result: Result<Row>): Result<Row> {
-    const { collection } = this;
-    if (this.#rows.length > 0) {
-      collection.begin();
-      collection.truncate({ markReady: false });
-      collection.commit();
-    }
+    const shows = this.#rows.length > 0 || this.#held;
     this.#rows = [];
     this.#byKey.clear();
-    if (result.state === "error") collection.markError(result.error);
+    if (shows) this.#replace();
+    if (result.state === "error") this.collection.markError(result.error);
     return result;
+  }
+
+  /** Any other change waits for the writes that are under way. The rows meanwhile may be revoked, or another token's. */
+  #replace(): void {
+    const { collection } = this;
+    this.stop();
+    collection.begin();
+    collection.truncate({ markReady: false });
+    for (const value of this.#rows) collection.write({ type: "insert", value });
+    collection.commit();
   }
 
   #write(rows: readonly Row[]): void {
@@ -120,6 +137,11 @@ class Copy<Row extends object, K extends Key> {
     collection.begin();
     for (const key of left) collection.write({ type: "delete", key });
     for (const change of changes) collection.write(change);
-    collection.commit();
+    const shown = collection.commit();
+    if (shown === true || this.#held) return;
+    const held = setTimer(() => this.#replace(), heldLimitMs);
+    const released = () => this.#held === held && this.stop();
+    this.#held = held;
+    shown.then(released, released);
   }
 }

@@ -127,6 +127,22 @@ test("a collection has the rows of each of many random results, and none if two 
   assert.match(`${collection.utils.result().error}`, /two rows have the key 1/);
 });
 
+test("a write that hangs does not keep a collection's rows from changing", async (t) => {
+  const client = fake(t);
+  const write = () => new Promise<never>(() => {});
+  const options = fanlightCollectionOptions({ client, query: open, getKey: ({ id }) => id, write });
+  const collection = createCollection(options);
+  t.after(() => collection.cleanup());
+  collection.startSyncImmediate();
+  const ids = () => [...collection.keys()].sort();
+  await client.waitFor(client.set(open, items(1, 2)));
+  collection.insert({ id: 9 });
+  for (const rows of [[2, 3], [4], []]) {
+    client.set(open, items(...rows));
+    await until(ids, [...rows, 9]);
+  }
+});
+
 const query = new QueryBuilder().select().from(pgTable("jobs", { id: integer().notNull(), title: text() }));
 const Titles = () => `${useLiveQuery(query).rows.map(({ title }) => title)}`;
 
