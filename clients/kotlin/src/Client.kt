@@ -139,9 +139,9 @@ public class Client(
         val left = scope.async {
             end(closedError())
             shelf?.eraseAll()
-            if (store == null || tokens.claims == null) 0 else outbox.leave(discard = unsent == Unsent.DISCARD)
+            if (store == null) 0 else outbox.leave(discard = unsent == Unsent.DISCARD)
         }.await()
-        if (left > 0 && unsent == Unsent.KEEP_AND_THROW) throw UnsentWritesException(left)
+        if (left > 0 && unsent != Unsent.KEEP) throw UnsentWritesException(left)
     }
 
     internal fun post(work: () -> Unit) {

@@ -21,6 +21,9 @@ public class Outbox internal constructor(
     /** Those of the person [user] by their ids, with null for one that cannot be read. */
     private var entries = mutableMapOf<String, Entry?>()
     private var user: String? = null
+
+    /** The last that had a sub. A provider may give a visitor's token before the application signs out. */
+    private var lastWriter: Claims? = null
     private val shown = MutableStateFlow(emptyList<SavedWrite>())
     private val others = MutableStateFlow(0)
 
@@ -68,24 +71,28 @@ public class Outbox internal constructor(
         }
     }
 
-    /** Gives how many are left. */
-    internal suspend fun leave(discard: Boolean): Int = edit {
-        if (discard) for (id in entries.keys.toList()) remove(id)
-        entries.size
+    /** Gives how many are left. If the client never knew its user, those of all count. */
+    internal suspend fun leave(discard: Boolean): Int {
+        val writer = lastWriter ?: return onDisk { store().keys().count { it.startsWith(WRITES) } }
+        return edit(writer) {
+            if (discard) for (id in entries.keys.toList()) remove(id)
+            entries.size
+        }
     }
 
     internal fun ownerOf(claims: Claims) = digest(listOf(cluster, claims.writer(writerClaims)))
 
     /** The last user's writes go out of sight at once. */
     internal fun followClaims() {
+        lastWriter = client.tokens.claims?.takeIf { it.sub != null } ?: lastWriter
         publish()
         if (store != null && kinds.isNotEmpty()) client.scope.launch { runCatching { ready() } } // The sender reads again if this fails.
     }
 
     /** The work is for whoever is the user at the call, also if another has come by its turn. */
-    private suspend fun <T> edit(work: suspend (Claims) -> T): T = client.confined {
+    private suspend fun <T> edit(writer: Claims? = null, work: suspend (Claims) -> T): T = client.confined {
         if (client.tokens.claims == null) client.tokens.ensure()
-        val claims = checkNotNull(client.tokens.claims)
+        val claims = writer ?: checkNotNull(client.tokens.claims)
         turn.withLock {
             try {
                 if (user != claims.user) load(claims.user)

@@ -143,6 +143,21 @@ private class Field(val urls: List<String>, val server: String, val root: File) 
         expect(FileStore(File(root, "manual")).keys(), emptyList())
     }
 
+    /** A provider may give a visitor's token before the sign-out, or none at all. */
+    suspend fun signOutAsNobody() {
+        val (folder, ann) = File(root, "nobody") to token("ann")
+        val writes = mapOf<String, Write>("note" to { _, _ -> awaitCancellation() })
+        suspend fun Client.unsent() = (runCatching { signOut() }.exceptionOrNull() as? UnsentWritesException)?.count
+        offline(folder, ann, writes).run {
+            write("note", "unsent")
+            setToken(post("/token", """{"role": "anon"}"""))
+            expect(unsent(), 1)
+            expect(offline(folder, "", writes).unsent(), 1)
+            signOut(Unsent.DISCARD)
+        }
+        expect(FileStore(folder).keys(), emptyList())
+    }
+
     /** Two users share a device, and a server that fails at random. */
     suspend fun outbox(seed: Int) {
         val (folder, random) = File(root, "outbox-$seed") to Random(seed)
@@ -193,6 +208,7 @@ fun main(args: Array<String>) {
                     parameters()
                     savedRows()
                     manual()
+                    signOutAsNobody()
                     for (seed in 1..args[3].toInt()) outbox(seed)
                     time(10)
                     time(10_000)
