@@ -44,3 +44,22 @@ with PostgreSQL 18. About 2 million results were audited, and none was wrong.
 
 The dropped column has since been [mended](rebuilding.md#a-dropped-column), but not measured again in this setting. The policy costs what opening 9,000 windows does on half a core.
 The reload's cause was not found. `bench` does not report whether a node turned unready.
+
+## Costs that the guide gave
+
+*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+
+Measured on PostgreSQL 18 over loopback, on a 32-core virtual machine that was busy with other work. The pauses are from commit b2c9d352, the look from b50358e, and the rest from 5b3f869 or earlier.
+
+| what | cost |
+|---|---|
+| first copy, six columns | 8 million rows in 5 to 6 s, into the store |
+| a new table of 100 rows, from its commit to the first result of a new `fanlight watch --after` | 39 to 53 ms, or 122 to 149 ms beside 600 other tables. A first result now also waits for a heartbeat, which takes some milliseconds |
+| 200 such tables in one transaction, until all are live | 0.31 to 0.37 s |
+| the look at the catalogs that each batch of commits waits for without the physical log, with 200 and 5,000 tables (`-bench Round -benchtime 10x` in `source/fence`, under a load average of 60) | 2 ms and 9 ms |
+| the longest pause after a migration, with 200 and 4,000 tables (`-bench Pause` in `source`, on four busy cores) | 0.1 s and 0.74 s, plus 8 round trips |
+| the same after a temporary table, with the physical log | 2 ms and 4 ms |
+| a migration of 500 statements that makes 100 tables | 1.08 times as long as without Fanlight, as the median of 11 runs each |
+
+From 2,000 commits a second, the reader looks at the catalogs only every 100 ms, and after a commit that may have changed them. It cannot rule that out for one with savepoints, or one that writes no
+published table. If those come less than 15 ms apart, it looks every 2 ms, which takes about a third of a core in place of a tenth.

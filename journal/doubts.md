@@ -81,3 +81,44 @@ The counts follow from the rows, so the first copy, the stream, a later copy and
 format. A table gets keys by bytes only while it has a clash. The cost is a rebuild of that table at each end.
 The store's benchmarks moved by less than their noise: `BenchmarkBulk` took 14.4, 18.0 and 17.0 ms before, and
 18.1, 18.1 and 14.9 ms after.
+
+## What each migration resets, in full
+
+*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+
+A migration counts from its place in the log. The reader learns that place from the physical log, so no commit waits for an open transaction. If a migration is logged
+and has not ended after half a second, as beside an absent synchronous standby, whoever depends on it gets nothing until it ends.
+
+While the physical log is refused or lags, commits take longer. The setup warns of that, and `fanlight status` has a note. Each commit then waits for the transactions that were running beside it,
+until those are seen to be idle, at work or no migration. Otherwise it waits half a second, and the reader searches the end of that log once. If that search fails, the migration is taken for committed.
+Give the setup's login `pg_read_all_stats`, so that it sees other roles' sessions.
+
+A change that is undone before the reader looks is noticed too. The reader spares a reset only where it can prove that nothing
+changed and changed back:
+
+| change | resets |
+|---|---|
+| a new operator, or an extension's overload for its own new type | only those uses of the name whose arguments could fit it |
+| installing an extension | as for each of its objects. `hstore`, `ltree`, `cube`, `isn` and `intarray` also drop an operator `~` as they install, so that name counts |
+| any other change to a schema | queries that use it, or the name of anything in it. A table's name counts in other schemas only after a rename, where it is written without one. |
+
+Two grants or options for one object in quick succession look like a change that was undone, and reset all its users. So do two settings
+for one role or database. One transaction is spared that, unless it has savepoints, or commits beside another migration, an unpublished write or a change of reader.
+
+A deleted catalog row stays for as long as a slot or an old snapshot needs it, which is about 30 s unless one lags. Three kinds
+look like a change that was undone, and can reset their subscriptions again meanwhile, as at a takeover. One is a table or type that has
+moved to another schema, or whose name another has too, unless it is a table that the reader saw go and that a slot keeps. The others are a membership on version 15 and the last setting of a role or
+database, if the reader did not see them come and go one by one, the server has restarted since, or no slot keeps them.
+A function or operator that is not yet committed looks the same, so the reader holds commits for
+up to 0.75 s while such rows keep coming. An extension whose transaction stays open beside another change can still reset all uses of its names, such as `=`. A new reader that starts before a change which the last one
+had delivered also repeats that change's reset.
+
+Every 10 minutes, unless a table is being copied, the reader also compares its whole description with the database. A difference resets everyone, or if it is in a setting or a library, its users.
+
+A subscription that changes of several kinds touch in one span gets the reason `roles` if one is to its roles, and otherwise `schema`. A whole outage is one span.
+
+If a migration keeps locking a table that a changed policy, view or function names, the subscriptions that use it wait for that lock, and no others do.
+
+The log has no rows for a rewrite that computes values, a new key, a renamed enum label, a changed or newly used composite type, `CREATE TABLE AS`, `SET LOGGED`, or the time before a table was published.
+A key that moves to an existing unique index needs no copy, nor does a label if the database shows within 250 ms that no row has it.
+A table can be copied if it is written during a migration in which one column takes another's name. It is if nodes compute one of its stored generated columns, after any change of that column's type, of glibc or ICU, of the math library if it calls that, or of the rules of a zone that it names.

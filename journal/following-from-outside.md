@@ -102,3 +102,28 @@ Nothing was wrong or reset. The noise is larger than the 1 ms that we allowed ou
 - A change to a table's row in `pg_class` cannot be told from a revoked and restored grant. So `TRUNCATE` and `VACUUM FULL`
   reset its readers, as a new column did until [its updates were counted](harmless-migrations.md). An index, `VACUUM` and `ANALYZE` do not.
 - A grave [without an OID](bugs/promises-2.md) can cause a second reset while a slot keeps it.
+
+## Dumps and restores, case by case
+
+*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+
+- `pg_dump` needs no more grants than before, and its dump restores where Fanlight never ran, also with `--exclude-schema=fanlight`. A restore gives your default privileges for all schemas on Fanlight's objects too, until the nodes or the setup take them back. A trigger guards the control row meanwhile. Any other trigger there is dropped unfired, and an object of another role's in the schema is refused by name, as is a schema whose owner could not have run the setup.
+  In the restored database, run `fanlight setup` before nodes follow it, or `fanlight setup --undo` to drop the publications. If it lacks both the schema and the publications or their comments, give the setup its options again.
+- A dump names the nodes' role only if the setup had to grant it built-in functions or `CONNECT`, or if [an earlier release's grants](../CHANGELOG.md#upgrading) remain. On another server, first run
+  `CREATE ROLE fanlight_<database> REPLICATION BYPASSRLS CONNECTION LIMIT 6` then, with the original database's name.
+- To restore only a part of a dump into a database without Fanlight, give `--no-publications` with `--schema`, and `--exclude-schema=fanlight` with `--data-only`.
+  For a whole restore, give that last option only to `pg_dump`. `pg_restore` would still create the schema, and with `--clean` fail to drop it.
+- While a dump or any other snapshot stays open, heartbeats grow the control row's table by about 6 MB an hour (36,000 updates on PostgreSQL 18, with one node). `VACUUM` then makes that room free for reuse.
+- Before you drop the login that ran the setup, `REASSIGN OWNED` to one that may publish your tables. Nodes then copy them again. That role needs `REPLICATION` unless it owns the database, and both that and `LOGIN` to run or undo the setup. `DROP OWNED` alone removes Fanlight's schema, and results stay stale until the setup has run again.
+- Nodes follow a restore with `--clean` over the live database, or a restored database that takes over its name, with a reset. They publish nothing
+  while `pg_restore` is connected, or the session that may have dropped the publications is still at work, which `status` then names. Restore as the login that ran the setup, or as a superuser, and give `--no-publications` with `--schema`. After
+  another database's dump, as when you refresh staging, run the setup again.
+- After a restore with `--no-acl`, nodes put back the schema's privileges, once no grant has come for 2 s. They wait up to 30 s for a connected session that has stopped among a dump's publications or grants.
+- A restore does not take back `--leave-out`, `--setting`, `--fixed-setting`, `--accept` or `--uncapped-slot`. After another database's dump, this one's options hold, and what either leaves out stays out. `--clean --create` or a return to an earlier time does lose them, so nodes remember the first three on their disks, and put them back before they publish anything. The comment on the nodes' role has a copy, or without that role, the login's `search_path` for `template0`, which never applies. If both are gone, give them to the setup again.
+- A script that truncates every table, Fanlight's included, does no harm. Nor does a restore of data alone.
+- To restore a dump from under an earlier release over the live database, stop the nodes, run `DROP SCHEMA fanlight CASCADE`, restore, and run the setup. If you restore a dump of 0.2.0 without those steps, results are stale until the setup has run.
+- A primary that comes back as a standby keeps its slot. The reader drops that if `--db` lists the server, or if a name led it to that IP address in the last day and the login is by SCRAM. Otherwise run this there, or the slot keeps
+  log, and with `hot_standby_feedback` holds back `VACUUM` on the new primary. It also keeps that standby from synchronising slots:
+  `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE starts_with(slot_name, 'fanlight_')`.
+- A minor upgrade needs no step, and resets only [the few queries whose answers it changes](../docs/reference/functions.md#minor-releases). After an upgrade to a major release that nodes do not know, results stay stale, and their logs say `too new`.
+- Before `pg_upgrade` from 17 or later, stop the nodes and drop their slot. They copy the tables again afterwards. If `--db` lists both servers, [name the one to follow](../docs/operations/cluster.md#fanlight-follow).

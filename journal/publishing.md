@@ -90,3 +90,49 @@ explains only the first 2.7 s. A paused node reads nothing, so its sender's sock
 sender, it blocks in sending its last error, and keeps the slot. The reader waited 2 s for the slot, gave up, and evicted
 again, and only that second signal freed it. `TestEvictionEndsASenderWhoseSocketIsFull` failed on 15 and 18. Eviction now signals
 again every 10 ms. That fits the recorded case, whose logs I did not have.
+
+## The setup's objects, in full
+
+*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+
+| flag | does |
+|---|---|
+| `--undo` | Removes everything in the next table, except the last three lines. Stop the nodes first. If objects of yours are in Fanlight's schema or depend on it, it names them and changes nothing. A role that another database's nodes use stays, and one that only has privileges there loses its login. If the schema is already gone, it finds the role only under the database's present name. With `--print`, prints that SQL. |
+
+| Fanlight adds | why |
+|---|---|
+| the role `fanlight_<database>` | Nodes log in as it. It has `REPLICATION`, `BYPASSRLS`, `pg_read_all_data` and a limit of 6 connections. It can write only Fanlight's control row, and have tables published. If built-in functions were revoked from `PUBLIC`, a superuser's setup grants them to it, so run that again after such a change. Treat its password as access to all data on the server, as with any replication role. |
+| the schema `fanlight` | It holds the control row, and the views and functions that describe and publish your tables. Those that write run as the login that ran the setup, and refuse every member of `pg_read_all_data` but the nodes' role. The row's table is unlogged, so it reaches no standby and no publication. The sequence `fanlight.lease` and its comment keep the nodes' peer addresses and history across a crash. Any login can read both, for `pg_dump`. |
+| the publications `fanlight` and `fanlight_by_index` | The second has the tables whose replica identity is `USING INDEX`, and the first has the rest. |
+| the empty publications `fanlight_options_<n>` | The newest has the setup's options as its comment, where an older dump cannot replace them. Each change of options, each rename or detach of a table that is left out, a move to another database, and the first setup with options after a restart of the server adds one. The old ones stay, since `pg_restore --clean` expects them. |
+| the slot `fanlight_<database>_<n>` | A node creates it. Each new copy of all tables takes the next number. A hash stands for a name of over 32 characters, or with any but small letters, digits and `_`. Nodes drop the slot that a renamed database leaves behind, and the schema notes its former names for that. |
+| `REPLICA IDENTITY FULL` on published tables that have no replica identity | PostgreSQL would otherwise refuse your updates of them. It stays when the table gets a primary key, since Fanlight cannot tell whether you have asked for it since. `REPLICA IDENTITY DEFAULT` then saves log. The reader sets that itself only [where `FULL` fails your updates](../docs/guide/postgres.md#postgresqls-rules-for-a-published-table). |
+| a search path without `"$user"` for the database | Only if you have a role named `fanlight`, whose tables would otherwise land in Fanlight's schema. If the setup cannot do that safely, it says what to run. Restart open sessions afterwards, and run the setup again if you make the role later, or restore a dump into another database. |
+
+## Renamed tables and generated columns, case by case
+
+*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+
+A table that a pattern of `--leave-out` has matched stays out when it or its schema is renamed, when it moves to another schema, and when it is
+detached. To publish one after all, run the setup without that pattern. To keep the pattern, stop the nodes first, and add it again in a second run.
+
+A table that is made and then renamed, moved or detached before the setup or the reader sees it stays out if its former name, schema or parent could have matched.
+An unknown name could have matched any pattern for its schema, except one without `*` whose table exists. A table that takes the name of a known one is published as that was.
+Before nodes have a slot, or if another table has just had its final name, a migration can erase those traces, as by a new owner after a rename. List that final name too.
+
+From version 18 nodes get stored generated columns from the log, whatever their type. Before 18 they compute them, and a query
+that reads one that they cannot compute, such as a `tsvector` in [another language than English](../docs/reference/search.md#text-search) or one that calls your function or operator, is refused. That is also so on 18 if the table's indexes or
+statistics could run a function whose owner lacks the rights of the setup's login, as by a call or through a domain, because the copy would run it.
+
+A stored column that nodes compute is also refused, with `0A000` and its name, in these cases. The table's other columns are still answered.
+
+| The column | Remedy |
+|---|---|
+| has a stored value that its expression does not give, as after `numeric(10,2)` was widened. Each copy checks that, with one more scan of the table. | Compute it again with `UPDATE t SET a = a`, for a column that it depends on. Then run `ALTER TABLE t ALTER c TYPE …` with the type that it has, which starts a copy. |
+| cannot be checked, since that could run a function of such an owner. An index on `f(column)` is no obstacle. One that calls such a function on constants, through another, as an operator or with default arguments is, and so is one in the column's domain or cast, or a type of a third role's. | Give the function or type to the setup's login, and start a copy in the same way. |
+| has a check that fails, as for a schema that the nodes' login may not use. A check that could reach a less trusted owner's code runs as that owner, in a temporary function. Unless a superuser ran the setup, the owner needs `TEMPORARY` on the database. No type in it may belong to a third role. | Mend what the reader's log names, and start a copy. |
+| names a time zone that is no constant, or that has no slash and is not `UTC` or `GMT`. An abbreviation depends on the writer's settings. | Use a name such as `'Europe/Paris'`. |
+| names a zone whose rules have changed since the server started. Older sessions write by the old ones. | Restart the server. |
+| has the text of a float or a `bytea`. That depends on the writer's settings. | Cast through `numeric`, or use `encode`. |
+
+If someone edits a publication, the reader puts it right, and the tables that may have missed a change are copied again. Before PostgreSQL 18, dropping or renaming either starts a new history, since no stream can get past that.

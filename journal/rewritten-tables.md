@@ -148,3 +148,36 @@ The last two are from a later build, with another store and scheduler. Their res
 
 I expected the overlap with the read to matter, and it hardly did. Once steps overlapped, the limit was the writer's random inserts into the second index, and other commits queued behind those.
 Three steps are quicker still, but keep the writer so busy that others miss their 20 ms, and a slower node would fall behind.
+
+## The steps of a copy, and its cost
+
+*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+
+The reader marks the table, and copies it while the others go on:
+
+1. It waits for the open transactions that have written the table, because the log may lack their changes. New ones do not wait for it.
+2. It reads the table with `COPY` at one snapshot, and keeps the rows on disk past 16 MiB. If DDL or `TRUNCATE` wants the table,
+   the read gives way within about 50 ms and starts again.
+3. Meanwhile it adds the rows to the nodes' log. Tables of up to 256 KiB go many to a commit. Larger ones go one at a time beside those, the smallest first, up to 4,096 rows to
+   a commit, with two commits under way. Nodes build the table's indexes afterwards.
+4. The table's changes since the snapshot, which nodes have kept meanwhile, are applied, and the mark is cleared.
+
+From 256 MiB, a table with a key is read in up to 1,024 ranges, each at its own snapshot. One more scan then fetches the rows that have changed meanwhile. After a change of reader or a lock,
+such a copy carries on from its last range, and a much smaller table may go between two ranges. That takes queries, so a table goes whole if its indexes or statistics could run a function of a role that lacks the rights of the setup's login.
+
+If such a role owns the table, a read in ranges or of generated columns holds `SHARE UPDATE EXCLUSIVE`, so that no index or statistics can come meanwhile. No writer waits for that lock, and the read always gives way to DDL, `VACUUM` and `ANALYZE`, and starts again.
+It has autovacuum cancelled, and waits for your own `VACUUM` or one against wraparound.
+
+`fanlight_tables_copying` counts the marked tables, and `fanlight status` and the dashboard show the time left, without the indexes' build. A copy starts again after a second
+rewrite or a `TRUNCATE`. One that goes whole also does after a change of reader, and once if the node switches to whole commits. So a table stays stale while those, or exclusive locks during step 2, keep coming sooner than it can be copied.
+`fanlight status` names it after three new starts. After ten, once the lost copies have run for two minutes in all, its queries end with `55000` until a copy is whole. Time behind a lock does not count.
+
+`ALTER COLUMN … TYPE` on a table of a million rows, six columns and two indexes, with 200 writes a second to it and to another table:
+
+| the migration | the other table's worst delay | its p99 during the copy | from the commit to the reset |
+|---|---|---|---|
+| 1.3 to 1.5 s | 0.14 to 0.18 s | 15 to 17 ms | 2.0 s |
+
+The worst delay comes before the copy starts, while PostgreSQL's sender works through the rows that the rewrite logged.
+The query reads by the key. One that needs the other index also waits for that to be built.
+These are two runs of `go test ./e2e -run RewriteOfALargeTable -v -rewrite-rows 1000000`, with PostgreSQL 18 and 3 nodes on 16 cores of one virtual machine.

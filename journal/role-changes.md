@@ -78,3 +78,16 @@ node can continue one reader's log with another's.
 A test that is now part of `TestTheCatalogIsRightOrDoubtedAtEveryCommit` compared the catalog at each commit with what PostgreSQL said there, while readers
 stop and start. In 10 histories of 150 changes on each of 15 and 18, no answer was wrong, and 8 to 33% were in doubt,
 with about four changes between looks.
+
+## When a span resets, in full
+
+*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+
+`REASSIGN OWNED`, memberships and attributes are all noticed. But only a login that may read `pg_authid`, as members of `pg_read_all_data` may,
+can tell afterwards that an attribute such as `BYPASSRLS` was switched and switched back. With any other login, the next in line uses its
+connection to watch for that. Nobody watches while neither it nor the reader is connected, or for a moment after a migration of some 50 tables at once
+in any database of the server.
+
+Such a span causes a reset if rows were written in it, or if a transaction that is not Fanlight's ended, anywhere on the server, after a heartbeat or a change of reader in it.
+The reset `roles` goes to readers of tables with row security, and to queries that use a superuser's rights or, on version 15, inherited ones.
+A restart of the nodes, a takeover or one migration on an idle server resets nobody.

@@ -104,3 +104,14 @@ Each pair ran on one set of machines, once, in the order shown.
 Single runs on these machines differ by more than that: 4179e33 once had a p50 of 30 ms. But all three comparisons point the same way, and there is a
 likely cause. The window is sized from the least round trip and is fixed before the connection is made, so it caps the stream just when load makes
 the trip longer. So only a primary within 0.25 ms gets a narrow window. A more distant one now gets [a window that follows the sender](steering-the-window.md).
+
+## The rule, as built
+
+*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+
+PostgreSQL sends the log from one process, and packets cost it more than rows do. So when it falls behind, or sends a large
+transaction, the reader reads each message 2 to 8 ms after it was sent, by how late it is. Messages then leave in full packets. At 20,000 commits a second, 8 ms took the
+sender from 0.85 to 0.53 of its core. It always does so while commits come [from the physical log](../docs/guide/postgres.md#rows-from-the-physical-log).
+
+This needs Linux, and TCP with a round trip of at most 15 ms. Beyond 0.25 ms the reader narrows TCP's window to the sender's pace instead, which can take two round trips to follow a change.
+[Performance](../docs/performance.md) has the delays from commit to client.

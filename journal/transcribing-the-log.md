@@ -105,3 +105,13 @@ Thirteen planted bugs each fail a test. Three did not at first: two needed a sec
   that is open during a migration. `CREATE TEMP VIEW` counts as one, since it writes to `pg_rewrite`: with three a second beside 3,000 tables, a tester had 2 of 200 commits transcribed.
 - **A large transaction with savepoints** is decoded again at its commit, to join them. We did not time that.
 - **The logical sender still takes 0.53 core,** only to be compared and to move the slot. Past about 35,000 tx/s it would fall behind for good, and a scribe waits once it leads by 65,536 commits. That rate is an estimate.
+
+## What waits for logical decoding
+
+*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+
+These wait for logical decoding, and so do the commits behind them:
+
+- A transaction of over 16 MiB, one with `TRUNCATE`, a replication origin or an extension's own log records, and one that was open during a migration.
+- A row with a value that is none of a boolean, a number, text, bytes, a UUID, JSON, an enum, a date, time, timestamp or finite interval, and a domain or array of those.
+- All commits, if `synchronized_standby_slots` is set, if the database is not in UTF-8, or while a transaction is open from before the reader began. So do those in the second after a migration, even a temporary view's.

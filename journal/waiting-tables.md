@@ -37,3 +37,11 @@ A writer counts only if it was there at the first look after the mark, so one th
 **Not done.** A busy partition without a key still leaves its parent's readers stale until the remedy is run.
 
 **Tests.** `source/waits_test.go`.
+
+## The locks that publishing takes
+
+*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+
+| rule | what to do |
+|---|---|
+| Adding or dropping a table takes its `SHARE UPDATE EXCLUSIVE` lock, for which only DDL and `VACUUM` wait. Setting the replica identity takes `ACCESS EXCLUSIVE`, which can cancel a standby's query on that table. Before 18 it can fail a `GRANT` on that table in the same millisecond, so there it waits until the table has not been altered for a second. | Nothing. The reader holds those locks for milliseconds, queues for one for at most 20 ms, and tries again later. It does not queue behind a dump. Behind autovacuum it waits until PostgreSQL cancels that, at most three times for a table. Your own `VACUUM`, one against wraparound, or a dump or overlapping queries on a table without a key, delay that table's results, and [`status` says so](../docs/operations/monitoring.md#fanlight-status). After 2 minutes of such queries, subscriptions get `55000`. Create a table or partition that has no key with `REPLICA IDENTITY FULL`, in one transaction. |
