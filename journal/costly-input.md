@@ -65,3 +65,15 @@ A scan's conditions go before its policy, so excusing them let a nested scan of 
 - A short cut can spare a user rows that it would have been charged for looking at, and hidden rows can decide whether it is taken. Those rows must be near the limit of 20 million for that to show.
 
 Fuzzing all 27 targets for 15 s each found one fault: a stored `real` whose bits no float32 has made printing loop for ever. Rows from a disk or a peer are now checked for it.
+
+## Hidden rows and the limits
+
+*From [the manual](../docs/reference/sql.md) at commit fe19db2b. It still states the rule.*
+
+Rows that a policy hides count towards none of these limits, and nor does what the policy itself reads
+or computes. To be sure of that, a query that passes the last limit may be run again, so its error can
+take twice as long, and a few times as long if it has other [plans](../docs/reference/sql.md#plans) to try. Hidden rows can decide which plan
+is cheapest, so at the limit on memory a query counts for its lightest plan. They can still [move that limit](../docs/reference/limits.md) for slow queries, and for those that share a lookup.
+Hidden rows do take time, at the lowest priority. So, as on PostgreSQL, a user who
+can send any SQL can learn about them with a clock. A clock can also tell that someone on the node has lately asked
+for the same [total](../docs/reference/sql.md#totals-over-many-rows).

@@ -117,3 +117,23 @@ The live form, with two nodes, 500 steps a seed on 18 and 250 on 15. A seed stop
 One of the four was a sum of floats, and three were fixed. The last was a call that is a cast, where an aggregate has the type's name too. After its fix that seed passed, and the other 199 were not run again. Fresh seeds still give about one difference in 25,000 queries, so more remain.
 
 One seed got the reset `settings` a step after a migration. The first guess was the reload at the end of `setup`, but it came at step 241. Probably the fence saw one migration's traces twice. The contract allows that, so a reset may now come in the step after a migration too.
+
+## The three tests, as built
+
+*From [the manual](../docs/reference/sql.md) at commit fe19db2b. It still states the rule.*
+
+The cases in `testdata/cases` pass on PostgreSQL 15.18, 16.14, 17.10 and 18.6, and on the stand-in unless they need
+PostgreSQL. Three differential tests compare each result that a client gets, live or replayed, with PostgreSQL's: its
+rows and the names and types of its columns, or its SQLSTATE.
+
+| test in `e2e` | generates |
+|---|---|
+| `TestLiveResultsAgainstPostgreSQL` | schemas, policies, queries of many shapes, transactions and migrations, with no expression that can fail |
+| `TestLiveEdgesAgainstPostgreSQL` | ties, `SET` clauses, guards, `FILTER`, equal keys of different forms, and unique indexes that come and go |
+| `TestLiveCatalogsAgainstPostgreSQL` | search paths, overloads, operators, casts, aggregates, domains, type modifiers, collations, settings and function bodies, with queries, policies and migrations that use them |
+
+Half of the catalogs have only everyday constructs, and there the refusal of a valid query fails the test. `internal/lab/sqltest`
+has a faster form of each test, without nodes. A failure prints its seed and the statements that bear on it.
+
+This run takes 100,000 steps on PostgreSQL 18. It has about 57,000 queries, of which 1.8% are refused, all in catalogs with unusual constructs
+or for invalid SQL:

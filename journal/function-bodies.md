@@ -67,3 +67,24 @@ checks that each field listed for SQL has a reader. What the PL/pgSQL parser lea
 Keys were matched by their bound expressions, in which a subquery's columns are already expanded. Computing those columns
 below the group would tell them apart, but would evaluate `10 / b` for rows that a `CASE` in an aggregate guards. So they
 get stand-in variables while the query is bound, and the expressions are put back afterwards.
+
+## Handlers, printed parameters and probes
+
+*From [the manual](../docs/reference/sql.md) at commit fe19db2b. It still states the rule.*
+
+A loop fails with `54000` after 100,000 rounds. No handler catches Fanlight's own refusals and limits, but one catches a `RAISE` of any code. While a handler
+catches the error of a subquery, every change to that subquery's tables runs it again. On PostgreSQL, a handler may catch the absence of a table, a function or another object only if the
+body spells its name plainly, and for a table only if no index or sequence has that name. `f(row)` for `(row).f` is refused there for a subquery's row, except in a function.
+
+PostgreSQL prints the parameters of a `RETURN` or `BEGIN ATOMIC` body by name, and a call is refused if that has two meanings. So it is
+if the function has the name of a table or alias in its body and a parameter that of one of its columns, or if two parameters lack a name
+beside others that have one. So too with an `OUT` parameter before an input, if it is a row or has an input's name. Rename it, or quote the body.
+
+Guards work as in PostgreSQL. Each statement that is reached is run, and may fail, even if nothing reads its
+result. Arguments, variables and results take the modifiers, constraints and collations of their domains. A
+statement that PostgreSQL would reject, as for an ambiguous name, fails only when it is reached. Inside a policy,
+`RAISE` prints `<hidden>` for a value that comes from a row.
+
+A helper with very many branches cannot narrow a scan. Call such a one once, as in `org_id IN (SELECT my_orgs())`, and not for each row.
+Any other keeps its [probes](../docs/reference/sql.md#queries-that-scale) unless a row and a subquery together decide whether it raises an error, or it
+sets a variable to an expression of the row that can fail and is not [simple](../docs/reference/sql.md#simple-expressions). A subquery that may fail only on bad data, as by a division, is run on the rows that the probes find, [like any condition](../docs/reference/sql.md#errors-that-depend-on-rows).

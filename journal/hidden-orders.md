@@ -72,3 +72,34 @@ Whether a view shows the places is known only once it is bound, and its aggregat
 Lists of one function in one enclosure are hashed together, or the labels and the values of a chart would not pair. A stored array keeps its order, which is data, and so does the caller's list.
 The generated test found two faults of the first version: a list that was compared with a hidden column only through another list, and a recursion whose looked-up name was taken for a shown counter.
 A tester found [six more shapes](bugs/list-places-rank.md), which are open.
+
+## The order of each kind of row
+
+*From [the manual](../docs/reference/sql.md) at commit fe19db2b. It still states the rule.*
+
+No order ranks a key that the user may not read:
+
+| rows | tie by |
+|---|---|
+| of a table without a key | all their columns |
+| of a table whose key is not granted | the columns that are granted |
+| inside a view or a `SECURITY DEFINER` function that reads with another's rights | their key, if it gives the whole key as plain columns wherever it reads that table. Otherwise by a hash of the key. The same goes for groups. |
+| of a list or a counting recursion there, if a hidden value is compared with it | their places, if it shows what tells them apart, as a calendar's dates do, or gives only counts, sums and averages. Otherwise by a hash. A stored array and the caller's list keep their order. |
+| that a window there leaves in its order | its keys as far as they are shown, or all if their rank is. Then by a hash. |
+| inside a policy | their key |
+
+The hash has a secret that only nodes know, so such rows look shuffled. All readers of one view or function meet them in one order,
+and their lists pair. Two views have unrelated orders, so two functions that each take `LIMIT 1` may take different rows. A new
+copy of the database shuffles anew. Add an `ORDER BY` where the order matters.
+
+If several such rows fail, the query gets the least of their errors, by SQLSTATE and message.
+
+As on PostgreSQL, a row can move when its hidden key changes, or any column if it has no key. The rows that a lateral subquery or an outer join gives
+for one hidden row stay together, and so do those of one place in a list. An `ORDER BY` or a loop in stored text always holds.
+An order that the definition spells out also shows, and can rank a hidden column: that of a window's `ORDER BY`, of a recursion's depth, or of a list such as `generate_series`
+whose numbers it looks up by a `LEFT JOIN` or a subquery. Give such a view an `ORDER BY` of columns that it shows.
+
+The order of a subquery in `FROM` carries over to the query around it, to its window functions and to its `json_agg`,
+`array_agg` or `string_agg`, unless those have an order of their own. A lateral subquery's rows come in its order for each row before it in turn. Drizzle, Kysely, Prisma and
+PostgREST rely on that. Rows that no key tells apart may share a turn, as the equal rows of a table without a key do, or those of a union, `VALUES` or a full join. Each round of a loop has its own.
+`UNION ALL` has its sides in turn, each in its order. `GROUP BY`, `DISTINCT` and the other set operations keep no order: in PostgreSQL theirs depends on the plan.

@@ -70,3 +70,15 @@ calls several that can fail, and only a few places do anything but pass the erro
 `go test ./internal/sql/planner -bench Live`, on 32 cores that were busy with other work: 0.23 ms for
 `team_map`, 0.49 ms for `feed` and 0.85 ms for `valuable`, parsing of the policies included. A plan
 is made once for a text, a role and a catalog, so this was not tuned.
+
+## Keys of groups that cannot be matched
+
+*From [the manual](../docs/reference/sql.md) at commit fe19db2b. It still states the rule.*
+
+Write a key the same wherever you use it. PostgreSQL also finds keys in forms that Fanlight cannot match, so these are refused:
+
+| form | example | remedy |
+|---|---|---|
+| a key that is used with other casts of numbers or texts, another `COLLATE`, or `IN` for `= ANY` | `SELECT n + 1::bigint … GROUP BY n::bigint` | repeat the key as written |
+| a column that a `FULL JOIN` and another join both merge, unless it is itself the key and no subquery reads it | `… FULL JOIN b USING (n) FULL JOIN c USING (n) GROUP BY a.n, b.n, c.n` | move the joins into a subquery |
+| an expression on a key that only some grouping sets have, if a constant or a parameter may simplify the key | `SELECT coalesce($1, n) IS NULL … GROUP BY ROLLUP (coalesce($1, n))` | compute the key in a subquery |

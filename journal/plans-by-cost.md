@@ -98,3 +98,26 @@ The times differ by less than the noise. An opening makes 2.8 more allocations.
 
 What is left: in the generated test, 24 of 240 queries still have a spelling beyond its bound, by up to about four times. A rival must be twice as
 cheap to win, so two spellings can settle on different plans, and a tenant filter that no policy implies does give a walk that the plain spelling lacks.
+
+## The rules, as built
+
+*From [the manual](../docs/reference/sql.md) at commit fe19db2b. It still states the rule.*
+
+A query has up to 12 plans, and each subscription runs the one that is cheapest for its user and
+parameters. The plans differ in the table that a join starts from and the order of the others, in which
+subquery, joined table or `OR` narrows a scan, and in which policy is tried first. So you need not arrange a query's
+tables, name its policies or leave out a tenant filter to suit Fanlight. There are no statistics to collect.
+
+- A subscription that costs under about a millisecond and 48 KiB keeps the plan that it starts on. Past that, the
+  other plans are tried beside it, and one takes over if it costs less than half. Trying them can make the start take a few times as long.
+- A live subscription that has doubled in size, or does much work that changes nothing, chooses again. Its client notices nothing.
+- All plans give the same rows in the same order, ties included.
+- A unique index can make a plan cheaper, but no result depends on one. Only a table's key is taken to mean one row.
+- A query fails only if every plan does, or once its first plan has and the failures have used up the limit on time. So a division by zero on a row that is not in the result may go unnoticed, as it may in PostgreSQL.
+
+A query has only one plan if it calls a function that has a `RAISE`, or must sort rows of a table that has no primary key, or limit or number rows whose key the user may not read. A join keeps its order if it
+has over 12 tables, or if one is itself a join under a `GROUP BY`, a `UNION` or a window function. Of many independent choices in one query, at most two or three are changed together.
+
+The first plan comes from the schema. It takes a column to be selective if it is
+part of a key or a foreign key, is a UUID, is an integer that leads an index, has a name that ends
+in `_id` or `Id`, or is compared with a claim or with another table's column.

@@ -52,3 +52,20 @@ All on a machine that others were loading.
 `regclass` could be exact only by copying its tables again at every rename and printing by the reader's path. Its text is
 refused instead. The application's operator in `NULLIF` or `ANY`, and its implicit casts by function, would need the
 function inlined where the plan wants a plain comparison. Nobody had asked for them.
+
+## Refused forms of stored text, and parameters without a type
+
+*From [the manual](../docs/reference/sql.md) at commit fe19db2b. It still states the rule.*
+
+In a policy, a view or a `BEGIN ATOMIC` body, a whole row has the column names that you wrote, even if they repeat. These are refused there:
+
+- The whole row of a `USING` alias, or of a join's alias once a column of its tables is added or renamed.
+- The whole row of a `STABLE` or `IMMUTABLE` set function in SQL that PostgreSQL inlines, once the table that it returns has gained a column. Make the definition again.
+- A whole row whose alias the definition uses twice, for columns that differ only by a suffix, such as `t (id, id)` and `t (id, id_1)`.
+- On PostgreSQL 18, an aggregate over the whole row of a join's alias, or in a grouped query over a column that such a `FULL JOIN` merges. Use a subquery in place of the alias.
+- A cast to a table's row, and `json_populate_record` of a NULL one.
+- `(x.t).id`, if the row `t` has two fields of that name.
+
+As on PostgreSQL, a parameter needs a type: write `concat(name, $1::text)`. Three forms for which PostgreSQL gives `42P08` or `42P18` are answered, as if
+the parameter had its cast: `$1 IS NULL OR x = $1` and `SELECT $1 … WHERE x = $1` take the type from the later use, and a parameter that the query does not use is text.
+A subscription cannot declare types as a driver can, and with those PostgreSQL gives the same rows.

@@ -61,3 +61,26 @@ The collector is still in the tail: it marked for 0.40 and 0.43 s with 2.4 GB li
 `source/pacing/holdback.go` estimates the offset between the primary's clock and the node's from each read. A full read's last message has waited behind others, so
 a backlog moved the estimate, and later holds were longer by as much. Only reads of under half a window now raise it. In `TestABacklogDoesNotLengthenTheHold`,
 a message that had already waited 20 ms was held for 8 more, and now is not held. Its effect on the p99 was not measured.
+
+## Who is refused and who waits, in full
+
+*From [the manual](../docs/reference/sql.md) at commit fe19db2b. It still states the rule.*
+
+| The node holds | Refused |
+|---|---|
+| over 3/4 of the bound | a large user's new queries |
+| over 63/64 of the bound | all new queries |
+| over the bound | also the largest live query of a large user that grows |
+| over 5/4 of the bound | also that of any user that grows while it holds more than the average |
+
+A user also starts nothing more once the node holds for it, over all its connections, twice `--max-user-mib`, and also 512 MiB or a quarter of the bound. Any work is
+refused after twelve times `--max-query-time`. These refusals follow what the node really spends, on other users and on hidden rows too.
+
+The plans of live queries may take as much again as the bound, up to 2 GiB. One of over 128 KiB, as for a list of 6,000 literals, starts only
+while they take less than a quarter of it. A plan counts for the user who asked for it first, or for the connection if that has no `sub`.
+One who has more than a sixteenth of the bound adds none once all take an eighth. Plans that nobody holds are cached, up to 96 MiB. A result of over 128 KiB
+does not start for a user who would be past their share of the node's [unsent output](../docs/reference/protocol.md#limits).
+
+Work that makes over 64 KiB of rows waits in line, the oldest first and one piece for each user at a time. The only start of its query, or of its tenant, goes ahead. A line's work in progress takes
+at most about a third of the bound beside its oldest large piece. Starts and resumes have one line, and are refused after 15 seconds in it. Commits and migrations have another, and only wait.
+Users without a `sub` have their own two. Work of a few hundred KiB passes larger work, unless hundreds of users are ahead of it.

@@ -75,3 +75,20 @@ issue cost 30 subscribers of `by_label_id` 65 ms, and now 100 of them 7 ms, with
 - A total under a policy that asks a parent keeps a trace for each parent: 2 MiB for 12,000 of them.
 - A group that has the node's totals takes them all again when a key comes.
 - Closing cells takes about a sixth of the time of opening such a window.
+
+## What rejected rows, grouped joins and indexes cost
+
+*From [the manual](../docs/reference/sql.md) at commit fe19db2b. It still states the rule.*
+
+A row that `EXISTS`, `IN` or a policy's subquery rejects costs about 200 bytes, to notice when that changes. It costs a few
+kilobytes if the subquery reads hundreds of rows or `now()`, or depends on the row only through an expression such as `lower(email)`.
+
+`GROUP BY` over a join holds the groups and not their rows, if the aggregates read one table, which is joined by equalities on
+integers, text, UUIDs or booleans. Their arguments must be unable to fail, so `sum(price * quantity)` holds the rows. So does a join inside a view that reads with
+its owner's rights, if you add a condition that can fail or reads `now()`. Unless each group comes
+from one value of the joined columns, only `count`, `min`, `max`, `bool_and`, `bool_or` and an integer's or `numeric`'s `sum` qualify, without `DISTINCT`.
+
+A node builds the indexes that probes and orders need by itself, up to 12 for a table. Together they may take
+256 MiB, or less on a node below 4.4 GiB, and half the size of all rows. What a key has beyond 256 bytes counts eight times, and an index that outgrows the budget is dropped. The first
+subscriber to need one waits for it, unless its own rows are a small part of the table.
+[`bench-features`](../docs/internals/timings.md) times each kind of query.
