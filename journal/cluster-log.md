@@ -38,3 +38,13 @@ One checkpoint at the head would lose the past that clients resume in, and two w
 A checkpoint of 10 million rows is 474 MiB. It took 10 to 11 s at 0.3 cores, and raised a follower's p99 from 7 to 11 ms meanwhile. Syncing it every 1 MiB instead of every 8 shortened the log's own syncs beside it, at the p90, from 2.1 to 0.5 ms.
 
 A first copy of those rows reached 7 nodes in 18 s, of which the copy itself was 9 s. A copy of 10 million narrow rows reached 20 nodes in 15 s, with 5 taking it from the reader and at most 3 from any other. Four nodes were ready 5 s after a restart of all of them, with little log to replay.
+
+## The log and the roster, as built
+
+*From [the manual](../docs/operations/cluster.md) at commit fe19db2b. It still states the rule.*
+
+Each batch of commits names the commit before it and carries a running hash, so a gap or a fork is always seen. On PostgreSQL the hash also covers the [doubts and copies](../docs/guide/postgres.md#migrations) that a reader added. So a new reader first takes what its peers have of the last one's log, for up to 0.7 s. A node that holds an earlier reader's, past where the new one began, fetches a checkpoint. It keeps its own until that is whole, and goes back to it if no peer has as much. If all must fetch, one goes first, for up to 5 s. Batches of 64 KiB or more are compressed once, by the reader. They pass down a tree of at most two levels in each zone, where a node keeps its parent while that lives. Each node forwards a batch before it applies or syncs it. A large transaction is cut into parts, which each node forwards and unpacks while the rest is still arriving. None of it is applied before its commit. A batch also lists its commits' [receipts](../docs/reference/protocol.md#receipts), where nodes of 0.3.0 pass them on unread.
+
+The reader confirms the slot up to what a majority of the **roster** has synced, so no single node can make the database keep log. A node is dropped from the roster when its disk is 5 s behind, and added when it has caught up. Changing the roster takes a majority of the old one, not counting nodes whose port is closed or that report a stalled disk or a backlog. Without one, the database decides: a reader that has kept its lease for 5 to 30 s goes on with the nodes that it has.
+
+A database that is restored from an old disk keeps its slot, and uses the same positions again without any error. So the slot is always left at least one commit behind, and a new reader checks that the stream repeats its own last commit, with the same timestamp. A node that holds commits which the database has lost reports that too.

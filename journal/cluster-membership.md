@@ -42,3 +42,31 @@ The 915 ms misses the goal. The lease moves as quickly as in the other rows, and
 ## Overload
 
 Timeouts run on a clock that advances at most 50 ms a tick, so a starved node does not blame its peers. The package's tests, with the race detector, passed on two cores that they shared with 12 busy loops, with no new copy that they did not ask for.
+
+## Each failure and its timeouts
+
+*From [the manual](../docs/operations/cluster.md) at commit fe19db2b. It still states the rule.*
+
+| Event | Outcome |
+|---|---|
+| The reader is stopped, killed or paused, or loses power | The standby takes over at once if the reader's port is closed. Otherwise it waits for about 0.3 s of silence, or up to 1 s if the reader has stalled lately. If both are lost, a second takes over. PostgreSQL then reads its log again from the slot's restart point. Opening it takes about 22 round trips to the database, and more on a node that has only just become the standby. A silent reader's long work delays that, as in the next row. |
+| The reader is cut off from the database or from most nodes, in either direction | The standby takes over within 1.5 s. During a first copy, or from 64 MiB of open transactions until shortly after they are confirmed, it waits up to 10 s, because a takeover starts that work again. |
+| The reader's disk or tables fall too far behind | It hands over to the standby. A disk counts as that when it is 5 s behind, or one call to it has lasted that long. While a huge transaction would have to be read again, a call may take 10 s. |
+| A node whose log ends before the slot's position takes the lease | It catches up from a peer for up to 3 s, and otherwise hands over to one that can read the slot. |
+| The reader's heartbeats reach the database and no log comes back | It hands over once a new stream has brought nothing either. |
+| The reader gets the log, and passes no commit or cannot move the slot | After 20 s it hands over, or opens a new stream if it has no standby. That time doubles each time, since the database may be the cause, and is four times as long amid a large transaction. Waiting for a synchronous standby does not count. |
+| The reader's statuses reach most nodes and its log does not, as on a link that drops large packets | It hands over after 3 s. |
+| The reader's link from the database, or to most nodes, is slower than the log grows | It hands over after 4 to 8 s. It waits longer each time, up to half a minute, since every link may be as slow. It leaves a first copy or a transaction of 64 MiB only once, if its link brings under 1 MiB a second for 10 s and for half of that work's time. |
+| A node that relays to others dies, goes silent or is slow | They take the log from another, within a second or so. A new connection to a live node has 2.5 s to open. A node that still lags after a change waits twice as long before the next, up to 16 s, since it is probably the slow one. Amid a checkpoint or a large transaction, it tries each other peer once, after 5 s at under 2 MiB a second. |
+| A node comes back with an old disk | It catches up from a peer's log, or takes a peer's checkpoint if no log reaches back that far. |
+| Its disk is empty, damaged or from another database | It takes a peer's checkpoint. |
+| All nodes restart | They carry on from their disks, with no new copy. If the first ones up lack what the slot has let go, they wait up to 30 s for the rest of the roster. A node without data waits only 3 s if the roster was one other node, or if its `--join` names itself and none of the roster. |
+| Half of the nodes or more are lost | The rest keep delivering, and then carry on as the whole cluster. The slot stands still for about 5 s, in which a majority that is merely cut off would take the lease. That time starts again after a stall of the database, and is 15 s after a large transaction, but at most 30 s in all. If the rest are lost too before the others have caught up, a new history starts. |
+| A node keeps dying before it is through its own log, as when the tables once outgrew its memory | It gives that copy up and logs why. It takes a peer's, or the tables are copied again if none has one. That takes three such deaths in a row with half of its memory in use, or six with 256 MiB. Other kills and orderly stops do not count. |
+| A node has no file descriptor left | Its disk waits for one, for up to 5 minutes. |
+
+## One database for each cluster
+
+*From [the manual](../docs/operations/cluster.md) at commit fe19db2b. It still states the rule.*
+
+A restored or cloned database carries the original's lease, and so the addresses of its nodes. Each node therefore asks its own `--db` for the database's OID and the server's start time, and ignores every peer that found others. Nodes that start together take turns at this. After a restart of the server or a promotion, only the reader asks again, and the nodes that knew it take its word, so the history goes on. While the reader copies or streams, all its sessions are on one server. A node that is given a new server's URL leaves the old server's cluster.

@@ -46,3 +46,11 @@ At first one was not found in 3,000 seeds: counting a disk of another history to
 ## What it missed
 
 A reader that stalls in the middle of a huge transaction, and a link that passes statuses but drops large packets, were both found on real processes. The simulation had neither large transactions nor sizes of packets. It now has the first.
+
+## What it covers, as built
+
+*From [the manual](../docs/operations/cluster.md) at commit fe19db2b. It still states the rule.*
+
+`internal/follow/cluster/simulation` runs the real lease, relay, log, checkpoint and engine code on a simulated clock, network, disk and database, with a fake in place of Pebble. A third of its seeds have zones, of which one may be far away. It injects crashes, power cuts, pauses, partitions, full, stalled and foreign disks, streams that bring nothing, lost slots and restored databases. After each step it checks the nodes' logs, tables, freshness and confirmations against the database's own record. At the end the cluster must have recovered, and with no new copy unless data was lost.
+
+Four clients hold a list, a top-n and an aggregate, under a policy that reads a membership and is itself replaced now and then. In a second run of each seed it changes unseen, inside spans of doubt. They lose their nodes, go away, and resume on others. All that they receive is checked against the same record: right rows, no missed step, no position that goes back, and a rightful reason for each reset. The simulation does not include the sockets, the gateway and its cursors, slow clients, or the source's SQL. `internal/follow/source/choice` has a simulation of its own for the choice among several hosts.

@@ -83,3 +83,13 @@ An update of 40,000 rows on a quiet primary, from its commit's return to a subsc
 A first try showed no gain, because that table had no grant and so was not published.
 
 Not measured: the benchmark's `slice`, and a primary across a network, where a heartbeat's round trip adds to each figure.
+
+## Freshness, as built
+
+*From [the manual](../docs/operations/cluster.md) at commit fe19db2b. It still states the rule.*
+
+### Freshness
+
+No clocks are compared. Each node sends each other node a status about ten times a second, with its own clock's reading. A heartbeat that began after a status arrived has committed after everything that existed when the status was sent. The reader returns the reading with that heartbeat's position, and the node is then fresh as of that reading. Nodes in the first level of the tree do the same for those below.
+
+A new subscription or a wait for a write does not wait for that pace. Its node sends its upstream a status at once, and the reader makes an early heartbeat. Heartbeats are over 5 ms apart, and all who ask meanwhile share the next. While eight have not come back through the log, none is brought forward.

@@ -77,3 +77,21 @@ Merging everything instead would need no second copy on disk. But it is not pace
 - Damage that appears later is found only by a merge, a peer or a restart. There is no check in the background.
 - Step 2: keys have a byte for the index, and `writeIndexes` has each index's changed keys for a list like `unsaved`. The interface lacks point reads and backward scans. The record lacks counts and `tally`, which a load computes today.
 - Step 5: whole rewrites must not be the answer for large tables.
+
+## When the checkpoint moves and is checked, and older versions
+
+*From [the manual](../docs/operations/cluster.md) at commit fe19db2b. It still states the rule.*
+
+The checkpoint moves on after each 32 MiB of log, or a quarter of `--max-log-mib` if that is less, by writing the rows that have changed. A table that is all in memory is written whole after a huge transaction, a change of its key or a dropped column. One without a primary key is also written whole once after a restart. So is a table 64 checkpoints after its first change, which takes its [old values](../docs/operations/security.md#deleted-rows) off the disk.
+
+A node reads all of its checkpoint a minute after its start and then daily, at up to 32 MiB a second, and replaces one that is damaged.
+If its log is damaged before the checkpoint, it gives up only that part, as long as it can find where the rest begins.
+
+If a checkpoint's transfer breaks, the node keeps the files that are whole until it restarts, and the same peer sends only the rest.
+Another peer starts from its first file, and those files take room until it has sent more.
+
+The checkpoint also moves on `--history` after a table is dropped, emptied or left out, and the log up to there is then deleted, so that its rows leave the disk. A [large table](../docs/operations/large-tables.md) waits until nothing can read it, which takes another `--history` and up to 512 commits. What a node needs to catch up is spared, until 15 to 30 s after it last took any. Writing rows uses at most a third of a core, and merging files at most one. Either can take up to 20 times the largest row in memory. A node whose tables are a whole log behind takes no more batches until they catch up.
+
+Each block of the image has a checksum, which is checked whenever it is read: at a start, for a query, in a merge and when a peer takes the checkpoint. A node that finds damage gives its copy up, and takes a peer's or copies the database.
+
+Every file, the control row and the peer protocol carry a version. A node refuses a later one, and leaves the data alone. It converts the checkpoint of 0.2.0, from its own disk or from a peer. It counts a still earlier release's as none, refuses that release's peers, and takes over its lease, with a new history, once that has stood still for 3 s. So releases that differ in these cannot be upgraded one node at a time. The exception is 0.2.0's peer protocol, which nodes still speak.

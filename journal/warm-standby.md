@@ -67,3 +67,22 @@ It is named even if it is unready or has a backlog, since any node is better tha
 - **That the trace's first build measured the distance wrongly.** The harness had added the delay after the nodes' first visits, so each follower seemed nearer than the standby until it had had its turn.
 
 **Tests.** `TestAStandbyTakesOverOnTheSessionThatItHasPrepared`, `TestTheSecondTakesOverFromTheReaderAndItsStandby`, `simulation/longwork_test.go`, and a planted second that never steps up, found at seed 6.
+
+## The lease and the eight connections, as built
+
+*From [the manual](../docs/operations/cluster.md) at commit fe19db2b. It still states the rule.*
+
+The database has already put its commits in order, so the nodes need no consensus. The row in `fanlight.control`, changed by compare-and-swap, names the reader, the history and the roster. The reader commits a heartbeat to that row every 100 ms. This renews its lease, and keeps the slot moving when only unwatched tables are written.
+
+The reader names a **standby**, which watches the row on a session that is prepared for a takeover. It prefers a node that is ready, then one that is near the database, in another zone, and last restarted. It also names a second, which connects only once it has lost both. No other node connects to the database, except to measure its distance, and when it hears of no reader and is first in line. A cluster of any size therefore holds about six connections. A new reader ends the connections of all other nodes, so a paused one cannot lock it out.
+
+The database enforces the bound of 8 if nodes have [a role of their own](../docs/guide/postgres.md#fanlight-setup): the stand-in limits the role to 8, and PostgreSQL to 6. The nodes also ration themselves, for a login that has no limit:
+
+- A node has one connection. The standby's also [watches roles](../docs/guide/postgres.md#changes-to-roles), and a standby ends the one that a paused standby has left.
+- A new reader may have five, once it has ended the other nodes' connections. The one for the physical log is among those, and is closed while the reader needs all five for other work.
+- A node's logins take turns, and each ends with a look at the lease. So a reader that was replaced while it was paused gets one connection when it wakes, and learns from it.
+- A closed connection counts until the database has closed its end.
+
+That leaves room for three nodes beside the reader: the standby, and ones that start, that wake, or that hear no reader. Nodes tell each other when they may have a connection, and a fourth waits. If the three hang, it gets its turn when their calls time out, after 5 s. Only a limit on the role can stop nodes that cannot hear each other, since each must log in to learn anything.
+
+PostgreSQL's limit does not hold back replication connections, so each of those needs one of two **seats**. The reader takes one for its slot, and one for [the physical log](../docs/guide/postgres.md#migrations). An ordinary connection shows itself in `pg_stat_activity`, counts the seats there, and stays until the replication connection has logged in. If its node is paused or cut off in those few milliseconds, the seat stays taken until the login can no longer succeed, after twice `authentication_timeout`. If two such nodes keep a third from reading, it ends their seats after 10 s.

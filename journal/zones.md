@@ -44,3 +44,11 @@ A node with an empty disk has no note. Asking peers for theirs would cover that,
 
 A third of the seeds have zones. After their faults the roles and links must be right by the machines' true places, and a kill of the reader and the standby must move the lease in 0.4 s. A planted link for each node is found at seed 12.
 With the new draws, seed 482 showed an older fault: a peer whose port had been closed counted as gone until it heard this node, though it had restarted and was speaking. The reader then dropped it from a roster of two.
+
+## The rule, as built
+
+*From [the manual](../docs/operations/cluster.md) at commit fe19db2b. It still states the rule.*
+
+Each node measures its round trip to the database, which `/status` shows. The reader hands over to a node whose round trip, doubled and with 5 ms added, has been below its own for 6 s. That wait doubles with each handover. A follower that may be misplaced measures again every one to two minutes.
+
+With `--zone`, the log enters each other zone over one link, and the standby is in another zone than the reader, unless only far nodes are. Without it, far nodes never relay to near ones, but several links may cross.
