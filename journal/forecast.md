@@ -75,3 +75,15 @@ A model that had written neither the forecast nor [drafting ahead](drafting-ahea
   A round takes about 10 s, so it runs only with `-interleaved-rounds`.
 
 Reading found one leak, which has no test. If a dial could not make its timer, it closed the socket that `WrapQuiet` had replaced, and left the new one open.
+
+## Routing wide and large commits, as built
+
+*From [the manual](../docs/internals/architecture.md) at commit fe19db2b. It still states the rule.*
+
+Where many routes have equal values, a wide commit's changes go into one sorted list, and each route gets a stretch of
+it. So routing takes time and memory for rows plus routes. A source with a limit reads its few rows again if it is
+offered far more changes than that takes.
+
+While a large transaction is open, the node guesses its changes, and groups them by hash for each shape of route. At the commit a guess counts only if it
+equals the real change, and the other changes are added. Routing then looks up hashes, and reads no row.
+A guessed update's version is written at once, at a position that no reader has, so the commit only stamps it.

@@ -175,3 +175,43 @@ These are typical figures from that run, inside the node, on 4 cores.
 
 Its 4,200 visits take 40 µs each, or 170 core-ms, and ordinary commits leave 2.3 of the 4 cores. So no order of visits reaches 70 ms.
 That takes a visit of 27 µs, or cheaper ordinary commits. A socket write alone is 11 µs. A collection makes both figures two to four times as long.
+
+## Shards, the pool and runners, as built
+
+*From [the manual](../docs/internals/architecture.md) at commit fe19db2b. It still states the rule.*
+
+Each user has a position of their own. Their routes sit in one of the *shards*, of which there is one for every two cores. A shard probes each commit, and leaves
+what it finds in the users' *inboxes*. One *pool* of workers drains those: a visit applies all that a user has waiting, and writes it to each socket at once, without blocking.
+A worker computes visits for 100 µs before it makes their writes.
+
+The fewer users a commit reaches, the sooner they are visited. So a *wide* commit or a hot row holds up only its own users, and one of those goes ahead of the
+rest when a narrow commit reaches them too. Users whose last visit took long come last. Those who wait get at least a fifth of the pool's time.
+
+A shard may be ahead of a user who needs a new route. So that user probes the log with it, and seats it in the shard once they have caught up. One whose inbox is full, at 64 commits or more,
+does the same for all routes. Routes that are costly to match, as with a hundred different filters on one table, are never seated.
+
+On Linux an idle connection has no goroutine: one starts when a request arrives. The frequent socket calls
+bypass Go's scheduler, whose monitor thread would otherwise take a tenth of a node's CPU.
+
+Whatever could hold up others is done by a *runner* of that user's own, which gives up its core while it waits:
+
+| Work | Priority |
+|---|---|
+| a commit that costs one user more than about a millisecond, or has to wait; a migration that touches one of their queries | first |
+| a resume | second |
+| a new subscription | third |
+| any of these after 2 ms of work, or 25 ms for a resume | last, in slices of 2 ms |
+
+Each of the last three priorities goes first at one turn in eight, so none starves. While many wait at the last, that has five in eight. Tenants take turns, and at the last priority so do queries. A user who has had over a quarter of a core, by 100 ms, has
+the last priority for all work. Every other turn of that priority goes to the catch-up that is nearest to the present. A late user shares less work, so
+with equal turns many could stay late for good. Work that takes memory also [waits for room](../docs/reference/sql.md#when-a-node-is-full), the oldest first.
+
+Of a step over 128 KiB the gateway keeps only references to the rows, and encodes them as fast as the client reads.
+
+Runners use at most three quarters of the cores, and a fifth while the pool needs them all. Resumes and new subscriptions get [fewer while the node is late](../docs/operations/running.md#storms). A catch-up finds the user's changes in the log by key, so a minute offline
+costs little more than the steps that were missed. Commits of thousands of rows are read through instead.
+
+The log in memory keeps `--history` by the primary's clock. Within a further quarter of `--max-windows-mib`, and at least 64 MiB, it also keeps what reached the node
+in that time, and all that a connected client still lacks. Nothing waits for a slow client: past that bound it gets the reset `expired`, and the node logs a warning.
+
+A node keeps nothing about a client that has gone. On a resume it builds the windows at the client's

@@ -61,3 +61,19 @@ as opening it as a root, since most of these have their parent read further.
 On Tallyhouse, 3,750 of 30,000 windows are children at `slice`. There were 4,830 while an aggregate held
 its rows and served the lists of its region. That cost more than it saved, so an aggregate now starts to
 hold rows only for a child without a limit.
+
+## Parents, children and visitors' sets, as built
+
+*From [the manual](../docs/internals/architecture.md) at commit fe19db2b. It still states the rule.*
+
+- A parent that arrives later takes over its children, and lives on after its own subscriber leaves.
+- Two overlapping windows can get a common parent.
+- A parent with a limit serves only children in its order. One without a limit serves any, but those with a limit only up to 1,024 rows. An
+  aggregate serves only those without a limit, and only up to 4,096 rows.
+- A child that would make its parent hold more than about eight rows for each one used moves out.
+
+Up to 64 connections share a set. Anonymous visitors all have one context, and further ones get
+further sets. A visitor whose windows take over 100 ms or a 128th of `--max-user-mib` to open, or need a new index, moves to a set of those who
+asked for exactly the same queries. So do all of a set's visitors once commits have put it 250 ms behind, waits included, or it meets the limit on a user's memory.
+Each applies the later commits on the way, and only then is held to that limit.
+Once a migration has taken that long, each visitor whose new windows need over 4 ms more moves, while the others stay.

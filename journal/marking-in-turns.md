@@ -91,3 +91,14 @@ A pointer that is dropped from a batch, or taken for a repeat wrongly, would fre
 Four planted bugs failed it. A fifth, which took a neighbour for a repeat, did not, since it also needs both to hash alike. Three nodes ran `small` under that check at `GOGC=10`, with none of 575,859 results wrong.
 
 The suite's other tests run Go's own collector, apart from those of the packages. The edits must be read again for each release of Go.
+
+## The rules, as built
+
+*From [the manual](../docs/internals/architecture.md) at commit fe19db2b. It still states the rule.*
+
+Packages and the image are built by `go run ./internal/lab/build`, which takes `go build`'s arguments and [changes Go 1.26's collector](marking-in-turns.md). A node logs `gentle_collector=true` as it starts.
+With 256 MiB alive or more, it starts a cycle at half of `GOGC`'s headroom, and marks for 0.3 ms in each millisecond for every 4 cores. If memory runs short, or after 30 s, the cycle goes on as Go's own would.
+
+In any build, no collection starts while a large transaction's parts arrive, or for half a second after them or after a commit that reaches about 1,000 users. One that fell due runs afterwards.
+It waits at most 10 s, and for a quarter more garbage than usual or 128 MiB, whichever is more. It never waits once the heap has three quarters of its limit.
+Only package `memory` steers Go's collector, and a test enforces it.

@@ -121,3 +121,39 @@ has over 12 tables, or if one is itself a join under a `GROUP BY`, a `UNION` or 
 The first plan comes from the schema. It takes a column to be selective if it is
 part of a key or a foreign key, is a UUID, is an integer that leads an index, has a name that ends
 in `_id` or `Id`, or is compared with a claim or with another table's column.
+
+## Planning and the contest of plans, as built
+
+*From [the manual](../docs/internals/architecture.md) at commit fe19db2b. It still states the rule.*
+
+Planning records every name and role that it looks up, found or not. A migration plans again only the
+subscriptions that looked up something that it changed. A call also records each overload that its arguments may fit, so a new one need not put all uses of its name in doubt. A catalog can also carry a *doubt*: names and roles
+that may not be the database's at that position. A subscription that looked up one of them is *parked*, as is
+one whose table is being copied again. It has no window, and is reset at the first commit where that ends.
+
+Joins and subqueries are all correlated: the inner side is a small plan of its own, run for the
+values that an outer row passes to it. Each scan lists its *probes*, the equalities and ranges that
+its rows must meet. They come from the query, from the policy, and from the rows of a membership
+table or a joined one.
+
+A scan can add *derived columns* to its rows, such as `lower(email)` or the sort key of collated text.
+They are probed, sorted by, indexed and routed on like the table's own. One that can fail comes with
+a second that says whether it does, so that such a row is still read and raises its error.
+
+### Choosing a plan
+
+Wherever planning has to guess, it notes a question: which table drives a join, whether a subquery, a joined
+table or a side of an `OR` gives a scan its keys, and which policy goes first. Planning again with other answers
+gives up to 11 *alternatives*, which are made when a window first needs them. All break ties as the first plan does, so
+nodes that choose differently still hold the same result.
+
+No estimate can say how far a walk must go before a filter and a policy have passed twenty rows, so plans are measured.
+A cost is the rows looked at, plus one for each 16 bytes kept.
+
+1. A window starts on the *favourite*, the plan that last won for the same parameters. Up to a cost of 3,072 that is all.
+2. Past that, the others run beside it as coroutines, each in a scratch set and up to half of what the favourite has cost so far.
+   The store counts a range in its index before it reads it, so a plan that starts with a large range waits there for nothing.
+3. If one finishes, the window is computed by that. Otherwise the favourite goes on, and repeats no work.
+4. A window that doubles in size, or does much work that changes nothing, holds the same contest after a commit, at that position.
+
+Costs include hidden rows, so a query fails only if every plan fails. At a user's limit on memory, each window counts for its lightest plan.

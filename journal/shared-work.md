@@ -102,3 +102,22 @@ delivery took 2.87, 2.79 and 2.83 µs. Asking whether a range is large was 3% of
 - **A filter's first read.** It takes less than PostgreSQL does (23 to 32 ms against 39 to 42), and users seldom search for the same words.
 - **A sliding span,** as in `at > now() - interval '30 days'`. It keeps a clock for each row: 23 MB a user for 21,600 rows. The way
   on is to share the rows after the next whole hour, and count only those before it alone.
+
+## A summary's life, and sieves
+
+*From [the manual](../docs/internals/architecture.md) at commit fe19db2b. It still states the rule.*
+
+| | |
+|---|---|
+| Built | By the first user, in that user's turns, in place of its own read. Others wait for it. Commits do not. |
+| Kept current | By its users, a piece each, when one needs a later position. Nobody pauses with its lock. |
+| Read | At any position since it was built, as far back as its changes are fewer than an eighth of its rows. A resume from before its birth builds it there. Plans of any catalog share it, if their expressions are the same. |
+| Not used | For fewer than 256 rows, with more than one total for four rows, for expressions that take over 50 µs a row, or under a policy for any whose time a user could make depend on a hidden row |
+| Dropped | A minute after its last user, when its table is reshaped, or when it stops paying or fitting. All together may take an eighth of `--max-windows-mib`, and one a quarter of that. |
+
+A summary is only a cache. Whoever it cannot serve reads the rows, and gets the same result and the same limits.
+Sums are exact, so it does not matter how they are split. A total whose rows make an expression fail keeps no
+error: a user who may see it reads the rows, and the others ignore it.
+
+A *sieve* does the same for a filter, such as a `LIKE`, during a wide commit. Users with equal conditions on one
+range test each change once between them, and each looks only at those that pass.

@@ -65,3 +65,17 @@ The cost is a cache miss for each pointer, so it grows with the share of rows th
 - A review found a second. Staging wrote its guessed changes into a draft's spare memory, and left them there when a later op had no guess. Netting takes that memory to be zero, so an insert met a row that was not there, and a delete could stay in an index. The one test of that case had its insert sort last, onto clean memory. `TestStress` now stages random transactions among others, and fails within 0.1 s without the fix. It also fails if leaves are reused with no regard for readers, if slabs are released early, or if a stale guess is trusted.
 - Compaction emptied one slab for each 256 ops. With one row of 8 KiB rewritten 20,000 times among small inserts, 127 KB of rows held 22 MB of slabs. Counting a commit by its superseded bytes left 17 MB, because a small table's slabs are small. Rounds now have a budget of bytes too, and it is under 4 MiB, with 1 MiB of waste allowed.
 - Index leaves, slots and versions keep their peak. Of 200,000 rows under churn and bulk updates, 95% were deleted, and the heap went from 90 to 63 MiB: 30 of leaves, and 19 of slabs, which may waste 16. That memory is used again, so it is documented and not given back.
+
+## Partitions, the log in memory and large transactions
+
+*From [the manual](../docs/internals/architecture.md) at commit fe19db2b. It still states the rule.*
+
+Only the partitions of a partitioned table are stored. Package `partition` prunes and merges reads of their parent, and lists their changes as its own, so a plan has one scan for them all.
+
+The log in memory has few pointers either. Past its newest few thousand commits, a row there is a place in a list of slabs.
+
+A large transaction is relayed in parts while it runs. Each node looks its rows up as the parts arrive, so little is left to
+do when it commits. [A huge one](../docs/operations/cluster.md#huge-transactions) stays on disk, and is written to the tables in slices.
+If its changes to a table would not fit in memory, they are merged with its rows into a new table on the disk.
+
+Only commits free memory. So when that is short, the applier waits for one round of saving or for a bounded time, and never for room.

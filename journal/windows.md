@@ -114,3 +114,24 @@ An earlier single run had 1,874 for `OR` at 10,000 users.
 - A join builds the old joined row again only to take it back. It is a quarter of a bulk commit's work.
 - A policy whose changed subquery takes no plain column still reads all its rows again. For scans with a limit, see `what-windows-keep.md`.
 - A lookup into a subquery that could not take its key wakes every key's cell on each change.
+
+## What a window keeps, and what costs more than its change
+
+*From [the manual](../docs/internals/architecture.md) at commit fe19db2b. It still states the rule.*
+
+A scan applies subqueries itself, and also a join that only tests its rows, so it holds no row that they reject. Once it has 16 such
+cells, the cheap ones become traces of about 200 bytes. If they ask whether a row is shared with the user, and the user has few shares,
+one list of those takes their place. A policy's test that a row's parent is visible is skipped if the query came from that parent. A key that a subquery brings adds one range and one route, and only its rows
+are read, as far as the limit had come. Where aggregates read one table of a join, that table is grouped first. A ranking
+of those groups then joins only the first few.
+
+Three things cost more than their change:
+
+- When a subquery of a scan's policy or filter changes, the rows that it can bear on are read again. That is all of the
+  scan's rows if the subquery takes none of its columns and gives it no keys, or if many of its traces depended on it.
+- A window function is computed again for each touched partition, apart from [some common forms](../docs/reference/sql.md#window-functions).
+- After an error amid a commit, the user's windows are computed afresh. Only a query that also fails then is ended.
+
+Windows copy the rows that they keep, since the store's lie in large slabs, and leave out wide cells that nothing reads. A user is charged for the
+rows that its queries use, and never for hidden rows or for a policy's work. The node counts what is
+really held, and [refuses work](../docs/reference/sql.md#when-a-node-is-full) when it is full.
