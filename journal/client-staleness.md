@@ -36,3 +36,10 @@ To a client, a dead primary, a node that is cut off and a silent node all start 
 | SIGTERM while another listed node is stopped | 6,203 | 3.13 s | 1,289 |
 
 The last row is a known cost. A client that picks a silent node waits 1.5 s for the handshake before it tries the next. Dialling two nodes at once would hide that, and would double a storm.
+
+## Hidden pages
+
+*From [the manual](../docs/reference/typescript.md) at commit fe19db2b. It still states the rule.*
+
+A browser runs a hidden page's timers once a second, so there the client keeps time with `Atomics.waitAsync`. That was punctual in Chromium, the only
+browser tested. In one that lacks it, a hidden page marks results a second early, so that idle ones go between `live` and `stale`, and a hook's update can be a second late.

@@ -35,3 +35,13 @@ A change is hashed once for each set of columns that some route tests. One user 
 
 The cost is the most hashes and offers that one change can cause, so it also covers many routes with equal values.
 Such a user gets a goroutine's wake-up for each batch of the log, which is why the bound of 64 is far above what the workloads need.
+
+## On whom a node's limits fall
+
+*From [the manual](../docs/reference/protocol.md) at commit fe19db2b. It still states the rule.*
+
+A node's limit is the lesser of its two figures, or what the rest of [its memory](../docs/operations/large-tables.md#a-nodes-memory) leaves, and **falls on whoever holds most.** New work must leave free a third of what its user then holds, so
+one user gets three quarters at most. A visitor's connection counts as a user, and must also leave a seventh of what other visitors hold. Live work leaves a quarter as much.
+If a result of up to 8 MiB finds no room, the visitor with most unsent output has its socket reset in its favour. That one must have held over 256 KiB for 2 s, and hold over twice what the asker would.
+
+Large or frequent queries are unpacked and checked on half of the node's cores, one at a time for each user. Large results are printed in the same way.

@@ -99,3 +99,11 @@ nobody is sent anywhere unless half of the peers are calm.
   tunnel and the machine's own services take another. That sets the 5-node figure, and the others' p99.
 - The reader takes its share of a failover like any node, and in two runs then lost thousands of its own users.
 - A client that dials a node which is still starting is refused, which `bench` counts.
+
+## An attempt with no answer
+
+*From [the manual](../docs/reference/protocol.md) at commit fe19db2b. It still states the rule.*
+
+| the client sees | both libraries do |
+|---|---|
+| an attempt with no answer | It keeps that for 45 s, since it may be in a busy node's queue. It starts another beside it after 1 s, or 3 s if it has never been served, and then after twice as long each time, up to 10 s. Each wait is up to half as long again. The first to open gets the hello. A browser makes one attempt at an address at a time, so with one URL it keeps each for three times that wait, doubled for each that has run out, up to 45 s. |

@@ -77,3 +77,23 @@ It exists for the changes to come.
 | Bundle at start with esbuild's Go API | A bundler in every node's binary, for a demo. |
 | Commit a React bundle | React itself in the repository, again at each change of the demo. |
 | Commit only the built client, and write the demo in type-checked JavaScript | Chosen. It is 29 kB, and a test proves it current. The hook is tested in a browser by the guide instead. |
+
+## Rules that the reference gave in full
+
+*From [the manual](../docs/reference/typescript.md) at commit fe19db2b. It still states the rule.*
+
+The client gives up if nodes refuse three new tokens in a row, or its only one. An expired token from the function never counts: results stay `stale`, and the client keeps asking.
+Any other that the function gives again counts again only after 3 seconds, or after a minute if a node had accepted it. One that was set meanwhile is always tried. Every result then has the
+error `28000`, until `setToken(jwt)` or `reconnect()` starts them again.
+
+- Equal queries share one subscription, which ends a second after its last component, or sooner if a new query passes a limit beside it. A function for Drizzle's `mapWith` or `fromDriver` that is written inside a component converts all rows again at each render. The rows stay the same while its values do: plain data, `Date`, `Map`, `Set`, `URL`, `RegExp`, typed arrays, and those of Temporal, decimal.js, big.js, bignumber.js and Day.js. Functions cannot be compared, nor can instances of any other class or of a subclass, which may have private state. With those each render has new rows, and an effect on them that sets state loops, which the hook ends with an error if renders are quick. Then move it out of the component, or into `useCallback`. If it throws, that hook has the error until a render or a step mends it.
+
+The list starts again when the first page's text or parameters differ, and a migration that changes its order can shorten it. It takes `keepPrevious` too. Each page is a
+subscription, and a connection has at most 1,000. Pages are split as they grow and joined as they shrink. If one gains more
+than `size` rows at once, the list may end at that page until it has been split. It keeps at most 17 pages, and 4 more for each
+`loadMore`. If rows that come by themselves need more, it drops its last ones and has `hasMore`.
+
+The client needs the option `kysely` to find a query's plugins, also those of `withPlugin`. `CamelCasePlugin` renames keys as it does
+in Kysely, inside JSON too, and each hook runs its own. A plugin that only changes the SQL works. A query throws a `TypeError` if any other plugin reads
+its result or does not hand it on at once, as `ParseJSONResultsPlugin` does. If the plugin changes it afterwards, the result has that error. To find that out, the client calls `transformResult` with no rows.
+It uses methods that Kysely does not document, and is tested with version 0.28.

@@ -61,3 +61,14 @@ Medians of 15 in ms, over two runs: Node.js 20, one node and the stand-in, all o
 | Reading a cursor (0.7 kB and 308 kB) | under 0.1 | 3 |
 
 HTTP is no faster than a WebSocket here, since the node opens one to itself. What it saves is the glue.
+
+## The hand-over of preloaded rows, as built
+
+*From [the manual](../docs/reference/typescript.md) at commit fe19db2b. It still states the rule.*
+
+The hook gives the preloaded rows as `stale`, on the server and while it subscribes. Once all mounted hooks of a preload have answers, they go live in
+one render, and its rows are not used again. That happens at the latest 2 seconds after the first answer, for which later saved rows count. A hook without one is then `loading`. A hook never gives them if its client has other [claims](../docs/reference/typescript.md#connecting),
+or no token yet, unless it has hydrated them. So preload with the claims that the browser has. Those of an `anon` token that says nothing of its bearer show to all.
+A `Date` that Drizzle or Kysely compares with a `date` or `timestamp` is read in the server's zone, so those rows can differ from the live ones.
+For an endless list, preload `firstPage(query, { size })` of `/server`, and use `usePreloadedPages(query, preloaded, { size })`.
+`mutate` does not patch them. They are one user's, so keep the page out of shared caches.
