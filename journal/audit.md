@@ -61,3 +61,23 @@ took 20 s for each 4,096 commits, so over four minutes for a run of 22 s. Now th
 A whole replay of 39,000 commits then took 34 s. Most of the rest is totals over large tenants, which the executor counts afresh at each step.
 
 A wrong alternative could now agree with itself, as a wrong first plan always could. The primary's own answers still check both.
+
+## The audit's limits
+
+*From [the manual](../docs/internals/bench.md) at commit fe19db2b. It still states the rule.*
+
+Rows that tie under `ORDER BY` may come in any order, and `LIMIT` may cut them anywhere. The primary may also
+round float sums differently. If breaking the ties inside a query at random changes its answer, as with a `json_agg`
+without an order, only the executor judges it.
+
+Limits:
+
+- The process that runs `bench` holds a copy of the tables and the run's log, which came to 7.8 GB
+  at `slice` for 65 s.
+- The audit's slot outlives a restart of the database, and is dropped at the end. After `kill -9`, drop it by hand.
+- Only the executor judges a query that reads `now()`, and final results if something else writes to the database.
+- Ties inside a subquery must be broken as the executor breaks them, as every node does. On PostgreSQL the audit lacks the nodes' secret for
+  [hidden keys](../docs/reference/sql.md#order), so it accepts any answer to a query whose own changes with that secret.
+- If the primary fails a question for a reason of its own, such as a snapshot that is too old, only the executor judges that result, and the log says so.
+- If the login in `--db` has settings of its own, such as `search_path`, they hide the server's, and the executor assumes PostgreSQL's defaults.
+- A run must stay on one history.

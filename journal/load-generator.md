@@ -46,3 +46,65 @@ clients would not have, and it also removes any that they would have from their 
 
 The machines' clocks drifted apart by up to 6 ms in five minutes, and one offset for the whole run erred by that much in either
 direction. The offset is now interpolated, and the stated error fell from 5.0 to 2.2 ms on the same machines.
+
+## Fields for diagnosis, and the workers
+
+*From [the manual](../docs/internals/bench.md) at commit fe19db2b. It still states the rule.*
+
+| flag | effect |
+|---|---|
+| `--merge` | Has every connection ask for `merge`. A delivery is then one merged step's change to one subscription, and its delay runs from the step's first commit. That commit's time is taken from the next position at which any of the worker's steps ended, so a worker with few steps understates the delay. Replays count, and the figures of timed transactions mean nothing. The audit excuses a change only if it is undone by the connection's next step or progress, and does not come before that step's span |
+
+A script's statements are prepared as with `pgbench -M prepared`, and sent in one round trip. A statement whose
+parameters the database cannot type is sent with its values in the text, as in pgbench's simple mode. A user's claims
+keep their JSON types, except that `sub` is always a string.
+
+| field | meaning |
+|---|---|
+| `sign_in_s`, `sign_in_attempts`, `sign_in_most_attempts` | How long step 3 took; the connections that a user tried, on average and at most |
+| `sign_in_refused`, `sign_in_stale` | Refusals and stale marks before the measurement |
+| `windows`, `child_windows` | `fanlight_windows` and `fanlight_child_windows` of all nodes, after step 3 |
+| `tx_retried`, `tx_failed` | Deadlocks and serialization failures, which are tried up to 10 times; transactions given up |
+| `moves_per_s` | Users who went to another [screen](../workloads/README.md#screens). It falls short of the workload's rate if most are waiting for first results |
+| `bulk_others_max_ms` | The longest delay meanwhile of a user whom that commit did not touch |
+| `stages` | For each `stage` of `fanlight_stage_delay_seconds`: `p50_ms` and `p99_ms` over commits, estimated from buckets that are 41% apart, and `large_ms`, the mean of the large commits. A node that restarts spoils them |
+| `timed` | The same for each timed transaction, by its script's `name`: `deliveries`, `last_ms` and `others_max_ms`, as the most of any run and for each of its `runs`. Those of additions are only here, and not in `bulk_*` |
+| `final_results` | The subscriptions that were open at the end. The primary is asked about each |
+| `faults`, `losses`, `node_connections` | See [faults](../docs/internals/bench.md#faults) |
+| `engine_cores` | The growth of `process_cpu_seconds_total`, summed over the nodes, a second. It includes answering the benchmark's scrapes |
+| `node_peak_rss_mb` | The highest `process_resident_memory_bytes` of any node, in MiB, read twice a second |
+| `db_connections` | The highest sum of `fanlight_db_connections`, read twice a second from the nodes' start. Under faults it can overstate what the database holds: a node that is cut off counts connections that the database has already ended until it notices, and the nodes are not all read at one instant. `pg_stat_activity` has the true count |
+| `bytes_per_delivery` | All bytes that the clients' sockets read, with TLS, first results and progress marks, by deliveries |
+| `clock_error_ms` | The most by which a delay can be wrong because clocks differ |
+| `client_cores`, `client_load`, `client_lag_p99_ms` | The workers' CPU; the busiest one's share of its machine's cores; how late a worker's own timers fire |
+
+On a running cluster, cause the faults yourself. Either way, `losses` lists each time that users lost a node:
+
+| field | meaning |
+|---|---|
+| `node`, `at_s`, `users` | The node's URL, the first user's loss, and how many followed within 10 s of each other. Users whom a node sends away count too |
+| `p50_ms`, `p99_ms`, `max_ms` | Their waits. Each runs from the last that any user of the worker heard from that node, until the user is where the others were when it reconnected |
+| `attempts` | The most connections that one of them tried |
+| `phases_p99_ms`, `tls_resumed` | The parts of their waits: `noticing`, which lasts until the attempt that worked began, then `tcp`, `tls`, `upgrade`, `sign_in` and `replay`. How many resumed their TLS session |
+| `others_p99_ms`, `others_max_ms` | The delays of the users who kept their nodes, until the last wait ended and for at least 5 s. After the reader is lost, the maximum is everyone's pause |
+
+`--timeline FILE` gets a line of JSON for each second of the primary's clock, before the audit begins. A delivery belongs
+to the second of its commit. Delays are rounded up by at most 7% or 0.07 ms, and the first and last seconds are partial.
+
+| field | meaning |
+|---|---|
+| `second`, `unix` | Counted from the start of the measurement; Unix time |
+| `samples`, `p50_ms`, `p99_ms`, `max_ms` | That second's deliveries |
+| `in_tail` | How many of them were as slow as the whole run's p99, or slower |
+| `node_p99_ms`, `worst_node` | The p99 of each node's clients, in the order of `--url`; the node with the highest |
+| `worker_p99_ms`, `worst_worker` | The same for each worker's clients. The log lists the workers' addresses in order |
+| `node_cores` | Each node's use of CPU, in the order of `--admin` |
+| `worker_lag_ms` | The most that each worker's own timers were late |
+| `committed`, `tx_max_ms` | Transactions confirmed; the longest that a weighted one took |
+| `timed` | The timed transactions that were confirmed |
+
+Before and after the run, 50 round trips bound each worker's clock against the database's. Delays get the smallest
+correction within those bounds, which is none on one machine. Clocks are taken to drift evenly in between.
+
+Real clients do not share a heap, so a worker collects its garbage only after 512 KiB for each user. A long run
+takes that much more memory, up to two thirds of the machine.

@@ -53,3 +53,34 @@ definition again, and whatever no longer plans depended on the dropped object. T
 
 - A name can find another meaning. A subquery's column that is dropped or added would silently mean, or stop meaning, the outer table's. So references are qualified when a definition is made.
 - A policy that calls a function with a broken body would count as a dependent, and `CASCADE` would drop it, a restrictive one too. So the check plans with bodies that only return NULL. PostgreSQL does not look into bodies either.
+
+## Where locks differ from PostgreSQL's
+
+*From [the manual](../docs/reference/stand-in.md) at commit fe19db2b. It still states the rule.*
+
+Where checking again is not enough, the statement runs again on a newer snapshot. It keeps its locks and what `set_config` has set,
+and the sequence values that it had taken are skipped. That happens if:
+
+- A row was deleted or got a new key while the statement waited for it. The first two attempts give back that row's lock. If nine more each find that another row has taken such a key, the statement gets `40001`.
+- A row changed meanwhile in a column that an outer join, a lateral subquery, a join with a `UNION ALL`, or `EXISTS` or `IN` reads. The answer is that of a statement which began a moment later. PostgreSQL mostly keeps the row's old partner or drops it.
+- The statement calls a volatile function that reads a table, and both its row and the schema changed meanwhile.
+
+In a statement that writes or locks rows, a volatile function sees what the statement has written, and under `READ COMMITTED` the commits up to
+its last lock. Such a call runs for each row, and gets
+`0A000` where `random()` would. Declare a function `STABLE` if it only reads, as one in a policy does: large writes are then faster.
+In any other statement it reads the statement's snapshot.
+
+In these cases the stand-in waits or fails where PostgreSQL does not:
+
+- Those who wait for one row may get it in another order, which can make a deadlock.
+- `ON CONFLICT DO NOTHING` waits for `FOR UPDATE` on a row that foreign keys can refer to.
+- Transactions that update, delete or lock rows of a table without a primary key take turns, also with a shared lock. `SKIP LOCKED` gets `0A000` where it would have to wait there.
+- Transactions that change the schema take turns, and `TRUNCATE … RESTART IDENTITY` counts as that. Each also waits for the writers of the tables that it changes.
+- An `INSERT` of several rows gets `0A000` if a volatile function reads its table in a locking `WITH` query, or in a locking query's conditions.
+- `SERIALIZABLE` transactions may only read.
+- Under `REPEATABLE READ`, a write gets `40001` after any schema change since the snapshot. A read gets it after a change to what it reads, except for a superuser or a replication role.
+- Under `REPEATABLE READ`, `FOR KEY SHARE` gets `40001` even after an update that kept the keys, if the table has no primary key.
+- A `REPEATABLE READ` transaction that outlasts writes to about 500,000 rows may get `40001` for any row of a table that others have written to.
+- An update may not duplicate a primary key even for a moment. If that is `DEFERRABLE`, the error is `0A000`.
+
+A unique index over an expression costs one scan of the table for each statement that adds keys.
