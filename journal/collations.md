@@ -38,3 +38,18 @@ would have no key. The differences turned out to be regular enough to put into t
 These are faults of glibc, and a later release may mend them. So each locale is checked against the
 node's own `strcoll` when it is first used, and refused if the keys disagree. The cost of this choice
 is that the locale must be installed on the nodes.
+
+## Characters whose class is not known
+
+*From [the manual](../docs/reference/functions.md) at commit fe19db2b. It still states the rule.*
+
+They fail with `0A000` on a text with a character whose class is not known:
+
+| library | characters that fail |
+|---|---|
+| glibc 2.26 to 2.43, ICU 60 to 78, the builtin provider, and the locale `C` | None. |
+| A later release | Those that Unicode 17 does not assign. |
+| A server with no libc locale beyond `C.UTF-8`, which does not tell its release | Also those that were added or reclassed after Unicode 10, where that changes the class. |
+| An earlier release, another C library such as musl, and libc locales of Ethiopia and Eritrea | Beyond ASCII: spaces for `\s`, digits for `\d`, digits, vowel signs and unusual or newer letters for `\w`, `\y` and classes of letters, and all for `print`, `graph` and `punct`. |
+
+A library that tells no release, or a later one, must also class and order a small sample as the known ones do. Otherwise it counts as an earlier release.

@@ -60,3 +60,11 @@ it was ready, which costs them a retry of 500 ms. The last run's figures are pro
 
 They could be a second `delivery.Sink`, with its own copy of applying edits, staleness, token expiry and quotas. They are
 instead a Go client of the node's own gateway. That triples the sockets, which is fine for trying a query.
+
+## Fetching the JWKS, as built
+
+*From [the manual](../docs/operations/security.md) at commit fe19db2b. It still states the rule.*
+
+| What | How |
+|---|---|
+| A key in the JWKS | Publish it, then sign with it. A node fetches the JWKS about every 30 seconds, and when no key that it knows verifies a token, at most every 5 seconds. Tokens that arrive during a fetch wait for it, for up to 3 seconds. A key may be replaced under the same `kid`. Between fetches, a token that fails under a known `kid` is told to come back if its `iat` is later than the last fetch, and is refused otherwise. While fetches fail, it is told to come back. A withdrawn key stops working at the next fetch, but an open connection lasts until its token expires or is revoked. After `--jwks-max-age`, 5 minutes by default, with no fetch that worked, no key is trusted, and tokens are told to come back. An entry that cannot be read, or is not for signatures, is skipped. A fetch that fails is repeated every 5 seconds, and `status` and `fanlight_keys_trusted_seconds` say how long the keys will last. A node that has run before starts even if the key server is down or gives no key set, and is not ready until it has a key or a JWT secret. A 4xx other than 429 stops its start, as a wrong URL. |

@@ -72,3 +72,18 @@ cut and assign fields by PostgreSQL's rules, and the test compares errors too.
 Stored `citext` folds all of Unicode, and a value compares without its type. A flag on the type would have changed
 stored rows. So in a database whose locale folds otherwise, a plan converts the column to a kind of value that carries
 its folding. Its probes are then on a derived column.
+
+## The survey of time zones, as built
+
+*From [the manual](../docs/reference/settings.md) at commit fe19db2b. It still states the rule.*
+
+Zones have the database's rules, and a node never reads its own zone files. The rules are files on the server that only
+a superuser may open. So the reader asks what each zone's clocks show: on both sides of every change that is known from
+IANA's releases 2025b and 2026c or from its last survey, and every six days from 1970 to 2045.
+It goes through a zone that differs three days at a time, and finds each change to the second. This takes about a second. After a reload, a write in that time resets the queries that use a zone's rules, and delays no others.
+
+It does that for the first copy, and whenever the server restarts or reloads its configuration. So run `SELECT pg_reload_conf()` after you install zone files.
+It also checks every ten seconds whether a zone's present time has changed. Every ten minutes it checks all years from 1840 to 2128,
+every three days, which takes about 1% of one of the server's cores. No zone has had a shorter period.
+
+The stand-in has the rules of 2026c.

@@ -107,3 +107,27 @@ nobody is sent anywhere unless half of the peers are calm.
 | the client sees | both libraries do |
 |---|---|
 | an attempt with no answer | It keeps that for 45 s, since it may be in a busy node's queue. It starts another beside it after 1 s, or 3 s if it has never been served, and then after twice as long each time, up to 10 s. Each wait is up to half as long again. The first to open gets the hello. A browser makes one attempt at an address at a time, so with one URL it keeps each for three times that wait, doubled for each that has run out, up to 45 s. |
+
+## The thresholds of moves and storms
+
+*From [the manual](../docs/operations/running.md) at commit fe19db2b. It still states the rule.*
+
+| A node | What happens |
+|---|---|
+| has 10% and 50 connections fewer than the mean of the ready nodes, for 2 s | It asks for clients until it is within 2%. The fuller nodes send them, at the rate that would fill it in 30 s. |
+| has deliveries more than 2 s late, for half a second | It is **overloaded** until they are within 0.5 s, and fails `/readyz`. If at least half of the others are ready and not late at all, it refuses newcomers with a time to retry, and sends those a tenth of its clients a second. Afterwards it asks for none for 5 minutes. A migration that rebuilds many windows can make all nodes late together, so let your load balancer use them all when none is ready. |
+| has a client over three quarters of `--history` behind | That client stays, since another node would reset it, if this one is ready or at its recent pace will catch up within `--history`. Otherwise it may move, and then gets the reset `expired`. |
+| has stale tables, and still hears most nodes | Its clients stay for 8 s, marked stale, since such a stall usually passes. |
+| is stale or overloaded, and most others are late too | Its clients stay, marked stale. |
+
+Deliveries count as late if [a shard or the pool](../docs/internals/architecture.md#who-does-the-work) is, or a quarter of the node's users and at least eight. So a few costly users cannot make a node overloaded.
+It is also overloaded once a sixteenth of its users are 10 s late, and until they are within 2 s. While they are over 2 s late, no node sends it clients.
+
+- Handshakes take at most half of the cores. One holds a place only while it computes, so idle and slow sockets hold none.
+  Those that have begun go first.
+- Once the queue is half a second long, the newest is next, so that even clients with a short timeout get through. On Linux, one
+  that has hung up is dropped before its handshake.
+- While deliveries are 50 ms late or the tables are 0.4 s old, handshakes get a quarter of that, and resumes and new
+  subscriptions about a quarter of the cores. New subscriptions are also held back like that while handshakes wait.
+- While deliveries are 0.3 s late, a node that hears most others tells a client that pings to keep quiet for 4 s.
+- While 128 resumes wait, handshakes all but stop. The clients in the queue then try other nodes too, so a slow node gets fewer.
