@@ -64,7 +64,7 @@ A wrong alternative could now agree with itself, as a wrong first plan always co
 
 ## The audit's limits
 
-*From [the manual](../docs/internals/bench.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/internals/bench.md), as it stood at commit fe19db2b.*
 
 Rows that tie under `ORDER BY` may come in any order, and `LIMIT` may cut them anywhere. The primary may also
 round float sums differently. If breaking the ties inside a query at random changes its answer, as with a `json_agg`

@@ -39,7 +39,7 @@ The last row is a known cost. A client that picks a silent node waits 1.5 s for 
 
 ## Hidden pages
 
-*From [the manual](../docs/reference/typescript.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/typescript.md), as it stood at commit fe19db2b.*
 
 A browser runs a hidden page's timers once a second, so there the client keeps time with `Atomics.waitAsync`. That was punctual in Chromium, the only
 browser tested. In one that lacks it, a hidden page marks results a second early, so that idle ones go between `live` and `stale`, and a hook's update can be a second late.

@@ -41,7 +41,7 @@ A first copy of those rows reached 7 nodes in 18 s, of which the copy itself was
 
 ## The log and the roster, as built
 
-*From [the manual](../docs/operations/cluster.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/operations/cluster.md), as it stood at commit fe19db2b.*
 
 Each batch of commits names the commit before it and carries a running hash, so a gap or a fork is always seen. On PostgreSQL the hash also covers the [doubts and copies](../docs/guide/postgres.md#migrations) that a reader added. So a new reader first takes what its peers have of the last one's log, for up to 0.7 s. A node that holds an earlier reader's, past where the new one began, fetches a checkpoint. It keeps its own until that is whole, and goes back to it if no peer has as much. If all must fetch, one goes first, for up to 5 s. Batches of 64 KiB or more are compressed once, by the reader. They pass down a tree of at most two levels in each zone, where a node keeps its parent while that lives. Each node forwards a batch before it applies or syncs it. A large transaction is cut into parts, which each node forwards and unpacks while the rest is still arriving. None of it is applied before its commit. A batch also lists its commits' [receipts](../docs/reference/protocol.md#receipts), where nodes of 0.3.0 pass them on unread.
 

@@ -45,7 +45,7 @@ Timeouts run on a clock that advances at most 50 ms a tick, so a starved node do
 
 ## Each failure and its timeouts
 
-*From [the manual](../docs/operations/cluster.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/operations/cluster.md), as it stood at commit fe19db2b.*
 
 | Event | Outcome |
 |---|---|
@@ -67,6 +67,6 @@ Timeouts run on a clock that advances at most 50 ms a tick, so a starved node do
 
 ## One database for each cluster
 
-*From [the manual](../docs/operations/cluster.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/operations/cluster.md), as it stood at commit fe19db2b.*
 
 A restored or cloned database carries the original's lease, and so the addresses of its nodes. Each node therefore asks its own `--db` for the database's OID and the server's start time, and ignores every peer that found others. Nodes that start together take turns at this. After a restart of the server or a promotion, only the reader asks again, and the nodes that knew it take its word, so the history goes on. While the reader copies or streams, all its sessions are on one server. A node that is given a new server's URL leaves the old server's cluster.

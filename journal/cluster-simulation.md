@@ -49,7 +49,7 @@ A reader that stalls in the middle of a huge transaction, and a link that passes
 
 ## What it covers, as built
 
-*From [the manual](../docs/operations/cluster.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/operations/cluster.md), as it stood at commit fe19db2b.*
 
 `internal/follow/cluster/simulation` runs the real lease, relay, log, checkpoint and engine code on a simulated clock, network, disk and database, with a fake in place of Pebble. A third of its seeds have zones, of which one may be far away. It injects crashes, power cuts, pauses, partitions, full, stalled and foreign disks, streams that bring nothing, lost slots and restored databases. After each step it checks the nodes' logs, tables, freshness and confirmations against the database's own record. At the end the cluster must have recovered, and with no new copy unless data was lost.
 

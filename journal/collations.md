@@ -41,7 +41,7 @@ is that the locale must be installed on the nodes.
 
 ## Characters whose class is not known
 
-*From [the manual](../docs/reference/functions.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/functions.md), as it stood at commit fe19db2b.*
 
 They fail with `0A000` on a text with a character whose class is not known:
 

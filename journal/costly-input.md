@@ -68,7 +68,7 @@ Fuzzing all 27 targets for 15 s each found one fault: a stored `real` whose bits
 
 ## Hidden rows and the limits
 
-*From [the manual](../docs/reference/sql.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/sql.md), as it stood at commit fe19db2b.*
 
 Rows that a policy hides count towards none of these limits, and nor does what the policy itself reads
 or computes. To be sure of that, a query that passes the last limit may be run again, so its error can

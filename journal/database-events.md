@@ -47,7 +47,7 @@ The reload's cause was not found. `bench` does not report whether a node turned 
 
 ## Costs that the guide gave
 
-*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/guide/postgres.md), as it stood at commit fe19db2b.*
 
 Measured on PostgreSQL 18 over loopback, on a 32-core virtual machine that was busy with other work. The pauses are from commit b2c9d352, the look from b50358e, and the rest from 5b3f869 or earlier.
 

@@ -40,7 +40,7 @@ The test in the suite stands in for the module with a `SECURITY DEFINER` functio
 A review found two bad defaults. Any word in a function's body counts as a table's name, so a helper that read `public.users` brought `auth.users` to the nodes' disks, with its hashes of passwords.
 A table of `auth` now needs its schema in the body or on the function's own search path. And `realtime` was published unless the user left it out, so it is refused again.
 
-[PostgreSQL's rules](../docs/guide/publishing.md#postgresqls-rules-for-a-published-table) hold for Supabase's own migrations too. One that drops a published table's key and updates it in the same transaction fails.
+[PostgreSQL's rules](../docs/guide/postgres.md#postgresqls-rules-for-a-published-table) hold for Supabase's own migrations too. One that drops a published table's key and updates it in the same transaction fails.
 After the commit, the table leaves the publication and its updates work.
 
 ## A second trial of the clients

@@ -120,7 +120,7 @@ One seed got the reset `settings` a step after a migration. The first guess was 
 
 ## The three tests, as built
 
-*From [the manual](../docs/reference/sql.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/sql.md), as it stood at commit fe19db2b.*
 
 The cases in `testdata/cases` pass on PostgreSQL 15.18, 16.14, 17.10 and 18.6, and on the stand-in unless they need
 PostgreSQL. Three differential tests compare each result that a client gets, live or replayed, with PostgreSQL's: its

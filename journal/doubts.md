@@ -84,7 +84,7 @@ The store's benchmarks moved by less than their noise: `BenchmarkBulk` took 14.4
 
 ## What each migration resets, in full
 
-*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/guide/postgres.md), as it stood at commit fe19db2b.*
 
 A migration counts from its place in the log. The reader learns that place from the physical log, so no commit waits for an open transaction. If a migration is logged
 and has not ended after half a second, as beside an absent synchronous standby, whoever depends on it gets nothing until it ends.

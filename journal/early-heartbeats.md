@@ -86,7 +86,7 @@ Not measured: the benchmark's `slice`, and a primary across a network, where a h
 
 ## Freshness, as built
 
-*From [the manual](../docs/operations/cluster.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/operations/cluster.md), as it stood at commit fe19db2b.*
 
 ### Freshness
 

@@ -13,7 +13,7 @@ What a subscriber can rely on, what that assumes, and what it sees when somethin
 |---|---|---|
 | P1 | Every update has a commit position and reflects whole transactions. Positions never go back, across nodes and reconnects too. A primary that is restored to its past starts a new history, announced by a reset. | the checker; `TestARestoredPrimaryStartsANewHistory`, `TestARestoreIsNoticedAfterThePrimaryHasOvertakenTheNodes` |
 | P2 | Every result is what the query returns for that user at that position, in order. | the checker; [the audit](../docs/internals/bench.md); `e2e`'s `TestCasesOnPostgreSQL`; `source`'s `TestTheCatalogIsRightOrDoubtedAtEveryCommit` |
-| P3 | No user is sent a row, value, key or error that their policy forbids at that position. A replayed step is judged at its own position, and a new subscription never starts in the past. | the checker; [`TestAccessIsTakenAndGivenBackBesideWrites`](../docs/reference/guarantees.md#changes-to-postgresqls-catalog), `TestReassignOwnedBesideAWaitingDropLeaksNothing`, `TestANodeCatchesUpBeforeItAnswers`, `TestACursorIsUselessToAnotherUser`, `TestAnExpiredTokenStopsDelivery`; `window`'s `TestAnErrorEndsOnlyTheQueryThatFails`; `engine`'s `TestNothingStartsInThePastOfABusyConnection` |
+| P3 | No user is sent a row, value, key or error that their policy forbids at that position. A replayed step is judged at its own position, and a new subscription never starts in the past. | the checker; [`TestAccessIsTakenAndGivenBackBesideWrites`](#changes-to-postgresqls-catalog), `TestReassignOwnedBesideAWaitingDropLeaksNothing`, `TestANodeCatchesUpBeforeItAnswers`, `TestACursorIsUselessToAnotherUser`, `TestAnExpiredTokenStopsDelivery`; `window`'s `TestAnErrorEndsOnlyTheQueryThatFails`; `engine`'s `TestNothingStartsInThePastOfABusyConnection` |
 | P4 | After a crash, pause or partition, a subscription resumes with no gap, or gets a reset with a reason and a whole result. It can resume for 60 seconds by default. | the checker; `TestEachOfFourNodesFailsInTurn`, `TestAMixOfFaults`, `TestAResumePastTheHistoryIsOneResetWithAReason` |
 | P5 | Overload delays updates, or refuses new subscriptions with a time to retry. Every commit that changes a result is a step of its own, unless the client asks for `merge`. A result more than 2 seconds behind is marked stale, by the client itself if its node is silent. | the checker; `TestWideCommitsAmidFaults`, `TestAPauseIsMarkedAndIdlenessIsNot`, `TestAClientThatStopsReadingIsCutAndMissesNothing` |
 | P6 | All subscriptions of a connection move to a position together. The exception is one whose [answer is not known](../docs/reference/protocol.md#results-that-are-not-known) during a migration or a table's copy: it is marked stale as soon as the others move on, and rejoins with a reset. | the checker; `TestALargeTableIsCopiedAgainWhileTheOthersGoOn`; `engine`'s `TestADoubtHoldsBackOnlyTheSubscriptionsThatItTouches` |

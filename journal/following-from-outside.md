@@ -105,7 +105,7 @@ Nothing was wrong or reset. The noise is larger than the 1 ms that we allowed ou
 
 ## Dumps and restores, case by case
 
-*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/guide/postgres.md), as it stood at commit fe19db2b.*
 
 - `pg_dump` needs no more grants than before, and its dump restores where Fanlight never ran, also with `--exclude-schema=fanlight`. A restore gives your default privileges for all schemas on Fanlight's objects too, until the nodes or the setup take them back. A trigger guards the control row meanwhile. Any other trigger there is dropped unfired, and an object of another role's in the schema is refused by name, as is a schema whose owner could not have run the setup.
   In the restored database, run `fanlight setup` before nodes follow it, or `fanlight setup --undo` to drop the publications. If it lacks both the schema and the publications or their comments, give the setup its options again.

@@ -78,7 +78,7 @@ Reading found one leak, which has no test. If a dial could not make its timer, i
 
 ## Routing wide and large commits, as built
 
-*From [the manual](../docs/internals/architecture.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/internals/architecture.md), as it stood at commit fe19db2b.*
 
 Where many routes have equal values, a wide commit's changes go into one sorted list, and each route gets a stretch of
 it. So routing takes time and memory for rows plus routes. A source with a limit reads its few rows again if it is

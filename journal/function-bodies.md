@@ -70,7 +70,7 @@ get stand-in variables while the query is bound, and the expressions are put bac
 
 ## Handlers, printed parameters and probes
 
-*From [the manual](../docs/reference/sql.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/sql.md), as it stood at commit fe19db2b.*
 
 A loop fails with `54000` after 100,000 rounds. No handler catches Fanlight's own refusals and limits, but one catches a `RAISE` of any code. While a handler
 catches the error of a subquery, every change to that subquery's tables runs it again. On PostgreSQL, a handler may catch the absence of a table, a function or another object only if the

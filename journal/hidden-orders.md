@@ -75,7 +75,7 @@ A tester found [six more shapes](bugs/list-places-rank.md), which are open.
 
 ## The order of each kind of row
 
-*From [the manual](../docs/reference/sql.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/sql.md), as it stood at commit fe19db2b.*
 
 No order ranks a key that the user may not read:
 

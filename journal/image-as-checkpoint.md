@@ -80,7 +80,7 @@ Merging everything instead would need no second copy on disk. But it is not pace
 
 ## When the checkpoint moves and is checked, and older versions
 
-*From [the manual](../docs/operations/cluster.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/operations/cluster.md), as it stood at commit fe19db2b.*
 
 The checkpoint moves on after each 32 MiB of log, or a quarter of `--max-log-mib` if that is less, by writing the rows that have changed. A table that is all in memory is written whole after a huge transaction, a change of its key or a dropped column. One without a primary key is also written whole once after a restart. So is a table 64 checkpoints after its first change, which takes its [old values](../docs/operations/security.md#deleted-rows) off the disk.
 

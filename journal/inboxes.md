@@ -178,7 +178,7 @@ That takes a visit of 27 µs, or cheaper ordinary commits. A socket write alone 
 
 ## Shards, the pool and runners, as built
 
-*From [the manual](../docs/internals/architecture.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/internals/architecture.md), as it stood at commit fe19db2b.*
 
 Each user has a position of their own. Their routes sit in one of the *shards*, of which there is one for every two cores. A shard probes each commit, and leaves
 what it finds in the users' *inboxes*. One *pool* of workers drains those: a visit applies all that a user has waiting, and writes it to each socket at once, without blocking.

@@ -64,7 +64,7 @@ hold rows only for a child without a limit.
 
 ## Parents, children and visitors' sets, as built
 
-*From [the manual](../docs/internals/architecture.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/internals/architecture.md), as it stood at commit fe19db2b.*
 
 - A parent that arrives later takes over its children, and lives on after its own subscriber leaves.
 - Two overlapping windows can get a common parent.

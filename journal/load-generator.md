@@ -49,7 +49,7 @@ direction. The offset is now interpolated, and the stated error fell from 5.0 to
 
 ## Fields for diagnosis, and the workers
 
-*From [the manual](../docs/internals/bench.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/internals/bench.md), as it stood at commit fe19db2b.*
 
 | flag | effect |
 |---|---|

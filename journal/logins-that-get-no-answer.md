@@ -11,6 +11,6 @@ a name that has moved to a successor which this node cannot reach yet. The old s
 
 ## One address in `--db`
 
-*From [the manual](../docs/operations/cluster.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/operations/cluster.md), as it stood at commit fe19db2b.*
 
 With one address in `--db`, nodes follow whichever primary answers there. The reader logs in anew every 2 s, so it notices that a name has moved while the old server runs on. If the name leads to a standby, to nothing or to a server that refuses the login, results are stale within about 15 s. The reader goes on only if its own server shows that the refusal is its own: it sees the login wait for its password there, or a server with no process to spare takes a login for replication. So keep a WAL sender free. Your tools must never lead that address back to a former primary.

@@ -2,7 +2,7 @@
 
 Topic: Foundations
 
-*From commit 1015f4a9, which never landed. None of its code is in the tree.*
+*All but [the last section](#the-cut-that-landed) is from commit 1015f4a9, which never landed.*
 
 ## The problem
 
@@ -52,4 +52,29 @@ Cutting those would have met the number and made the manual worse.
 ## A second cut, for 0.3.0
 
 The pages went from 40,711 words to 35,657, before that release's last features added theirs. Tables that repeated `--help` or `/metrics` went, and so did measured figures outside the performance page.
-The other cuts are in [rare cases](rare-cases.md). The aim is still missed, for the same reason.
+The aim is still missed, for the same reason.
+
+## The cut that landed
+
+At commit fe19db2b the pages had 69,084 words, by `cat $(find docs -name '*.md') | wc -w`, and the aim was 30,000. They now have about 56,000, with a new page of recipes.
+
+The method is the one above. A script replaced ranges of lines by a shorter rule, and appended the old lines to the entry that explains them, word for word.
+So those words moved and were not deleted. Two kinds went: mechanisms that only a maintainer needs, such as the scheduler's priorities and the tests of each promise, and rare cases of a rule that the page still states.
+
+| Page | Before | After |
+|---|--:|--:|
+| The PostgreSQL guide | 8,041 | 5,150 |
+| SQL | 6,808 | 4,950 |
+| The cluster | 4,613 | 2,750 |
+| Architecture | 3,717 | 2,050 |
+| Guarantees | 3,099 | 1,800 |
+| The protocol | 5,973 | 5,750 |
+| The TypeScript client | 5,233 | 4,800 |
+
+The last two hardly shrank. Three libraries are written from the protocol's page, and the client's is tested samples and the rules of its calls.
+
+One cut was taken back. The remedies for a refused generated column had gone to the journal, but a user of PostgreSQL 17 meets them with an ordinary schema, so the usual five are in the guide again.
+
+The aim is missed by 26,000 words. Reaching it would mean moving flags, limits and formats into entries that nobody keeps current. It would take a smaller product, or a reference that is generated from the code.
+
+The changelog had three sections that were headed by commits. Giving them numbers such as 0.1.1 lost, because those binaries print the earlier number. They are now that release's updates.

@@ -94,7 +94,7 @@ The suite's other tests run Go's own collector, apart from those of the packages
 
 ## The rules, as built
 
-*From [the manual](../docs/internals/architecture.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/internals/architecture.md), as it stood at commit fe19db2b.*
 
 Packages and the image are built by `go run ./internal/lab/build`, which takes `go build`'s arguments and [changes Go 1.26's collector](marking-in-turns.md). A node logs `gentle_collector=true` as it starts.
 With 256 MiB alive or more, it starts a cycle at half of `GOGC`'s headroom, and marks for 0.3 ms in each millisecond for every 4 cores. If memory runs short, or after 30 s, the cycle goes on as Go's own would.

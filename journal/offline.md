@@ -102,7 +102,7 @@ The Go client has no storage, patches or compression. A storm of browsers with l
 
 ## Closed queries, and the bytes of a catch-up
 
-*From [the manual](../docs/reference/typescript.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/typescript.md), as it stood at commit fe19db2b.*
 
 - **Closed queries.** The last 16 stay subscribed and saved, so that their screens open offline too. They count towards [the node's limits](../docs/reference/protocol.md#limits), and the oldest go when an open query meets one. They are in no event. A new subscription to one starts at the client's position, unless it has `after`. Until 10 seconds after a node has first served the client, all that were restored stay as well.
 

@@ -38,7 +38,7 @@ Such a user gets a goroutine's wake-up for each batch of the log, which is why t
 
 ## On whom a node's limits fall
 
-*From [the manual](../docs/reference/protocol.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/protocol.md), as it stood at commit fe19db2b.*
 
 A node's limit is the lesser of its two figures, or what the rest of [its memory](../docs/operations/large-tables.md#a-nodes-memory) leaves, and **falls on whoever holds most.** New work must leave free a third of what its user then holds, so
 one user gets three quarters at most. A visitor's connection counts as a user, and must also leave a seventh of what other visitors hold. Live work leaves a quarter as much.

@@ -63,7 +63,7 @@ instead a Go client of the node's own gateway. That triples the sockets, which i
 
 ## Fetching the JWKS, as built
 
-*From [the manual](../docs/operations/security.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/operations/security.md), as it stood at commit fe19db2b.*
 
 | What | How |
 |---|---|

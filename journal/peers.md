@@ -71,7 +71,7 @@ At 33,600 this is worse than 4179e33, which had 85 to 100 ms on 2.7 cores. The t
 
 ## Every run, the method and the set-ups
 
-*From [the manual](../docs/internals/peers.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/internals/peers.md), as it stood at commit fe19db2b.*
 
 ### Every run
 

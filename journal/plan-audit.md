@@ -39,7 +39,7 @@ Another was refused wrongly. A cast stood both in an `ON` and inside the subquer
 
 ## The order of evaluation, in full
 
-*From [the manual](../docs/reference/sql.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/sql.md), as it stood at commit fe19db2b.*
 
 A condition that reads none of a query's rows, such as `is_admin()` or the `IF` around a `RETURN QUERY`, is tested before anything in that query runs.
 A set function in a select list runs only for the query's rows. In a view or a definer's function, a condition that can fail on a column waits for
@@ -63,7 +63,7 @@ Arithmetic can fail. Joining texts and building JSON do not count, and a value s
 
 ## Privileges that a result does not need
 
-*From [the manual](../docs/reference/sql.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/sql.md), as it stood at commit fe19db2b.*
 
 - A query needs `USAGE` on the schemas that it names, `SELECT` on each table or on the columns that
   it reads, and `EXECUTE` on each function. Otherwise it gets `42501`. A policy beside one that is `USING (true)` needs

@@ -73,7 +73,7 @@ is made once for a text, a role and a catalog, so this was not tuned.
 
 ## Keys of groups that cannot be matched
 
-*From [the manual](../docs/reference/sql.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/sql.md), as it stood at commit fe19db2b.*
 
 Write a key the same wherever you use it. PostgreSQL also finds keys in forms that Fanlight cannot match, so these are refused:
 

@@ -101,7 +101,7 @@ cheap to win, so two spellings can settle on different plans, and a tenant filte
 
 ## The rules, as built
 
-*From [the manual](../docs/reference/sql.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/sql.md), as it stood at commit fe19db2b.*
 
 A query has up to 12 plans, and each subscription runs the one that is cheapest for its user and
 parameters. The plans differ in the table that a join starts from and the order of the others, in which
@@ -124,7 +124,7 @@ in `_id` or `Id`, or is compared with a claim or with another table's column.
 
 ## Planning and the contest of plans, as built
 
-*From [the manual](../docs/internals/architecture.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/internals/architecture.md), as it stood at commit fe19db2b.*
 
 Planning records every name and role that it looks up, found or not. A migration plans again only the
 subscriptions that looked up something that it changed. A call also records each overload that its arguments may fit, so a new one need not put all uses of its name in doubt. A catalog can also carry a *doubt*: names and roles

@@ -93,7 +93,7 @@ again every 10 ms. That fits the recorded case, whose logs I did not have.
 
 ## The setup's objects, in full
 
-*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/guide/postgres.md), as it stood at commit fe19db2b.*
 
 | flag | does |
 |---|---|
@@ -111,7 +111,7 @@ again every 10 ms. That fits the recorded case, whose logs I did not have.
 
 ## Renamed tables and generated columns, case by case
 
-*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/guide/postgres.md), as it stood at commit fe19db2b.*
 
 A table that a pattern of `--leave-out` has matched stays out when it or its schema is renamed, when it moves to another schema, and when it is
 detached. To publish one after all, run the setup without that pattern. To keep the pattern, stop the nodes first, and add it again in a second run.

@@ -82,7 +82,7 @@ the slot keeps more than 4 MB. After 10 s at 15,000 commits a second, in one run
 
 ## What nodes do to the database, in full
 
-*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/guide/postgres.md), as it stood at commit fe19db2b.*
 
 The reader logs in every 2 s, to see that the address has not moved. Each node logs in once at its start. After that only the one that reads the log and the next in line connect, and the cluster holds at most 8
 connections: 6 under the role's limit, and [2 for replication](../docs/operations/cluster.md#the-lease). `fanlight_db_connections` counts those that a node

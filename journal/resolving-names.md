@@ -55,7 +55,7 @@ function inlined where the plan wants a plain comparison. Nobody had asked for t
 
 ## Refused forms of stored text, and parameters without a type
 
-*From [the manual](../docs/reference/sql.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/sql.md), as it stood at commit fe19db2b.*
 
 In a policy, a view or a `BEGIN ATOMIC` body, a whole row has the column names that you wrote, even if they repeat. These are refused there:
 

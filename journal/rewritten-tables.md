@@ -151,7 +151,7 @@ Three steps are quicker still, but keep the writer so busy that others miss thei
 
 ## The steps of a copy, and its cost
 
-*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/guide/postgres.md), as it stood at commit fe19db2b.*
 
 The reader marks the table, and copies it while the others go on:
 

@@ -81,7 +81,7 @@ with about four changes between looks.
 
 ## When a span resets, in full
 
-*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/guide/postgres.md), as it stood at commit fe19db2b.*
 
 `REASSIGN OWNED`, memberships and attributes are all noticed. But only a login that may read `pg_authid`, as members of `pg_read_all_data` may,
 can tell afterwards that an attribute such as `BYPASSRLS` was switched and switched back. With any other login, the next in line uses its

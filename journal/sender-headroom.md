@@ -107,7 +107,7 @@ the trip longer. So only a primary within 0.25 ms gets a narrow window. A more d
 
 ## The rule, as built
 
-*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/guide/postgres.md), as it stood at commit fe19db2b.*
 
 PostgreSQL sends the log from one process, and packets cost it more than rows do. So when it falls behind, or sends a large
 transaction, the reader reads each message 2 to 8 ms after it was sent, by how late it is. Messages then leave in full packets. At 20,000 commits a second, 8 ms took the

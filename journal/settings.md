@@ -75,7 +75,7 @@ its folding. Its probes are then on a derived column.
 
 ## The survey of time zones, as built
 
-*From [the manual](../docs/reference/settings.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/settings.md), as it stood at commit fe19db2b.*
 
 Zones have the database's rules, and a node never reads its own zone files. The rules are files on the server that only
 a superuser may open. So the reader asks what each zone's clocks show: on both sides of every change that is known from

@@ -105,7 +105,7 @@ delivery took 2.87, 2.79 and 2.83 µs. Asking whether a range is large was 3% of
 
 ## A summary's life, and sieves
 
-*From [the manual](../docs/internals/architecture.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/internals/architecture.md), as it stood at commit fe19db2b.*
 
 | | |
 |---|---|

@@ -19,7 +19,7 @@ The tests of `connect` stay in `source`, since most need a lease and a stream.
 
 ## Logins and their options, in full
 
-*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/guide/postgres.md), as it stood at commit fe19db2b.*
 
 `fanlight dev --db "$OWNER_URL" --empty` does steps 2 and 4 with three nodes on one machine. It refuses
 a database that other nodes follow. If you ran step 2 yourself, it leaves that setup and its password

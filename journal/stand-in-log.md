@@ -56,7 +56,7 @@ stores the catalog at its own restart position. That keeps records small and nee
 
 ## Directories of earlier releases, case by case
 
-*From [the manual](../docs/reference/stand-in.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/stand-in.md), as it stood at commit fe19db2b.*
 
 A directory of any release opens with all its rows. The releases before 0.2.0 stored some different definitions alike, and let migrations
 change what others meant. Nothing tells their definitions from those of 0.2.0. So at the first start, each one that may not mean what you wrote
@@ -79,7 +79,7 @@ A table that `CREATE TABLE AS` made before 0.2.0 has plain columns, without the 
 
 ## Durability and replication, as built
 
-*From [the manual](../docs/reference/stand-in.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/stand-in.md), as it stood at commit fe19db2b.*
 
 A commit is confirmed, visible and sent only after its log records are synced, whatever
 `synchronous_commit` says. Commits that arrive together share the sync of the log, and one of its mark. Its timestamp is taken when

@@ -56,7 +56,7 @@ definition again, and whatever no longer plans depended on the dropped object. T
 
 ## Where locks differ from PostgreSQL's
 
-*From [the manual](../docs/reference/stand-in.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/stand-in.md), as it stood at commit fe19db2b.*
 
 Where checking again is not enough, the statement runs again on a newer snapshot. It keeps its locks and what `set_config` has set,
 and the sequence values that it had taken are skipped. That happens if:

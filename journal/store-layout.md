@@ -68,7 +68,7 @@ The cost is a cache miss for each pointer, so it grows with the share of rows th
 
 ## Partitions, the log in memory and large transactions
 
-*From [the manual](../docs/internals/architecture.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/internals/architecture.md), as it stood at commit fe19db2b.*
 
 Only the partitions of a partitioned table are stored. Package `partition` prunes and merges reads of their parent, and lists their changes as its own, so a plan has one scan for them all.
 

@@ -102,7 +102,7 @@ nobody is sent anywhere unless half of the peers are calm.
 
 ## An attempt with no answer
 
-*From [the manual](../docs/reference/protocol.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/protocol.md), as it stood at commit fe19db2b.*
 
 | the client sees | both libraries do |
 |---|---|
@@ -110,7 +110,7 @@ nobody is sent anywhere unless half of the peers are calm.
 
 ## The thresholds of moves and storms
 
-*From [the manual](../docs/operations/running.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/operations/running.md), as it stood at commit fe19db2b.*
 
 | A node | What happens |
 |---|---|

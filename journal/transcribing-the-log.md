@@ -108,7 +108,7 @@ Thirteen planted bugs each fail a test. Three did not at first: two needed a sec
 
 ## What waits for logical decoding
 
-*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/guide/postgres.md), as it stood at commit fe19db2b.*
 
 These wait for logical decoding, and so do the commits behind them:
 

@@ -80,7 +80,7 @@ It exists for the changes to come.
 
 ## Rules that the reference gave in full
 
-*From [the manual](../docs/reference/typescript.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/typescript.md), as it stood at commit fe19db2b.*
 
 The client gives up if nodes refuse three new tokens in a row, or its only one. An expired token from the function never counts: results stay `stale`, and the client keeps asking.
 Any other that the function gives again counts again only after 3 seconds, or after a minute if a node had accepted it. One that was set meanwhile is always tried. Every result then has the

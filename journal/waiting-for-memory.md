@@ -64,7 +64,7 @@ a message that had already waited 20 ms was held for 8 more, and now is not held
 
 ## Who is refused and who waits, in full
 
-*From [the manual](../docs/reference/sql.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/sql.md), as it stood at commit fe19db2b.*
 
 | The node holds | Refused |
 |---|---|

@@ -40,7 +40,7 @@ A writer counts only if it was there at the first look after the mark, so one th
 
 ## The locks that publishing takes
 
-*From [the manual](../docs/guide/postgres.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/guide/postgres.md), as it stood at commit fe19db2b.*
 
 | rule | what to do |
 |---|---|

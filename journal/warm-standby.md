@@ -70,7 +70,7 @@ It is named even if it is unready or has a backlog, since any node is better tha
 
 ## The lease and the eight connections, as built
 
-*From [the manual](../docs/operations/cluster.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/operations/cluster.md), as it stood at commit fe19db2b.*
 
 The database has already put its commits in order, so the nodes need no consensus. The row in `fanlight.control`, changed by compare-and-swap, names the reader, the history and the roster. The reader commits a heartbeat to that row every 100 ms. This renews its lease, and keeps the slot moving when only unwatched tables are written.
 

@@ -78,7 +78,7 @@ issue cost 30 subscribers of `by_label_id` 65 ms, and now 100 of them 7 ms, with
 
 ## What rejected rows, grouped joins and indexes cost
 
-*From [the manual](../docs/reference/sql.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/sql.md), as it stood at commit fe19db2b.*
 
 A row that `EXISTS`, `IN` or a policy's subquery rejects costs about 200 bytes, to notice when that changes. It costs a few
 kilobytes if the subquery reads hundreds of rows or `now()`, or depends on the row only through an expression such as `lower(email)`.

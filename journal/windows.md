@@ -117,7 +117,7 @@ An earlier single run had 1,874 for `OR` at 10,000 users.
 
 ## What a window keeps, and what costs more than its change
 
-*From [the manual](../docs/internals/architecture.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/internals/architecture.md), as it stood at commit fe19db2b.*
 
 A scan applies subqueries itself, and also a join that only tests its rows, so it holds no row that they reject. Once it has 16 such
 cells, the cheap ones become traces of about 200 bytes. If they ask whether a row is shared with the user, and the user has few shares,

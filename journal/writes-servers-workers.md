@@ -64,7 +64,7 @@ HTTP is no faster than a WebSocket here, since the node opens one to itself. Wha
 
 ## The hand-over of preloaded rows, as built
 
-*From [the manual](../docs/reference/typescript.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/reference/typescript.md), as it stood at commit fe19db2b.*
 
 The hook gives the preloaded rows as `stale`, on the server and while it subscribes. Once all mounted hooks of a preload have answers, they go live in
 one render, and its rows are not used again. That happens at the latest 2 seconds after the first answer, for which later saved rows count. A hook without one is then `loading`. A hook never gives them if its client has other [claims](../docs/reference/typescript.md#connecting),

@@ -47,7 +47,7 @@ With the new draws, seed 482 showed an older fault: a peer whose port had been c
 
 ## The rule, as built
 
-*From [the manual](../docs/operations/cluster.md) at commit fe19db2b. It still states the rule.*
+*From [the manual](../docs/operations/cluster.md), as it stood at commit fe19db2b.*
 
 Each node measures its round trip to the database, which `/status` shows. The reader hands over to a node whose round trip, doubled and with 5 ms added, has been below its own for 6 s. That wait doubles with each handover. A follower that may be misplaced measures again every one to two minutes.
 

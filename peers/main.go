@@ -1,5 +1,5 @@
 // Command peers measures Fanlight, Rocicorp's Zero and multiplexed polling under one load, on the
-// same cores and the same PostgreSQL. docs/internals/peers.md has the method. The script peers/run starts it.
+// same cores and the same PostgreSQL. docs/internals/peers.md leads to the method. The script peers/run starts it.
 package main
 
 import (

@@ -1,5 +1,5 @@
 // Package bench runs a workload against a cluster, measures the delay from each commit to each
-// client, and audits what was delivered. docs/internals/bench.md defines every figure.
+// client, and audits what was delivered. docs/internals/bench.md leads to each figure's definition.
 //
 // The process that calls Run writes to the database and keeps the audit's log. The clients are in
 // worker processes, here or on other machines, so that neither disturbs the other's timing.

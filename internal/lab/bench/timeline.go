@@ -48,7 +48,7 @@ func cells(users []*user, request *DelayRequest) map[Cell]*hdrhistogram.Snapshot
 	return snapshots
 }
 
-// second is a line of the timeline. docs/internals/bench.md defines each figure.
+// second is a line of the timeline. docs/internals/bench.md leads to each figure's definition.
 type second struct {
 	Second      int64    `json:"second"`
 	Unix        int64    `json:"unix"`
