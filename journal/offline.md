@@ -100,11 +100,9 @@ None of 1,558 saves held another's row, and no new subscription was given one.
 
 The Go client has no storage, patches or compression. A storm of browsers with large results was not measured with compression.
 
-## Closed queries, and the bytes of a catch-up
+## The bytes of a catch-up
 
 *From [the manual](../docs/reference/typescript.md), as it stood at commit fe19db2b.*
-
-- **Closed queries.** The last 16 stay subscribed and saved, so that their screens open offline too. They count towards [the node's limits](../docs/reference/protocol.md#limits), and the oldest go when an open query meets one. They are in no event. A new subscription to one starts at the client's position, unless it has `after`. Until 10 seconds after a node has first served the client, all that were restored stay as well.
 
 These are the bytes in both directions, handshake included, until Chromium has caught up past the history. The result is 4,400 rows, which are 201 kB
 without compression, and the nodes have [`--compress`](../docs/operations/security.md#compression). `TestAnAppOpensOfflineAndCatchesUpPastTheHistory` in `clients` logs them.
