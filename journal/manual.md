@@ -73,7 +73,7 @@ So those words moved and were not deleted. Two kinds went: mechanisms that only 
 
 The last two hardly shrank. Three libraries are written from the protocol's page, and the client's is tested samples and the rules of its calls.
 
-One cut was taken back. The remedies for a refused generated column had gone to the journal, but a user of PostgreSQL 17 meets them with an ordinary schema, so the usual five are in the guide again.
+One cut was taken back. The remedies for a refused generated column had gone to the journal, but a user of PostgreSQL 17 meets them with an ordinary schema, so they are in the guide again.
 
 The aim is missed by 26,000 words. Reaching it would mean moving flags, limits and formats into entries that nobody keeps current. It would take a smaller product, or a reference that is generated from the code.
 
