@@ -2,39 +2,48 @@
 
 Topic: Testing and measuring
 
-**The p99 is 961 ms and the median 57. These machines could give about 24 and 11.** The tail is the collector on nodes that have no core to spare.
-Half of the median, and most of the large commit's wait, pass before the reader has the commit.
+**The p99 is 497 ms with the packages' collector, and 1,062 with Go's own. The median is 43 to 56. These machines could give about 27 and 12.**
+The median node's p99 is now 164 ms, where it was 856. The tail is five nodes that had no core to spare, of which one lost two cores to its host.
 
-This is one run of `peak` at full size: 250,000 users, 600,000 subscriptions, TLS, PostgreSQL 18 and 20 nodes of 4 cores, for 5 minutes. The nodes' code is 3dfb2642, and the seed 3663866749.
-It held 20,000 transactions/s and 739,000 deliveries/s. None of 2,159,615 audited results was wrong, PostgreSQL confirmed all 600,000 final ones, and nothing was reset.
-**It is not valid, for one reason: nodes refused 738 requests.** It had 543,163 stale marks. The clients kept up for the first time, with timers 2.2 ms late at p99.
+These are runs of `peak` at full size: 250,000 users, 600,000 subscriptions, TLS, PostgreSQL 18 and 20 nodes of 4 cores, for 5 minutes each. All held 20,000 transactions/s, and nothing was reset.
+**None is valid, since nodes refused requests.** Each is a single run on shared machines, and the first column is from other hosts.
+
+| | before: 3dfb2642 | **3122d6de, [gentle collector](marking-in-turns.md)** | 3122d6de, `go build` |
+|---|--:|--:|--:|
+| p50; p99; p99.9, ms | 57; 961; 2,900 | 56; **497**; 3,295 | 43; 1,062; 2,370 |
+| refusals; stale marks | 738; 543,163 | 1,362; 208,651 | 587; 991,675 |
+| audited results, none wrong | 2,159,615 | 2,317,057 | 1,921,747 |
+| a node's cores; the largest one's memory, GiB | 1.56; 6.4 | 1.52; 5.7 | 1.56; 6.8 |
+| seed | 3663866749 | 1516672132 | 208002563 |
 
 ## The table
 
-Three figures with slashes say when half, 90% and the last of the machines were there. A commit's times count from its timestamp.
+Three figures with slashes say when half, 90% and the last of the machines were there. A commit's times are in ms from its timestamp. The last two columns are about the gentle collector.
 
-| phase | limit | measured | up to the 90%, machines were | the last were last for |
-|---|---|---|---|---|
-| **Start and first copy** | 14 s | 44 / 46 / 46 s | Waiting, on 79% of the followers' cores. They idle for 31 s while the reader copies (17 s) and writes a checkpoint (10 s). Loading it takes 2 cores for 13 s. | No tail |
-| **All sign in at once** | 8 s | 20.0 / 20.3 / 20.5 s, by worker | Computing 48%, network 30%, withheld 11%, idle 9%. Users made 1.98 attempts each, and nodes held 376,000 connections at most. | No tail |
-| **An ordinary commit, typical** | **11 ms** | **57 ms** | See [the shares](#the-shares) | |
-| sent by PostgreSQL | 1 | 14.5 | The sender runs 46% of the time, and waits for a core 42%. | |
-| read | 5 | 27.4 | Sending: 45,500 packets a second, of 154 bytes each | |
-| decoded; past the fence; logged | 5 | 27.9; 30.2; 30.3 | Waiting 2.3 ms for the fence | |
-| applied | 8 | 48 / 53 / 54 | Waiting for hops and for cores. The reader has it at 36, and relays at 42 to 47. | Two hops, and slower cores |
-| delivered to the socket | 8 | 54 / 58 / 60 | Computing | The same |
-| at the client | 11 | 56 / 64 / 65 | Sending | The same |
-| **An ordinary commit, slowest 1%** | **24 ms** | **961 ms** | | |
-| sent; read; past the fence | | 251; 259; 277 | Waiting in the sender, longest behind the large commit | |
-| applied | | 332 / 391 / 468 | The same | A collection |
-| delivered to the socket | | 464 / 849 / 966 | Computing, on a full machine | A collection |
-| at the client | | 856 / 1,486 / 2,767 | This also counts the replays of users who were sent away. | A collection, on slower cores. Once, a client machine got almost no packets for 2 s. |
-| **The 40,000-row commit**, median of 14 | **60 ms** | **696 ms**; best 276, worst 6,651 | | |
-| sent; read; past the fence | 5 | 195; 212; 213 | The sender runs 58% of that second, and waits for a core 40%. `sent` ranged from 25 to 473. | |
-| applied | 8 | 230 / 236 / 258 | One hop or two, and computing | |
-| its last delivery | 60 | 423 / 479 / 696 | Computing and sending: 5,150 results a node, with the commits that queued behind it | A collection in 3 of 14, of which the worst also met that client machine. Otherwise no one node: 9 different ones in 11 commits. |
-| **First result**, typical; slowest 1% | 13 ms | 85; 1,196 ms | Waiting, since all eight queries have a median of 85 to 91 ms, and opening one computes for about 0.2. | Probably collections |
-| **Resume**, slowest 1% | 19 ms | 660 ms | Not divided | Probably collections |
+| phase | limit | before | gentle | `go build` | up to the 90%, machines were | the last were last for |
+|---|---|---|---|---|---|---|
+| **Start and first copy,** s | 14 | 44 / 46 / 46 | 38 / 42 / 42 | | Waiting for the reader, which is ready at 22, and then loading its checkpoint | No tail |
+| **Signing in,** 64 at a time in each worker, s | 8 | 31 to 32 | 26 / 29 / 31 | 24 / 25 / 27 | Not divided | No tail |
+| **An ordinary commit, typical** | **12** | **57** | **56** | **43** | See [the shares](#the-shares) | |
+| sent by PostgreSQL | 1 | 14.5 | 4.9 | 3.0 | Its two senders run 25 and 41% of the time, and wait for a core 39 and 44%. | |
+| read | 5 | 27.4 | 13.2 | 9.6 | Sending | |
+| past the fence | 5 | 30.2 | 26.5 | 17.6 | Waiting 12 ms for the fence, where it was 2.3 | |
+| applied | 9 | 48 / 53 / 54 | 46 / 54 / 70 | 36 / 41 / 45 | Waiting for hops and for cores. The reader has it at 36. | Cores that the host withheld |
+| delivered to the socket | 9 | 54 / 58 / 60 | 52 / 60 / 78 | 44 / 51 / 53 | Computing | The same |
+| at the client | 12 | 56 / 64 / 65 | 54 / 65 / 72 | 43 / 50 / 54 | Sending | The same |
+| **An ordinary commit, slowest 1%** | **27** | **961** | **497** | **1,062** | | |
+| sent; read; past the fence | | 251; 259; 277 | 16; 54; 82 | 14; 116; 254 | Sending, and waiting for the fence | |
+| applied | | 332 / 391 / 468 | 126 / 200 / 5,173 | 613 / 648 / 700 | Waiting for hops and for cores | Withheld cores |
+| delivered to the socket | | 464 / 849 / 966 | 178 / 2,361 / 6,472 | 1,004 / 1,660 / 1,892 | Computing | A collection on a slow machine, or on the reader |
+| at the client | | 856 / 1,486 / 2,767 | 164 / 2,011 / 4,309 | 1,018 / 1,573 / 1,782 | This also counts the replays of users who were sent away. | The same |
+| **The 40,000-row commit,** median of 15 | **60** | **696** | **433** | **401** | | |
+| sent; read; past the fence | 5 | 195; 212; 213 | 2; 9; 16 | 1; 15; 22 | Sending | |
+| applied | 9 | 230 / 236 / 258 | 29 / 39 / 91 | 43 / 53 / 71 | One hop or two, and computing | |
+| its last delivery | 60 | 423 / 479 / 696 | 193 / 270 / 433 | 209 / 265 / 401 | Computing and sending 5,300 results a node | A collection or withheld cores, in all five that took over a second |
+| **First result,** typical; slowest 1% | 14 | 85; 1,196 | 91; 891 | 70; 1,735 | Waiting: all eight queries have the same median. | Probably the same nodes |
+| **Resume,** slowest 1% | 24 | 660 | 340 | 645 | Not divided | Probably the same nodes |
+
+Under `go build` the lease moved twice with no fault, and the reader's stages are those of the last of its three readers. The first move came during the reader's collection.
 
 ### How the limits were counted
 
@@ -42,70 +51,103 @@ A program on each machine timed 20 round trips a second, over a connection of it
 
 | round trip, ms | idle: median, p99 | loaded: median, p99 |
 |---|---|---|
-| node and database | 2.0, 4.4 | 8.0, 26.6 |
-| node and node | 1.9, 3.1 | 6.5, 26.6 |
-| client and node | 2.2, 3.6 | 4.7, 24.3 |
+| node and database | 2.0, 7.3 | 8.1, 32.2 |
+| node and node | 2.0, 7.4 | 8.4, 34.0 |
+| client and node | 2.7, 9.7 | 6.0, 38.3 |
 
-- **A commit** needs the database's flush and three hops: to a reader, a node and a client. We took 1 ms for the flush, from [one machine](path-of-a-commit.md). Half of each loaded trip gives 1 + 4.0 + 3.3 + 2.4 = 11 ms.
-  With one hop at its p99 it is about 24. On idle links it would be 4, and our own packets are the load. Bytes are no limit: the busiest machine sent 31 MB/s, and one took 145 during the start.
+- **A commit** needs the database's flush and three hops: to a reader, a node and a client. We took 1 ms for the flush, from [one machine](path-of-a-commit.md). Half of each loaded trip gives 1 + 4.0 + 4.2 + 3.0 = 12 ms.
+  With one hop at its p99 it is about 27. On idle links it would be 4, and our own packets are the load. Bytes are no limit: the busiest machine sent 28 MB/s.
 - **The large commit** touches about 4,200 connections of a node. A packet costs 7 µs to write, and 34 µs in the machine's network. On 3.5 cores that is 49 ms, and the hops add 11. It leaves out computing the results.
 - **A first result** needs a trip to the node and one to the database. **A resume** needs four to the node.
 - **The start** moved 1.2 GB, which takes 8 s at 145 MB/s. The reader computed for 49 core-seconds, which is 14 s on 3.5 cores if followers load meanwhile.
 - **Signing in** needs 12,500 handshakes of 0.86 ms and 30,000 queries of 0.23 ms on each node, by the steady state's profiles. About 2.2 cores are free for that.
 
-The last two rest on today's code, so better code would lower them.
+The costs of a packet, a start and a handshake are from the visit before. Better code would lower the last two.
 
 ### The shares
 
-These are cores, as means over the 5 minutes. *Network* is the tunnel that carries all traffic, with the kernel's threads and the host's agent, which are almost idle without traffic.
-*Queued* is the mean number of the program's threads that were ready and had no core.
+These are cores, as means over the 5 minutes with the gentle collector. *Network* is the tunnel that carries all traffic, with the kernel's threads and the host's agent, which are almost idle without traffic.
+*Queued* is the mean number of the program's threads that were ready and had no core. A thread's time can include some that was withheld.
 
-| machines | cores | computing | writing to sockets | network | waiting for the disk | withheld by the host | idle | queued |
-|---|--:|--:|--:|--:|--:|--:|--:|--:|
-| 14 plain nodes | 4 | 1.28 | 0.26 | 1.05 | 0.01 | 0.05 | 1.37 | 1.0 |
-| 5 relays | 4 | 1.35 | 0.28 | 1.16 | 0.01 | 0.10 | 1.14 | 1.3 |
-| the reader | 4 | 1.33 | 0.26 | 1.37 | 0.01 | 0.14 | 0.94 | 1.6 |
-| the database | 8 | 5.28 | with computing | 1.24 | 0.02 | 0.01 | 1.35 | 36 |
-| 18 client machines | 8 | 1.76 | with computing | 1.83 | 0.00 | 0.03 | 4.48 | 1.0 |
-| the driver | 8 | 1.42 | with computing | 1.17 | 0.00 | 0.01 | 5.72 | 0.3 |
+| machines | cores | computing, and writing to sockets | network | waiting for the disk | withheld by the host | idle | queued |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 13 plain nodes | 4 | 1.51 | 1.09 | 0.00 | 0.16 | 1.29 | 1.3 |
+| the worst node | 4 | 1.42 | 0.93 | 0.02 | 1.19 | 0.66 | 1.6 |
+| 5 relays | 4 | 1.51 | 1.10 | 0.00 | 0.23 | 1.23 | 1.3 |
+| the reader | 4 | 1.81 | 1.27 | 0.00 | 0.31 | 0.65 | 1.7 |
+| the database | 8 | 5.18 | 1.03 | 0.02 | 0.12 | 1.67 | 43 |
+| 16 client machines | 8 | 2.07 | 1.73 | 0.00 | 0.74 | 3.81 | 3.0 |
 
-A node's disk was busy 1% of the time, and the database's 16%. Of 320 writing sessions, 95 were waiting for the lock on the log's writes. The audit's own WAL sender took 0.52 of the database's cores.
-
-A plain node's 1.54 cores go to deliveries (42%, which includes the sockets' 17%), applying the log (18%), requests (9%), its checkpoint (8%), routing (5%) and marking (2%).
-It delivers 37,000 steps a second in 28,600 writes. Nodes needed 37 to 46 µs of CPU for a step. A node's p99 went with that cost (r = 0.65), and not with having more steps (r = −0.43).
+In a plain node's profile, writing to clients takes 19%, applying the log 18%, and replaying commits into windows 25%. The clients' timers were 8 ms late at p99, where they were 2.
 
 ## What stands in the way
 
-**1. A collection fills the machine.** Each node collects every 92 s, at 33 MB/s of garbage over a live heap of 3 GB. Marking took 1.6 s, and at most 2.4. Pauses and assists were a few ms in the median.
+**1. A few nodes have no core to spare, and keep their whole share.** Five nodes were the worst in the seconds that hold 98% of the deliveries beyond the p99. One has 34%: from second 130 on, its host withheld up to two of its four cores.
+Three lost 0.15 to 0.3 cores, and have 47%. The reader has 17%: it needs 0.3 cores more than the others, makes twice their garbage, and serves nearly as many users.
+Shares count connections, and a node sheds users only once it is 2 s late. That is also where the refusals come from. Shares by spare cores, with fewer users on the reader, are not built.
+
+**2. A collection still tips those nodes over, though not the others.** Nodes turned unready 9 times, and 8 of those were in a cycle. With Go's collector it was 17 of 17.
 
 | a node's second, as medians over the cycles | its cores | idle | withheld | socket writes | p50 at the socket | p99 at the client |
 |---|--:|--:|--:|--:|--:|--:|
-| 3 s before | 1.55 | 1.24 | 0.02 | 29,000 | 57 ms | 119 ms |
-| the first of marking | 2.26 | 0.20 | 0.46 | 14,700 | 181 | 1,180 |
-| the second | 2.10 | 0.23 | 0.48 | 17,900 | 404 | 1,180 |
-| 2 s later | 1.57 | 1.27 | 0.05 | 28,800 | 56 | 147 |
+| gentle: 2 s before | 1.51 | 1.29 | 0.10 | 30,900 | 51 ms | 102 ms |
+| gentle: the second of marking | 1.96 | 0.68 | 0.27 | 28,900 | 69 | 131 |
+| Go's: 2 s before | 1.52 | 1.20 | 0.10 | 30,900 | 46 | 86 |
+| Go's: the first of marking | 2.27 | 0.27 | 0.39 | 16,800 | 94 | 950 |
+| Go's: the second | 2.13 | 0.25 | 0.45 | 18,500 | 307 | 655 |
 
-The host withholds half a core from a busy machine, so a node gets 2.2. Marking takes one, and its work needs 1.5. Of 22 times that a node turned unready, 20 came 1.7 to 3.7 s after a cycle began.
-88% of the deliveries beyond the p99 were in seconds whose worst node was in a cycle or just past one. The nodes collect in waves of about 20 s, so users are sent to nodes that are next.
+A gentle cycle lasts 3.1 s and comes every 48, and Go's lasts 1.6 s and comes about every 85. The gentle run's median is 13 ms worse, but it is so outside cycles too, and its database was busier. So one run each does not show what the collector costs there.
 
-**2. Lateness feeds itself.** A client that is about to turn stale asks for progress, twice a second. In two traces, clients woke the node 250 times a second before a cycle, and about 18,000 times a second from 0.3 s into it.
-Each wake is a goroutine, an `ioctl` and a new entry in the poller. On one node they held 0.58 s of that second, as much as deliveries got (0.55), and runners that had yielded stood behind 500 of them.
-The worst node fell to 2,000 steps a second, and was still falling behind 4 s after marking had ended. We did not run without these requests, so their part is not proved.
+**3. The fence waits 12 ms,** and 7 in the other run, where it waited 2.3. The logical stream now arrives 14 ms sooner, so by our guess it waits for the witness, whose sender queues for the database's cores. That was not traced.
 
-**3. PostgreSQL's sender has no room.** It is running or queued 88% of the time, and a profile of an earlier run had 48% of its CPU in `send`. [The narrow window](sender-headroom.md#a-link-with-delay) that makes it fill its packets is off beyond 0.25 ms.
-The witness gets more bytes, 8.6 MB/s against 7.0, in 490 packets a second against 45,500. So the large commit is sent 195 ms late, and everyone waits behind it. **`sent` alone has a p99 of 251 ms,** and of 127 in seconds without a large commit or a collection.
-The database's 8 cores were 83% busy, and a larger machine would shorten the sender's waits.
+**4. The large commit's deliveries take 160 ms** on the median node after it is applied. Sending them needs 49.
 
-**4. The large commit's deliveries take 190 ms** on the median node after it is applied, and 100 to 130 when the sender was on time. Sending them needs 49.
+**5. A packet costs five times its write.** The network takes 1.1 cores of a node, and its queues make a round trip four times as long. From the log to a plain node's tables takes 20 ms, where two hops need 8.
+The 230 seconds in which no node was a second late still had a median p99 of 139 ms.
 
-**5. A packet costs five times its write.** The network takes 1.05 cores of a node, and its queues triple the round trip. There are three packets for four steps, and each gets an acknowledgement.
-From the log to a plain node's tables takes 20 ms, where the two hops need 6.5. Seconds with no collection and no large commit still had a median p99 of 119 ms, and the best had 45.
+PostgreSQL's sender is no longer in the way: [its window is steered](steering-the-window.md), and `sent` has a p99 of 16 ms, where it had 251. Nor are the disks.
 
-The fence is no longer in the way: it was 14 ms [on the first visit](peak-on-many-machines.md#answers), and is 2.3. Nor are the disks.
+## Faults
+
+These are on one machine, as in `checks/fault-lost-node`: 4,600 users over TLS, and nine or ten nodes on three cores. Each cell has the p99 of the lost nodes' users, and then of everyone else, over two runs. All were audited, with no wrong result and no reset.
+The column "before" is d8c232bd on another machine, with 6,200 users on four cores.
+
+| | target | before | now | the cause of a miss |
+|---|---|---|---|---|
+| a node is killed | 0.3 s; 100 ms | 0.5 s; 57 ms | 0.26 to **0.40 s**; 55 to 81 ms | Not traced. It was 0.20 to 0.23 s in [three runs on faster cores](leaving-a-lost-node.md#both-designs). |
+| a node goes silent | 0.6 s; 100 ms | 3.2 s; 36 ms | 0.57 to **0.70 s**; 50 to **101 ms** | Timers take 0.42 to 0.47 s, and the resumes the rest. |
+| the reader is killed | 0.3 s; 200 ms | 0.5 s; 392 ms | 0.22 to 0.26 s; **246 to 338 ms** | The takeover's 22 round trips share the cores with the resumes. |
+| the reader goes silent | 0.8 s; 450 ms | 3.3 s; 565 ms | 0.77 to **0.81 s**; **504 to 636 ms** | The same, after 0.3 s of silence |
+| one of three zones is killed | 2.5 s; 500 ms | 2.6 s; 792 ms | 0.57 to 0.75 s; 349 to 361 ms | |
+| it goes silent | 2.5 s; 500 ms | 6.6 s | 1.15 to 1.26 s; **589 to 602 ms** | It had the reader. |
+| two regions | 10 ms beside the database | up to 133 ms | Not run again. It was 2 ms with [the lease near the database](zones.md). | |
+| a rolling restart | 150 ms in the worst second | 311 ms | Run only at the peak, below | |
+| a node is paused for 10 minutes | 256 MiB of log | | Not run | |
+
+## On many machines
+
+The faults came in one more run of 9 minutes, with the gentle collector and seed 3559523967. Its zones had 7, 7 and 6 nodes, with round trips of 2 ms, which these links have anyway. AUDIT
+It had 22 resets and 44,689 refusals. **From the zone's loss on, the database reached only 10,600 to 19,700 transactions/s for over three minutes,** while its host withheld up to 0.8 cores and it began a checkpoint. So the last three faults met less than the peak.
+
+| | target | measured: its users' p50 and p99; the others' p99 | the cause of the miss |
+|---|---|---|---|
+| `peak` for 5 minutes | valid, with no stale mark; p99 100 ms | **497 ms,** and not valid | [Above](#what-stands-in-the-way) |
+| a node is killed | 1 s; 0.2 s | 0.9, **3.4 s; 0.38 s** | The limit on files leaves [a spare link](leaving-a-lost-node.md) for only 37% of users. The others shake hands with nodes that have a core to spare, and the slowest dial twice. |
+| a node is paused | 1 s; 0.2 s | 1.6, **3.9 s; 0.29 s** | The same, after the 2 s that a client without a spare waits |
+| a node loses power | 1 s; 0.2 s | 1.2, **3.3 s**; 0.15 s | The same. It was ready 40 s after its start. |
+| the reader is killed | 1 s; 0.5 s | 0.7, **4.0 s; 2.3 s** | The same for its users. The lease moved within a second, and the others' wait was not traced. |
+| a zone of 6 is killed | 5 s; 1 s | 5 to 9, **30 s**; 0.40 s | **Files.** The 14 others need 17,900 of their 19,000 each, and waiting handshakes and clients' second dials took the rest. They had 0.3 idle cores. |
+| that zone is cut off for 15 s | 5 s; 1 s | 6 to 7, **25 s; 1.1 s** | The same. Over the run, full nodes closed 154,975 connections. |
+| a rolling restart | no reset; 150 ms | no reset; **6.6 s** in the worst second, 0.34 s in the median one | Not traced. Only 4 of the 20 were restarted, since each took 34 to 47 s, of which 26 to 37 were its start. |
+| every user connects at once | 15 s | Not run again. It was 20.5 s. | |
+| `stretch` | p99 150 ms | Not run, since the peak does not hold | |
+
+The 22 resets were `expired`, 25 to 32 s after the zone's loss. Probably those users had been offline before it, as the load has some be for up to 45 s.
+The nodes' own count of database connections reached 9, [which can overstate](../docs/internals/bench.md). The server allowed their role 6, and its samples showed at most 2 of their senders.
 
 ## Pushing
 
-These two runs came first, on the same machines and node processes, and were not audited.
+These two runs are from the visit before, and were not audited.
 
 | push | what broke first |
 |---|---|
@@ -114,13 +156,12 @@ These two runs came first, on the same machines and node processes, and were not
 
 ## Method, and what we got wrong
 
-The machines are shared and virtual, and all traffic goes through tunnels, so a real network would be quicker. The three runs took 89 core-hours. [The questions](peak-on-many-machines.md#questions-for-a-third-visit) were written first.
+The machines are shared and virtual, and all traffic goes through tunnels, so a real network would be quicker. The three runs took HOURS core-hours. [The questions](peak-on-many-machines.md#questions-for-a-fourth-visit) were written first.
 
-[The sampler](../internal/lab/sampler/main.go) ran on every machine, and `bench` gave `by_node` and `--timeline`. Collections are from `GODEBUG=gctrace=1`, and packets from `ss -ti`.
-We set the nodes' clocks to the database's, and they stayed within 1.5 ms. Stages are estimated from buckets that are 41% apart. Signing in at once is from the first push. At 64 users at a time in each worker, it took 31 to 32 s.
+[The sampler](../internal/lab/sampler/main.go) ran on every machine, and `bench` gave `by_node` and `--timeline`. Collections are from `GODEBUG=gctrace=1`. The clocks are known to within 2.3 ms, and stages are estimated from buckets that are 41% apart.
+Nodes were traced for 3 s and profiled for 35 in each of the first two runs. Before the second and the third, they were restarted from their disks. Their samples were compressed and fetched between the third's first two faults.
 
-Nodes were traced for 3 s and profiled for 35, during the first and third waves of collections. The second wave had neither, and nodes turned unready in it too.
-
-- We expected 8 cores to do for the database, as before. With 400 writers it reached 19,200 transactions/s. With huge pages and 200 writers, each waited too long for its round trips, and it reached 19,100. Huge pages and 320 writers held the rate.
-- We gave the nodes' WAL senders a priority of −10, and the audit's +5. They waited for a core equally long, 42% and 41% of the time.
-- We expected the witness to have moved the p99, as on one machine. It is worse than the earlier visits' 392 and 401 ms. Those were other hosts and single runs, so we cannot say that the code is the cause.
+- The database needs huge pages and 320 writers to hold the rate on 8 cores. With 200 or 400 it reached about 19,200.
+- A priority of −10 did not shorten the senders' waits for a core.
+- We feared that spare links would move all the users of a node that is only collecting. In the gentle run 17,936 connections ended, and 12,117 of those left the node that had lost its cores.
+- We expected a zone's loss to be bound by cores, at about 2.3 s. Nobody had counted the files that a storm's extra dials take.
