@@ -151,6 +151,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [differential-test](differential-test.md): Judging the judge
 - [earlier-measurements](earlier-measurements.md): Measurements of earlier builds
 - [fault-checker](fault-checker.md): Checking the promises from outside
+- [fault-tests](fault-tests.md): Which test checks which promise
 - [leads-of-clients](leads-of-clients.md): The testers' leads on the clients
 - [leads-of-queries](leads-of-queries.md): The testers' leads on queries and values
 - [leads-of-tables](leads-of-tables.md): Leads on the tables, the engine and the cluster

@@ -21,7 +21,7 @@ Deliveries are late until the spare cores have paid for it: 2.7 / 0.66 = 4 s in 
 | Writing to the runtime's private variables | It would work under `go install`, and break silently with another Go. | Refused |
 | **Marking on a third of a core, with cheaper barriers** | About 0.55 cores while it lasts, which fits. It needs changes to the runtime. | Chosen |
 
-CockroachDB and Tailscale also ship with a changed runtime. Ours needs no fork: `internal/lab/build` gives `go build -overlay` two new files, and 15 edits that call them.
+CockroachDB and Tailscale also ship with a changed runtime. Ours needs no fork: `internal/lab/build` gives `go build -overlay` two new files, and 17 edits that call them.
 An edit whose anchor has moved, or another release of Go, gives an ordinary build and says so.
 
 ## What is changed

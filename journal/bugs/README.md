@@ -99,6 +99,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [cluster-7](cluster-7.md): A reader that got no log kept the lease
 - [cluster-8](cluster-8.md): Idle connections stopped a node
 - [cluster-9](cluster-9.md): One large value took ten times its size
+- [collection-waits-for-write](collection-waits-for-write.md): A slow write kept revoked rows in a collection
 - [column-conversions](column-conversions.md): Hooks got the values of another Drizzle schema
 - [copies-share-role](copies-share-role.md): Two restored copies got the same engine role
 - [copy-restarts](copy-restarts.md): A table's copy never ended while a job refilled another
@@ -230,6 +231,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [generated-drift](generated-drift.md): A generated column had other values than those stored
 - [generated-refused](generated-refused.md): An ordinary generated column was refused
 - [generated-scan](generated-scan.md): A stalled node's comparison held up a migration
+- [gentle-cycle-leaves-waiters](gentle-cycle-leaves-waiters.md): A gentle cycle left two kinds of waiter waiting
 - [go-late-marks](go-late-marks.md): The Go client announced stale marks late
 - [go-lost-position](go-lost-position.md): The Go client waited for a position that a failover had lost
 - [group-keys](group-keys.md): A key of GROUP BY matches other expressions than in PostgreSQL
@@ -297,6 +299,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [known-7](known-7.md): A table that had a left-out name between two looks is published
 - [known-8](known-8.md): A dump with grants fails on a server without the nodes' role
 - [known-9](known-9.md): A part of a dump takes one more option where Fanlight is not
+- [kotlin-sign-out-misses-writes](kotlin-sign-out-misses-writes.md): A sign-out in Kotlin overlooked unsent writes
 - [kysely-plugins](kysely-plugins.md): Keys inside JSON missed Kysely's CamelCasePlugin
 - [last-token-signs-in](last-token-signs-in.md): The last run's token signed in before the function had answered
 - [late-marks](late-marks.md): Go clients marked results stale late on a starved machine
@@ -306,6 +309,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [leave-out-on-stand-in](leave-out-on-stand-in.md): The stand-in ignored `--leave-out`
 - [libpq-options](libpq-options.md): URLs that psql takes were refused
 - [lingering-limit](lingering-limit.md): Unmounted hooks took the subscriptions of those on show
+- [list-places-rank](list-places-rank.md): Some lists still rank a hidden column
 - [listed-name-moves](listed-name-moves.md): A listed standby's name moves to a promoted server
 - [live-refused](live-refused.md): `/live` never answered a query that its node refused
 - [load-cascade-misses-migration](load-cascade-misses-migration.md): On the stand-in, a cascade that waited for a migration went by the old keys
@@ -687,6 +691,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [user-8](user-8.md): An upgraded stand-in ignored its functions' domains
 - [user-9](user-9.md): A renamed database kept its old slot
 - [visiting-partition](visiting-partition.md): A partition's visit to another parent was missed
+- [vouched-child-computed-on](vouched-child-computed-on.md): A query's expressions ran on a child that was hidden with its parent
 - [wait-after-failover](wait-after-failover.md): After a failover, `waitFor` ended before the write showed
 - [watch-gives-up-beside-dead-node](watch-gives-up-beside-dead-node.md): `watch` gave up on a slow node because another was dead
 - [whole-claims](whole-claims.md): Computing with the whole claims made each refresh a reset
@@ -702,3 +707,4 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [windows-8](windows-8.md): A condition that tells equal keys apart went below a window or a group
 - [windows-9](windows-9.md): `FILTER` did not guard an aggregate's argument
 - [withheld-log-resets](withheld-log-resets.md): An open migration resets its dependents if the physical log cannot be read
+- [write-leaves-its-transaction](write-leaves-its-transaction.md): An offline write committed twice, or by half
