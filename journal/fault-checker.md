@@ -304,3 +304,280 @@ Twelve runs of 40 to 100 s found nothing. They made 525 such cycles, 497 backfil
 +	return pids
 +}
 ```
+
+## With revocations, cold writes and the changed collector
+
+A model that wrote none of the code added revocations to the copy above, and changed no rule. About every two seconds, beside all faults, it opens a stream and a socket at each node with a new token, and runs `fanlight revoke` at a random node.
+
+| id | promise | how the copy checks it |
+|---|---|---|
+| V1 | The nodes close that token's connections within a second. | If no node was away, none sends a commit from 1.1 s after the command. |
+| V2 | They refuse the token, also after a restart with an old or empty disk. | Each node is asked a one-shot query with such tokens up to 25 times a second. One that was away is excused until it restarts. |
+| V3 | A node that was away closes them within a second of its return. | None is open 1.1 s after the recovery from each fault. |
+
+The first revocation of each run names another token, and must break all three. They end with the loss of all disks, as the manual says.
+All runs had five nodes on PostgreSQL 18, and ten cores between them on a busy machine. A light load is `-clients 24 -light 40 -herd 0`. No verdict has a wrong row, a leak, a gap, a ninth connection or a breach of V1 to V3.
+
+| seed | commit | build | options | faults | steps | revocations | `BROKEN` by |
+|---|---|---|---|--:|--:|--:|---|
+| 1023678305 | fe19db2b | plain | light, `-rate 200 -zones`, 1 MiB for tables, all faults | 53 | 916,019 | 239 | D2a 130, D7x 78, D2g 43, D2b 8, D2-roles-again 2, F1h 1, G1-slow 1, and a missed planted fault |
+| 583205250 | 50cff7f5, with the fix of 68a05b8c | packages' | light, `-rate 100`: kills, disks and pauses. One node each had `gccheckmark`, `GOGC=30` and two cores. | 14 | 108,547 | 48 | D2a 67 |
+| 237432101 | b0d4142b | packages' | light, `-rate 200 -standby listed`: three failovers | 5 | 64,093 | 27 | D2a 155, D2d 77, D2-roles-again 72 |
+| 174360978 | b0d4142b | packages' | the default load: kills, wide commits and the witness | 10 | 1,087,960 | 35 | P8 15 |
+| 670135228 | 52fb4c76 | plain | the default load: kills, cuts, the standby node, the sender and overlapping faults | 18 | 2,322,805 | 68 | Nothing: it held. |
+
+Only the last had the 15 quick probes, which held. The first run read the disk 485,861 times, and checked 12,039 patches. These nodes' heaps are mostly too small for a gentle cycle, so the packages' build tried its batches here, and [other trials](bugs/gentle-cycle-leaves-waiters.md) its turns.
+Two more runs of that build were stopped with no verdict. In 638333958, `GODEBUG=clobberfree=1` wrote to the 16 GiB that a node reserves for huge pages. In 216148475, 17 faults took six minutes on three cores, which was too slow.
+
+| rule | belongs to, by its time and reason |
+|---|---|
+| D2a | known-24, at a reload, a restart or a promotion |
+| D2b, D2d, and D2-roles-again at a failover | known-14 |
+| D2g | known-12: the dropped partition that the recorder provokes |
+| D7x | The copy after two changes of unread columns while nodes are starved, as above. It came twice, with the changes 8 ms and 1.6 s apart. The first run's two D2-roles-again are that table's readers, left behind for its copy. |
+| F1h | known-4 |
+| G1-slow | known-21: 48 s after a huge transaction, on three saturated cores |
+| P8 | No bug. After a namesake of `accounts` was dropped, the fence's look at the catalog had the parameter `relation 16390 accounts`. The recorder allows a table's name only as a whole parameter. The rule is unchanged, and the run counts as failed. |
+| The missed fault | No bug. It backdates a client's first result, and a node that was behind had refused that subscription. |
+
+This copy does not check receipts, the outbox, `--undo`, `--newer-too` or the audit log. No run used `-owner`, `-stand-in` or `-no-physical`, and none had all faults at the default load.
+
+**A wrong guess.** That ten cores would not carry the default load. Alone on them, ten faults took 87 s. What starved the first runs was sharing those cores with each other, a benchmark and builds.
+
+### The revocations' patch
+
+It follows the one above.
+
+```diff
+--- main.go
++++ main.go
+@@ -645,6 +645,8 @@
+ 		}
+ 	}}
+ 	caughtUp(steady)
++	revocations := &revoker{c: c, caught: map[string]bool{}}
++	go revocations.run(rand.New(rand.NewSource(*seed - 1)))
+ 	summaries := 0
+ 	for _, f := range append([]fault{calm, first}, faults...) {
+ 		if f.newHistory {
+@@ -659,6 +661,8 @@
+ 			found = append(found, violation{"P4", fmt.Sprintf("the cluster or its clients did not recover from %q", f.name), now()})
+ 			break
+ 		}
++		readyAt := now()
++		time.AfterFunc(1100*time.Millisecond, func() { revocations.recovered(readyAt) })
+ 		time.Sleep(time.Duration(800+rng.Intn(700)) * time.Millisecond)
+ 	}
+ 
+@@ -769,6 +773,8 @@
+ 	caught, missed := w.plant(records[0], records[1], samples)
+ 	caughtToo, missedToo := w.plantOthers(c, l, records, shots.list)
+ 	caught, missed = caught+caughtToo, append(missed, missedToo...)
++	unrevoked, missedToo := revocations.verdict()
++	found, caught, missed = append(found, unrevoked...), caught+3-len(missedToo), append(missed, missedToo...)
+ 
+ 	// The probes come after the model's work, which would starve them.
+ 	probed, probeCount := runProbes(map[bool]string{false: "quick", true: "no such probe"}[*noProbes])
+--- revoke.go
++++ revoke.go
+@@ -0,0 +1,199 @@
++package main
++
++// Revocations beside all faults. The rules are those of security.md's "Ending a user's access".
++
++import (
++	"bufio"
++	"context"
++	"encoding/json"
++	"fmt"
++	"math/rand"
++	"net/url"
++	"os/exec"
++	"slices"
++	"strings"
++	"sync"
++	"sync/atomic"
++	"time"
++
++	"github.com/fanlight/fanlight/client"
++)
++
++type revoked struct {
++	token   string
++	at      time.Duration // when the command had succeeded
++	pids    []int64       // the nodes' processes then
++	all     bool          // none was away
++	planted bool          // another token was revoked in its place
++	open    atomic.Int64  // streams and sockets
++	// late is the primary's position a second after the command.
++	late atomic.Uint64
++}
++
++type revoker struct {
++	c *cluster
++	sync.Mutex
++	list                              []*revoked
++	found                             []violation
++	caught                            map[string]bool
++	failed, partial, refused, reached atomic.Int64
++}
++
++func (v *revoker) report(r *revoked, rule, text string) {
++	v.Lock()
++	defer v.Unlock()
++	if r.planted {
++		v.caught[rule] = true
++	} else if !restoreIsNear.Load() { // The list goes with the last disk.
++		v.found = append(v.found, violation{rule, fmt.Sprintf("at %v, revoked at %v: %s", now(), r.at, text), now()})
++	}
++}
++
++// hold keeps a stream and a socket at a node, and returns once they have had their first results or a second has passed.
++func (v *revoker) hold(ctx context.Context, r *revoked, n *node) {
++	first := make(chan struct{}, 2)
++	follow := func() func(uint64) {
++		count := 0
++		return func(position uint64) {
++			if count++; count == 1 {
++				v.reached.Add(1)
++				first <- struct{}{}
++			}
++			if late := r.late.Load(); late != 0 && position > late && count > 0 {
++				count = -1 << 30
++				v.report(r, "V1", fmt.Sprint("node ", n.index, " sent a commit from over a second later"))
++			}
++		}
++	}
++	sql := queries[accountsQuery].sql
++	go func(saw func(uint64)) {
++		answer, err := post(ctx, loop(n.listen), "/live", r.token, "application/x-www-form-urlencoded", []byte(url.Values{"sql": {sql}, "param": queries[accountsQuery].params(identities[0])}.Encode()))
++		if err != nil {
++			return
++		}
++		defer answer.Body.Close()
++		r.open.Add(1)
++		defer r.open.Add(-1)
++		in := bufio.NewScanner(answer.Body)
++		for in.Buffer(nil, 16<<20); in.Scan(); {
++			var line struct{ Position string }
++			if data, ok := strings.CutPrefix(in.Text(), "data: "); ok && json.Unmarshal([]byte(data), &line) == nil && line.Position != "" {
++				saw(parseLSN(line.Position))
++			}
++		}
++	}(follow())
++	saw, connected := follow(), false
++	socket, err := client.New(client.Config{URLs: []string{"ws://" + loop(n.listen)}, Token: r.token, OnEvent: func(e *client.Event) {
++		switch {
++		case e.Kind == client.EventStep:
++			saw(uint64(e.Position))
++		case e.Kind == client.EventConnected && !connected:
++			connected = true
++			r.open.Add(1)
++		case (e.Kind == client.EventDisconnected || e.Kind == client.EventFailed) && connected:
++			connected = false
++			r.open.Add(-1)
++		}
++	}})
++	must(err)
++	context.AfterFunc(ctx, func() { socket.Close() })
++	q := client.Query{SQL: sql}
++	for _, p := range queries[accountsQuery].params(identities[0]) {
++		q.Params = append(q.Params, client.Text(p))
++	}
++	socket.Subscribe(q)
++	waitFor(time.Second, func() bool { return len(first) == 2 })
++}
++
++// ask gives the status of a one-shot query, or 0.
++func (v *revoker) ask(r *revoked, n *node) int {
++	ctx, cancel := context.WithTimeout(bg, 3*time.Second)
++	defer cancel()
++	answer, err := post(ctx, loop(n.listen), "/query", r.token, "application/json", []byte(`{"queries":[{"sql":"SELECT 1"}]}`))
++	if err != nil {
++		return 0
++	}
++	answer.Body.Close()
++	if answer.StatusCode == 401 {
++		v.refused.Add(1)
++	}
++	return answer.StatusCode
++}
++
++func (v *revoker) revoke(serial int, rng *rand.Rand) {
++	r := &revoked{planted: serial == 0, token: sign(fmt.Sprintf(`{"sid":"s%d",%s`, serial, identities[0].claims(time.Now().Unix()+3600, 0)[1:]))}
++	ctx, cancel := context.WithCancel(bg)
++	var holding sync.WaitGroup
++	for _, n := range v.c.nodes {
++		holding.Go(func() { v.hold(ctx, r, n) })
++	}
++	holding.Wait()
++	claim := map[bool]string{false: fmt.Sprint("sid=s", serial), true: "sid=other"}[r.planted]
++	out, err := exec.Command(binary_, "revoke", "--json", "--admin", loop(v.c.nodes[rng.Intn(len(v.c.nodes))].admin), "--claim", claim).Output()
++	var told struct{ Stored []string }
++	if err != nil || json.Unmarshal(out, &told) != nil {
++		v.failed.Add(1)
++		cancel()
++		return
++	}
++	r.at, r.all = now(), len(told.Stored) >= len(v.c.nodes)
++	for _, n := range v.c.nodes {
++		r.pids = append(r.pids, n.pid.Load())
++	}
++	if time.AfterFunc(map[bool]time.Duration{false: 90 * time.Second, true: 30 * time.Second}[r.planted], cancel); r.all {
++		time.AfterFunc(1100*time.Millisecond, func() { r.late.Store(primaryPosition.Load()) })
++	} else {
++		v.partial.Add(1)
++	}
++	v.Lock()
++	v.list = append(v.list, r)
++	v.Unlock()
++}
++
++func (v *revoker) sofar() []*revoked { v.Lock(); defer v.Unlock(); return slices.Clone(v.list) }
++
++func (v *revoker) run(rng *rand.Rand) {
++	over := func() bool { return finished.Load() || restoreIsNear.Load() }
++	for i, n := range v.c.nodes {
++		go func() {
++			for own := rand.New(rand.NewSource(*seed + int64(i))); !over(); time.Sleep(40 * time.Millisecond) {
++				list, pid := v.sofar(), n.pid.Load()
++				if len(list) == 0 {
++					continue
++				}
++				r := list[max(0, len(list)-1-own.Intn(3))]
++				if own.Intn(4) == 0 {
++					r = list[own.Intn(len(list))]
++				}
++				if v.ask(r, n) == 200 && (r.all || pid != r.pids[i]) {
++					v.report(r, "V2", fmt.Sprint("node ", i, " answered its token; restarted since: ", pid != r.pids[i]))
++				}
++			}
++		}()
++	}
++	for serial := 0; !over(); serial++ {
++		v.revoke(serial, rng)
++		time.Sleep(time.Duration(rng.Intn(3000)) * time.Millisecond)
++	}
++}
++
++// recovered is called with the time by which all nodes were ready again, over a second ago.
++func (v *revoker) recovered(at time.Duration) {
++	for _, r := range v.sofar() {
++		if r.at < at && now()-r.at < 80*time.Second && r.open.Load() > 0 {
++			v.report(r, "V3", "a connection is still open")
++		}
++	}
++}
++
++func (v *revoker) verdict() (found []violation, missed []string) {
++	v.Lock()
++	defer v.Unlock()
++	say("revocations=%d with_nodes_away=%d command_failed=%d connections=%d refusals=%d", len(v.list), v.partial.Load(), v.failed.Load(), v.reached.Load(), v.refused.Load())
++	for _, rule := range []string{"V1", "V2", "V3"} {
++		if !v.caught[rule] {
++			missed = append(missed, rule+", for a token that was not revoked")
++		}
++	}
++	return v.found, missed
++}
+```
