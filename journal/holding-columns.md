@@ -15,7 +15,7 @@ A policy that looks a session up by its id had the whole table of sessions publi
 | **The reader's decoder and `COPY`** | Chosen. [Transcripts](transcribing-the-log.md) go through the same decoder, and their digests are of the messages, so they needed no change. |
 
 The catalog marks a column `Unheld`, so all nodes agree at each position. To hold one less is a dropped column for the store and the windows, which already blank it, scrub the disk and reset nobody.
-To hold one more is a copy of the table. A table without a key is copied for both, and so is one whose copy is under way, since rows that were already read have the old columns.
+To hold one more is a copy of the table. A table without a key needs a copy for both, and so does one whose copy is under way, since rows that were already read have the old columns. So [only `--leave-out` takes a column from those](bugs/one-more-column-copies-table.md).
 
 ## Who decides
 

@@ -83,8 +83,8 @@ func mentionsIn(text string) *mentions {
 		case (syntax == ")" || syntax == "]") && len(nested) > 1:
 			m.wholeRows = m.wholeRows || here.isJoin && ts.aliasAfter(i) >= 0
 			nested = nested[:len(nested)-1]
-		case syntax == "*":
-			m.wholeRows = m.wholeRows || beforeStar[before] || before == ")" && m.names["distinct"]
+		case syntax == "*": // After SELECT INTO, it follows a variable.
+			m.wholeRows = m.wholeRows || beforeStar[before] || next == "from" || next == "," || before == ")" && m.names["distinct"]
 		case syntax == "natural", syntax == "table":
 			m.wholeRows = true
 		case endsFrom[syntax] && before != ".":

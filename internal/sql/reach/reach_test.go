@@ -128,6 +128,7 @@ func TestGeneratedTextsKeepWhatTheyReadAndLoseTheToken(t *testing.T) {
 func TestWhatNoClientReachesAddsNoColumn(t *testing.T) {
 	for sql, want := range map[string]string{
 		"GRANT SELECT ON session TO authenticated":                                                                                "",
+		definer + "plpgsql AS 'DECLARE r record; BEGIN SELECT INTO r * FROM session; RETURN r.id; END'":                           "",
 		"GRANT SELECT (owner) ON session TO PUBLIC":                                                                               "token loud",
 		"GRANT SELECT (loud) ON session TO authenticated":                                                                         "owner",
 		"GRANT UPDATE ON session TO authenticated; GRANT SELECT ON session TO anon":                                               "owner token loud",

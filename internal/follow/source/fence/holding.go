@@ -2,6 +2,7 @@ package fence
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -19,8 +20,9 @@ type holding struct {
 	// Patterns are those of --leave-out, and Matches the columns that they name now.
 	Patterns []string
 	Matches  []leftOutColumn
-	// surplusFor is how long a column stays once nothing reads it. It is zero in a look that lets go of all such.
+	// surplusFor is how long a column stays once nothing reads it. narrows is set in a look that lets go of such.
 	surplusFor time.Duration
+	narrows    bool
 }
 
 // leftOutColumn has a column's index, and a pattern that names it.
@@ -35,49 +37,54 @@ const holdingSQL = `SELECT json_build_object('roles', fanlight.client_roles(), '
 		FROM fanlight.columns_like(patterns)))
 	FROM fanlight.option('left_out'::text) patterns`
 
-// keepSurplus adds to needed what was held in old, until a look lets go of it. A migration often takes a right away and
-// gives it back in its next transaction, which must cost no copy.
-func (h *holding) keepSurplus(needed reach.Columns, cat, old *catalog.Catalog) {
-	tables, surplus := tablesByID(old), catalog.Surplus{}
-	for _, table := range cat.Tables {
-		was := tables[table.ID]
-		if was == nil || was.Unsupported != "" || table.Unsupported != "" {
-			continue
-		}
-		for i, column := range table.Columns[:min(len(table.Columns), len(was.Columns))] {
-			if !column.Dropped && !was.Columns[i].Unheld && !needed.Has(table, column) {
-				needed.Add(table, column)
-				surplus.Columns++
-			}
+// keepHeld adds to needed what was held in old, until a look lets go of it. A migration often takes a right away and
+// gives it back in its next transaction, which must cost no copy. To let go would cost one too in a table without a key,
+// which therefore never does, and in one that is being copied. No column is added that a partition's rows lack.
+func (h *holding) keepHeld(needed reach.Columns, cat, old *catalog.Catalog) {
+	tables, lacked, surplus := tablesByID(old), reach.None(cat), catalog.Surplus{}
+	for table, i := range liveColumns(cat) {
+		if was := tables[table.ID]; was != nil && i < len(was.Columns) && was.Columns[i].Unheld {
+			lacked.Add(table, table.Columns[i])
 		}
 	}
-	switch before := old.Stamp.Surplus; {
-	case surplus.Columns > before.Columns:
+	// A definition that could not be printed may read anything. But what it reads was held, unless it is new and in doubt.
+	unread, passing := len(cat.Stamp.Unread) > 0, reach.None(cat)
+	for table, i := range liveColumns(cat) {
+		was, column := tables[table.ID], table.Columns[i]
+		switch held := was != nil && followed(was) && i < len(was.Columns); {
+		case lacked.Has(table, column):
+		case held && len(was.Key) == 0:
+			needed.Add(table, column)
+		case unread, held && (!h.narrows && h.surplusFor > 0 || was.Copying != 0):
+			passing.Add(table, column)
+		}
+	}
+	for table, i := range liveColumns(cat) {
+		if column := table.Columns[i]; cat.Stamp.Narrow && table.Unsupported == "" && passing.Has(table, column) && !needed.Has(table, column) {
+			needed.Add(table, column)
+			surplus.Columns++
+		}
+	}
+	switch {
+	case surplus.Columns == 0:
+	case h.narrows || old.Stamp == nil || surplus.Columns > old.Stamp.Surplus.Columns:
 		surplus.Until = time.Now().Add(h.surplusFor).Unix()
-	case surplus.Columns > 0:
-		surplus.Until = before.Until
+	default:
+		surplus.Until = old.Stamp.Surplus.Until
 	}
 	cat.Stamp.Surplus = surplus
 }
 
 // markColumns sets Unheld and LeftOut in a catalog that was just described, and follows old.
 func (h *holding) markColumns(cat, old *catalog.Catalog) {
-	tables, patterns := tablesByID(old), h.patternsByColumn(old)
+	patterns := h.patternsByColumn(old)
 	leftOut, needed := reach.None(cat), reach.Needed(cat, h.Roles)
-	for _, table := range cat.Tables {
-		for i, column := range table.Columns {
-			if !column.Dropped && patterns[columnPlace{table.ID, i}] != "" {
-				leftOut.Add(table, column)
-			}
+	for table, i := range liveColumns(cat) {
+		if patterns[columnPlace{table.ID, i}] != "" {
+			leftOut.Add(table, table.Columns[i])
 		}
 	}
-	// A definition that could not be printed may read anything. But what it reads was held, unless it is new and in doubt.
-	if len(cat.Stamp.Unread) > 0 {
-		needAllHeld(needed, cat, tables)
-	}
-	if h.surplusFor > 0 && cat.Stamp.Narrow {
-		h.keepSurplus(needed, cat, old)
-	}
+	h.keepHeld(needed, cat, old)
 	for _, table := range cat.Tables {
 		table.Columns = slices.Clone(table.Columns)
 		for i, column := range table.Columns {
@@ -120,12 +127,14 @@ func (h *holding) patternsByColumn(old *catalog.Catalog) map[columnPlace]string 
 	return patterns
 }
 
-func needAllHeld(needed reach.Columns, cat *catalog.Catalog, old map[catalog.TableID]*catalog.Table) {
-	for _, table := range cat.Tables {
-		was := old[table.ID]
-		for i, column := range table.Columns {
-			if was == nil || i >= len(was.Columns) || !was.Columns[i].Unheld {
-				needed.Add(table, column)
+// liveColumns yields the index of each column that is not dropped, with its table.
+func liveColumns(cat *catalog.Catalog) iter.Seq2[*catalog.Table, int] {
+	return func(yield func(*catalog.Table, int) bool) {
+		for _, table := range cat.Tables {
+			for i, column := range table.Columns {
+				if !column.Dropped && !yield(table, i) {
+					return
+				}
 			}
 		}
 	}

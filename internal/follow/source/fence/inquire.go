@@ -300,9 +300,7 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	}
 	stamp := &catalog.Stamp{Versions: found.versions, Known: found.known, Dropped: found.dropped, Server: f.watch.server, LoadedMicros: found.before.Stamp.LoadedMicros}
 	stamp.Edition, stamp.Inventory, stamp.Narrow = edition, found.inventory.encode(), found.before.Stamp.Narrow || found.narrows
-	if !found.narrows {
-		read.holding.surplusFor = f.config.SurplusFor
-	}
+	read.holding.surplusFor, read.holding.narrows = f.config.SurplusFor, found.narrows
 	cat, err := read.assemble(found.before, stamp, settings)
 	if err != nil {
 		return err
