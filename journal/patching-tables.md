@@ -22,7 +22,7 @@ The layers are inside package `image`, so the store sees a new table under new n
 - Saves go on writing the old table's last minute beneath the fork. So the fork first gets its own entry at every key that any version in memory has, also a gap between a delete and an insert.
 - A reader looks at the upper layer first, and a fold moves all entries in one write. So a fold beside a read hides nothing.
 - A fork with no entries still counts as a stray after a crash. Otherwise its number could be given out again, with its layers.
-- A table without a key, one whose keys may have clashed, one with over an op for every two rows, and one with eight layers are still written whole.
+- A table without a key, one whose keys may have clashed, one with over an op for every six rows, and one with eight layers are still written whole.
 
 ## Measured
 
@@ -34,4 +34,6 @@ The commit was not profiled. Each index's sample is still read whole, which is o
 
 ## Wrong guesses
 
+- That a patch pays up to half of a table. A tester updated 150,000 of 600,000 rows of 300 bytes, with two indexes, under a `GOMEMLIMIT` of 320 MiB. Three such commits took 12.6, 21.2 and 16.8 CPU seconds as patches,
+  and 8.0, 9.6 and 8.7 as 0.3.0's rewrites, in one run side by side on a busy machine. The limit of a sixth lies between that and the run above. It was not timed itself.
 - That the bound on the history bounds the layers. A test without one stacked them until its reads took several times as long, hence the limit of eight.

@@ -18,7 +18,7 @@ import (
 
 const (
 	// A table is patched unless it has over one op for each patchShare rows. A scan then reads them sooner, and leaves nothing to fold.
-	patchShare = 2
+	patchShare = 6
 	// maxLayers bounds what a read of a patched table costs. The bound on the history keeps a node well below it.
 	maxLayers = 8
 	// maxPatchKeys is how many rows are looked up together.

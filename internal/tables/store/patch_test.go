@@ -77,6 +77,7 @@ func TestALaterSaveOfTheOldTableDoesNotShowInItsPatch(t *testing.T) {
 	const rows = 200
 	_, saved := coldJobs(t, rows, 1)
 	s, whole := load(t, saved, Options{MaxBytes: 1, Retain: time.Hour}), seeded(t, rows, 0)
+	s.patchShare = 2
 	earlier, gone := s.PinHead(), entry.Op{Kind: entry.Delete, Table: jobs, Old: job(83, "", 0)}
 	var positions []lsn.Position
 	for _, ops := range [][]entry.Op{
@@ -116,6 +117,7 @@ func TestAPatchAndItsFoldThroughPowerCuts(t *testing.T) {
 		saved, err := image.Pebble{}.Open(disk, "")
 		testkit.Check(t, err)
 		s := load(t, saved, Options{MaxBytes: 1})
+		s.patchShare = 2
 		if !sameRows(allRows(t, s, jobs), want[s.Head() > 1]) {
 			t.Fatalf("the image at %s gives other rows", s.Head())
 		}
