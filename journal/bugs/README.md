@@ -333,6 +333,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [old-error](old-error.md): A hook that mounted got an error that no longer held
 - [old-pages](old-pages.md): useLivePages rendered old rows as live
 - [once-inner-commit-saves-half](once-inner-commit-saves-half.md): A transaction inside `applyOnce` committed the key with half a write
+- [one-more-column-copies-table](one-more-column-copies-table.md): One more column has its table copied
 - [opaque-modifiers](opaque-modifiers.md): The modifier of a type that nodes only hold was ignored
 - [operator-check-passes-failing-constant](operator-check-passes-failing-constant.md): `check` passed a query that fails for everyone
 - [operator-editor-files-fail-check](operator-editor-files-fail-check.md): An editor's lock file failed the list of queries
