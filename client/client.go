@@ -38,6 +38,9 @@ type Config struct {
 	// because it hides single commits and made the p99 four times as long. Turn it on for a slow link or a very hot
 	// result. See journal/merge.md.
 	Merge bool
+	// NoSpare does without the second, idle connection by which a client leaves a silent node in half a second, in place
+	// of two. Set it if the program is short of files. See journal/leaving-a-lost-node.md.
+	NoSpare bool
 	// TLS configures wss:// connections. Nil means the defaults of crypto/tls. Without a
 	// ClientSessionCache, the client resumes its last session on whichever node it goes to.
 	TLS *tls.Config

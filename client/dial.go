@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"os"
 	"sync/atomic"
@@ -27,12 +28,18 @@ type attempt struct {
 }
 
 // connect makes attempts until one opens a link, and then gives up the others. It fails if the client
-// is closed or taken offline, or with an error that no attempt could mend.
-func (c *Client) connect(ctx context.Context) attempt {
+// is closed or taken offline, or with an error that no attempt could mend. A spare, if there is one, is the first.
+func (c *Client) connect(ctx context.Context, sp *spare) attempt {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer c.nodes.abandon()
 	outcomes := make(chan attempt)
+	if sp != nil {
+		context.AfterFunc(ctx, sp.close)
+		c.nodes.started(sp.node, time.Now())
+		c.nodes.due = time.Now().Add(failoverSpread + rand.N(failoverSpread))
+		go c.attempt(ctx, sp.node, outcomes, func(ctx context.Context, _ *node) (*link, error) { return sp.take(ctx) })
+	}
 	for {
 		var turnsStale, due <-chan time.Time
 		if left := c.markStaleness(time.Now()); left > 0 {
@@ -48,7 +55,7 @@ func (c *Client) connect(ctx context.Context) attempt {
 		default:
 			c.nodes.started(n, time.Now())
 			// A goroutine of its own also keeps the handshake's large stack out of one that lives long.
-			go c.attempt(ctx, n, outcomes)
+			go c.attempt(ctx, n, outcomes, c.dial)
 			continue
 		}
 		select {
@@ -68,12 +75,12 @@ func (c *Client) connect(ctx context.Context) attempt {
 	}
 }
 
-func (c *Client) attempt(ctx context.Context, n *node, outcomes chan<- attempt) {
+func (c *Client) attempt(ctx context.Context, n *node, outcomes chan<- attempt, open func(context.Context, *node) (*link, error)) {
 	limited, cancel := context.WithTimeout(ctx, attemptLimit)
 	defer cancel()
 	a := attempt{node: n, err: c.ensureToken(limited)}
 	if a.err == nil {
-		a.link, a.err = c.dial(limited, n)
+		a.link, a.err = open(limited, n)
 	}
 	select {
 	case outcomes <- a:

@@ -20,8 +20,9 @@ type link struct {
 	node   *node
 	timing Timing
 	conn   net.Conn
-	// early has the bytes that arrived with the handshake's answer.
-	early []byte
+	// early has the bytes that arrived with the handshake's answer, or that unread kept.
+	early    []byte
+	buffered *bufio.Reader
 	// served is set once the node has sent a position, and findsReceipts if its pongs say so. The client's mu guards both.
 	served, findsReceipts bool
 
@@ -36,9 +37,16 @@ func (l *link) messages(source io.Reader) *protocol.MessageReader {
 	if len(l.early) > 0 {
 		source, l.early = io.MultiReader(bytes.NewReader(l.early), source), nil
 	}
-	return protocol.NewMessageReader(bufio.NewReaderSize(source, readBufferBytes), ws.StateClientSide, func(payload []byte) {
+	l.buffered = bufio.NewReaderSize(source, readBufferBytes)
+	return protocol.NewMessageReader(l.buffered, ws.StateClientSide, func(payload []byte) {
 		l.sendFrame(ws.NewPongFrame(payload))
 	})
+}
+
+// unread keeps, for the next call of messages, what has arrived after the last message that was read.
+func (l *link) unread() {
+	rest, _ := l.buffered.Peek(l.buffered.Buffered())
+	l.early = bytes.Clone(rest)
 }
 
 func (l *link) send(request *protocol.Request) { l.sendFrame(ws.NewBinaryFrame(request.Append(nil))) }

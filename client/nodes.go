@@ -46,6 +46,8 @@ type nodes struct {
 	all []*node
 	// preferred, if set, is tried next and at once.
 	preferred *node
+	// backup is where the last node said to go if it is lost. It comes first among equals.
+	backup *node
 	// due is the earliest time for the next attempt.
 	due      time.Time
 	failures int
@@ -64,7 +66,7 @@ func newNodes(urls []string) (*nodes, error) {
 		if err != nil || u.Host == "" || u.Scheme != "ws" && u.Scheme != "wss" {
 			return nil, fmt.Errorf("%q is not a node's URL: want ws://HOST:PORT or wss://HOST:PORT", address)
 		}
-		u.RawQuery = strings.TrimPrefix(u.RawQuery+"&"+protocol.AdviceParameter+"=1", "&")
+		u.RawQuery = strings.TrimPrefix(u.RawQuery+"&"+protocol.AdviceParameter+"="+protocol.TakesOffers, "&")
 		ns.all = append(ns.all, &node{url: address, address: u.String(), name: protocol.NameOf(u)})
 	}
 	ns.preferred = ns.all[0]
@@ -77,7 +79,7 @@ func (ns *nodes) next(now time.Time) (*node, time.Duration) {
 		return ns.preferred, 0
 	}
 	wait := func(n *node) time.Duration { return max(ns.due.Sub(now), n.notBefore.Sub(now), 0) }
-	var best *node
+	best := ns.backup
 	for _, i := range rand.Perm(len(ns.all)) {
 		if n := ns.all[i]; best == nil || cmp.Or(n.dialing-best.dialing, cmp.Compare(wait(n), wait(best)), n.failures-best.failures) < 0 {
 			best = n

@@ -20,11 +20,17 @@ func (c *Client) run(ctx context.Context) {
 	defer close(c.done)
 	c.joinPulse()
 	defer c.leavePulse()
-	var next *link // the one that the last session moved to
+	var next *link    // the one that the last session moved to
+	var spared *spare // that of the last session, if its node was lost
+	defer func() {
+		if spared != nil {
+			spared.close()
+		}
+	}()
 	for {
 		a := attempt{link: next}
 		if next == nil {
-			a = c.connect(ctx)
+			a, spared = c.connect(ctx, spared), nil
 		} else {
 			a.node, next = next.node, nil
 		}
@@ -34,6 +40,9 @@ func (c *Client) run(ctx context.Context) {
 			s = &session{client: c, node: n, link: a.link}
 			err = s.serve(ctx)
 			c.learn(s, err)
+		}
+		if s != nil {
+			spared = s.bequeath(err)
 		}
 		if moved, ok := errors.AsType[*move](err); ok {
 			next, err = moved.to, moved.why
@@ -70,6 +79,7 @@ func (c *Client) learn(s *session, err error) {
 	}
 	c.unanswered, c.wantReset = 0, errors.Is(err, protocol.ErrViolation)
 	c.nodes.lost()
+	c.nodes.backup = s.backup
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.tokens.refusals = 0

@@ -1,11 +1,12 @@
 import { claimsOf } from "./claims.js";
 import { asError, badToken, type FanlightError } from "./errors.js";
-import { Link, type WebSocketClass } from "./link.js";
+import { Link, type LinkHandlers, type WebSocketClass } from "./link.js";
 import { Listeners } from "./listeners.js";
 import { Scout } from "./move.js";
-import { type Node, Nodes } from "./nodes.js";
+import { failoverSpreadMs, type Node, Nodes } from "./nodes.js";
 import { refresh } from "./requests.js";
 import { type Ending, Session, type SessionOwner } from "./session.js";
+import { Lookout } from "./spare.js";
 import { clearTimer, setTimer, type Timer } from "./time.js";
 import { type TokenSource, Tokens } from "./token.js";
 
@@ -20,6 +21,8 @@ export interface ConnectionOptions {
    * to show while the function hangs or fails, and is sent to no node. Forget it when the user signs out.
    */
   lastToken?: string | null | undefined;
+  /** Set it to false to do without the second, idle socket by which a client leaves a silent node in half a second, in place of two. */
+  spare?: boolean;
   /** For a runtime with no WebSocket of its own, such as Node.js 20. */
   WebSocket?: WebSocketClass;
 }
@@ -40,6 +43,7 @@ export class Connection {
   readonly tokenListeners = new Listeners<void>();
   readonly nodes: Nodes;
   private readonly Socket: WebSocketClass;
+  private readonly keepsSpare: boolean;
   running = false;
   session: Session | undefined;
   /** The attempts under way. The first to open gets the session. */
@@ -63,6 +67,7 @@ export class Connection {
     const { lastToken } = options;
     if (lastToken && typeof lastToken !== "string") throw new TypeError("lastToken is not a JWT");
     owner.results.claims = claimsOf(this.tokens.token || lastToken || "");
+    this.keepsSpare = options.spare !== false;
     this.Socket = options.WebSocket ?? globalThis.WebSocket;
   }
 
@@ -139,29 +144,40 @@ export class Connection {
   }
 
   private dial(node: Node): void {
-    const link: Link = new Link(this.Socket, node, this.nodes.limitMs, {
+    const link: Link = new Link(
+      this.Socket,
+      node,
+      this.nodes.limitMs,
+      this.attempting(node, () => link),
+    );
+    this.dialing.add(link);
+    this.nodes.started(node);
+    this.plan();
+  }
+
+  private attempting(node: Node, linkOf: () => Link): LinkHandlers {
+    return {
       opened: () => {
+        const link = linkOf();
         this.dialing.delete(link);
         this.abandon();
         this.begin(link);
       },
       broke: (error, timedOut) => {
         if (timedOut) this.nodes.timeouts++;
-        this.dialing.delete(link);
+        this.dialing.delete(linkOf());
         node.dialing--;
         this.ended(node, { why: "broken", error });
       },
-    });
-    this.dialing.add(link);
-    this.nodes.started(node);
-    this.plan();
+    };
   }
 
   private begin(link: Link): void {
     const { owner, tokens } = this;
     const { node } = link;
     const scout = new Scout(this.Socket, this.nodes, node, (to, error) => session.end({ why: "left", error, to }));
-    const session = new Session(link, this.silences, scout, {
+    const lookout = new Lookout(this.Socket, this.nodes, node, this.keepsSpare);
+    const session = new Session(link, this.silences, scout, lookout, {
       results: owner.results,
       advance: owner.advance,
       found: owner.found,
@@ -180,6 +196,9 @@ export class Connection {
   private ended(node: Node, ending: Ending): void {
     const { nodes } = this;
     const served = !!this.session?.served;
+    const lookout = this.session?.lookout;
+    // Only an ordinary attempt waits for a new token, as after a refusal.
+    if (ending.why === "left" || ending.why === "refused") lookout?.close();
     if (served) {
       this.tokens.forget();
       this.wantReset = ending.why === "violation";
@@ -199,6 +218,12 @@ export class Connection {
     if (ending.why !== "left") nodes.failed(node, served, ending.why === "silent", retryAfterMs);
     else if (ending.to) this.begin(ending.to);
     else nodes.preferred = node;
+    const spare = lookout?.link;
+    if (spare) {
+      this.dialing.add(spare);
+      nodes.started(spare.node, failoverSpreadMs);
+      lookout.take(this.attempting(spare.node, () => spare));
+    }
     if (this.running && !this.session) this.plan();
     this.owner.results.unserved();
     this.owner.disconnected(node.url, ending.error);

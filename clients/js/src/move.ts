@@ -3,7 +3,7 @@
 
 import { Link, type WebSocketClass } from "./link.js";
 import { failoverSpreadMs, type Node, type Nodes } from "./nodes.js";
-import { type Advice, Decoder, holdFlag, nowhere, readyFlag, roomFlag, stayFlag } from "./records.js";
+import { type Advice, Decoder, holdFlag, type NodeRecord, nowhere, readyFlag, roomFlag, stayFlag } from "./records.js";
 import { ping } from "./requests.js";
 import { clearTimer, jitter, setTimer, type Timer } from "./time.js";
 
@@ -11,7 +11,7 @@ import { clearTimer, jitter, setTimer, type Timer } from "./time.js";
 const probeEveryMs = 3000;
 /** It takes that one's place if the node says to stay. */
 const stayForMs = 30_000;
-const lookLimitMs = 15_000;
+export const lookLimitMs = 15_000;
 /** Bounds the looks that one piece of advice causes. */
 const maxLooks = 32;
 
@@ -87,7 +87,8 @@ export class Scout {
       this.look(rest, stale);
     };
     const received = (message: unknown) => {
-      if ((standingIn(message) & wanted) === wanted) {
+      const record = recordIn(message);
+      if (record?.kind === "pong" && (record.standing & wanted) === wanted) {
         this.searches.delete(search);
         this.found(search.link!, new Error(why));
       } else {
@@ -108,11 +109,12 @@ export class Scout {
   }
 }
 
-function standingIn(message: unknown): number {
+/** The record of a message on a link with no hello, if it is sound. */
+export function recordIn(message: unknown): NodeRecord | undefined {
   try {
     const [record] = new Decoder(nowhere).records(message);
-    return record?.kind === "pong" ? record.standing : 0;
+    return record;
   } catch {
-    return 0;
+    return undefined;
   }
 }

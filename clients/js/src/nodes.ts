@@ -37,7 +37,7 @@ export class Node {
     if (!host) throw new TypeError(`${url} is not a node's URL: want ws://HOST:PORT or wss://HOST:PORT`);
     const hostAndPort = /:\d+$/.test(host) ? host : `${host}:${secure ? 443 : 80}`;
     this.name = crc32(new TextEncoder().encode(hostAndPort.toLowerCase()));
-    this.address = `${url}${url.includes("?") ? "&" : "?"}advice=1`;
+    this.address = `${url}${url.includes("?") ? "&" : "?"}advice=2`;
   }
 }
 
@@ -54,6 +54,8 @@ const shuffled = <T>(list: readonly T[]): T[] =>
 export class Nodes {
   /** If set, it is tried next and at once. */
   preferred: Node | undefined;
+  /** Where the last node said to go if it is lost. It comes first among equals. */
+  backup: Node | undefined;
   readonly all: readonly Node[];
   /** How many attempts have run out of time since one opened. */
   timeouts = 0;
@@ -92,15 +94,15 @@ export class Nodes {
     if (preferred) return [preferred, 0];
     const at = performance.now();
     const wait = (node: Node) => Math.max(this.due, node.notBefore, node.refusedUntil, at) - at;
-    const [best] = shuffled(this.all).sort(
-      (a, b) => a.dialing - b.dialing || wait(a) - wait(b) || a.failures - b.failures,
-    );
+    const [best] = [this.backup ?? [], shuffled(this.all)]
+      .flat()
+      .sort((a, b) => a.dialing - b.dialing || wait(a) - wait(b) || a.failures - b.failures);
     return [best!, wait(best!)];
   }
 
   /** Follows the start of an attempt, and plans another in case that one gets no answer. */
-  started(node: Node): void {
-    this.due = performance.now() + Math.min(this.hedgeMs, maxHedgeMs) * (1 + Math.random() / 2);
+  started(node: Node, hedgeMs = this.hedgeMs): void {
+    this.due = performance.now() + Math.min(hedgeMs, maxHedgeMs) * (1 + Math.random() / 2);
     node.dialing++;
   }
 

@@ -69,6 +69,15 @@ export interface Advice {
   looks: number;
 }
 
+/** Says where to go if the node is lost, and whether to keep a spare link there. `node` is the sender's id. */
+export interface Offer {
+  kind: "offer";
+  node: number;
+  from: number;
+  to: number;
+  keep: number;
+}
+
 /** What a node knows of a receipt. The position includes the commit, if there is one. */
 export interface Finding {
   kind: "finding";
@@ -94,9 +103,10 @@ export const busyFlag = 64;
 export type NodeRecord =
   | Advice
   | Finding
+  | Offer
   | Step
   | Progress
-  | { kind: "history" }
+  | { kind: "history" | "warning" }
   | { kind: "pong"; clock: number; standing: number }
   | { kind: "accept"; lifetimeMs: number }
   | { kind: "reject"; id: number; error: FanlightError }
@@ -171,6 +181,10 @@ export class Decoder {
         return { kind: "advice", from: input.uint(), to: input.uint(), looks: input.uint() };
       case 10:
         return { kind: "finding", id: input.uint(), outcome: input.byte(), position: input.bigUint() };
+      case 11:
+        return { kind: "offer", node: input.uint(), from: input.uint(), to: input.uint(), keep: input.byte() };
+      case 12:
+        return { kind: "warning" };
     }
     throw new Violation("record");
   }

@@ -44,3 +44,7 @@ export const awaitPosition = (position: bigint): Uint8Array => request(7).bigUin
 
 export const findReceipt = (id: number, receipt: string, { history, position }: Place): Uint8Array =>
   request(8).uint(id).string(receipt).fixed64(history).bigUint(position).bytes;
+
+export const askForSpare = (): Uint8Array => request(9).bytes;
+
+export const watch = (node: number): Uint8Array => request(10).uint(node).bytes;

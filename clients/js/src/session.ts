@@ -14,6 +14,7 @@ import {
 } from "./records.js";
 import { ping } from "./requests.js";
 import type { Results } from "./results.js";
+import { type Lookout, pingEveryMs } from "./spare.js";
 import { clearTimer, type Moment, never, now, setTimer, since, type Timer } from "./time.js";
 
 /** How long a node may say nothing before it is pinged. One whose primary is down is quiet, but it answers. */
@@ -27,7 +28,10 @@ const patientTrips = 4;
 const settledAfterMs = 60_000;
 /** The time between pings while results are stale. A better bound on the node's clock may be all that they need. */
 const stalePingEveryMs = 1000;
-const pingEveryMs = 20_000;
+/** How long a node has to answer, once its peer has said that it is silent. */
+const secondOpinionMs = 100;
+/** How long a busy node may say nothing, to a client that no spare would warn. */
+const hushedQuietLimitMs = 2000;
 /** After this long with no request, a node has closed the socket. */
 const silenceLimitMs = 60_000;
 
@@ -72,6 +76,8 @@ export class Session {
   private pinging = false;
   /** When the node was found quiet, unless it has spoken since. */
   private suspected: Moment | undefined;
+  /** Set from a warning until the node speaks. */
+  private accused = false;
   private readonly started = performance.now();
   /** The least of how long connecting took and some pings. The first alone may have been a wait in a storm. */
   private tripMs = 0;
@@ -84,6 +90,7 @@ export class Session {
     readonly link: Link,
     public silences: number,
     private readonly scout: Scout,
+    readonly lookout: Lookout,
     private readonly owner: SessionOwner,
   ) {}
 
@@ -93,6 +100,10 @@ export class Session {
       received: (message) => this.received(message),
       broke: (error) => this.end({ why: "broken", error }),
     });
+    this.lookout.warned = () => {
+      this.accused = true;
+      this.check();
+    };
     this.tripMs = this.link.dialMs;
     this.decoder = new Decoder(this.owner.results.place);
     this.ping(this.heard);
@@ -125,13 +136,14 @@ export class Session {
   }
 
   private silent(): void {
-    this.silences++;
+    if (!this.accused) this.silences++;
     this.end({ why: "silent", error: new Error(`${this.link.node.url} is silent`) });
   }
 
   private received(message: unknown): void {
     this.heard = now();
     this.suspected = undefined;
+    this.accused = false;
     try {
       for (const record of this.decoder?.records(message) ?? []) {
         this.handle(record);
@@ -144,6 +156,8 @@ export class Session {
     this.judge();
     // A background tab's timers are slow, but its messages are not.
     this.pingIfDue(this.heard);
+    const request = !this.over && this.owner.results.freshness.hushLeftMs <= 0 && this.lookout.tend();
+    if (request) this.send(request);
   }
 
   private handle(record: NodeRecord): void {
@@ -177,6 +191,9 @@ export class Session {
         break;
       case "advice":
         this.scout.follow(record, results.freshness.stale);
+        break;
+      case "offer":
+        this.lookout.offered(record);
         break;
       case "finding":
         owner.found(record);
@@ -217,17 +234,24 @@ export class Session {
       this.end({ why: "left", error: new Error("the device slept") });
       return;
     }
-    const { hushLeftMs } = this.owner.results.freshness;
-    if (hushLeftMs > 0) {
-      this.timer = setTimer(() => this.tick(), hushLeftMs);
+    const { freshness } = this.owner.results;
+    const hushMs = Math.min(freshness.hushLeftMs, this.lookout.mayConsult ? hushedQuietLimitMs - quietMs : Infinity);
+    if (hushMs > 0) {
+      this.timer = setTimer(() => this.tick(), hushMs);
       return;
     }
+    freshness.hushed = never;
     // Patience runs from now, so that a client that was itself paused does not blame its node.
     if (quietMs >= quietLimitMs) this.suspected ??= at;
     this.pingIfDue(at);
     if (!this.suspected && at.monotonic - this.started >= settledAfterMs) this.silences = 0;
-    const patienceMs = Math.max(Math.min(minPatienceMs * 2 ** this.silences, maxPatienceMs), this.tripMs);
-    const waitMs = this.suspected ? this.suspected.monotonic + patienceMs - at.monotonic : quietLimitMs - quietMs;
+    let waitMs = quietLimitMs - quietMs;
+    if (this.suspected) {
+      const leastMs = this.accused ? secondOpinionMs : Math.min(minPatienceMs * 2 ** this.silences, maxPatienceMs);
+      const suspectedMs = at.monotonic - this.suspected.monotonic;
+      waitMs = Math.max(leastMs, this.tripMs) - suspectedMs;
+      if (waitMs > 0) waitMs = Math.min(waitMs, this.lookout.consult(suspectedMs - this.tripMs));
+    }
     if (waitMs <= 0) this.silent();
     else this.timer = setTimer(() => this.tick(), waitMs);
   }

@@ -15,3 +15,10 @@ func (c *Cluster) PeerLoads() (loads []member.Load, majority bool) {
 	defer c.mu.Unlock()
 	return c.member.PeerLoads()
 }
+
+// Neighbours gives this node and its peers, also those that have fallen silent.
+func (c *Cluster) Neighbours() (own member.Neighbour, peers []member.Neighbour) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.member.Neighbours()
+}

@@ -13,6 +13,9 @@ import (
 // node that does not know it ignores it.
 const AdviceParameter = "advice"
 
+// TakesOffers is the AdviceParameter of a client that understands offers too.
+const TakesOffers = "2"
+
 // Standing is what a pong says about its node.
 type Standing byte
 

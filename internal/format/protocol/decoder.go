@@ -67,6 +67,9 @@ func (d *Decoder) Next(batch []byte) (record *Record, rest []byte, err error) {
 		}
 	case RecordAdvice:
 		r.Advice = Advice{From: Name(in.uint32()), To: Name(in.uint32()), Looks: in.place()}
+	case RecordOffer:
+		r.Offer = Offer{Node: NodeID(in.uint32()), From: Name(in.uint32()), To: Name(in.uint32()), Keep: in.upTo(1) == 1}
+	case RecordWarning:
 	case RecordFinding:
 		r.ID, r.Finding = in.uint32(), receipt.Finding{Outcome: receipt.Outcome(in.byte()), Position: lsn.Position(in.uint())}
 	case RecordHeld:

@@ -23,6 +23,8 @@ const (
 	RecordCursor                         // ID, Cursor
 	RecordAdvice                         // Advice
 	RecordFinding                        // ID, Finding
+	RecordOffer                          // Offer
+	RecordWarning                        // none
 )
 
 // The flags of a step.
@@ -72,6 +74,7 @@ type Record struct {
 	// is when Position was last known to cover every commit, or zero for never.
 	Clock    time.Duration
 	Standing Standing
+	Offer    Offer
 	Advice   Advice
 	Finding  receipt.Finding
 	Held     Held

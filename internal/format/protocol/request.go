@@ -22,6 +22,8 @@ const (
 	RequestPing                               // Position
 	RequestAwait                              // Position
 	RequestReceipt                            // ID, Receipt, History, Position
+	RequestSpare                              // none
+	RequestWatch                              // Node
 )
 
 // Request is a message from a client.
@@ -47,6 +49,7 @@ type Request struct {
 	Summary *Summary
 	// Receipt is the text that receipt.SQL gave.
 	Receipt string
+	Node    NodeID
 }
 
 // Append appends the request's encoding.
@@ -69,6 +72,10 @@ func (r *Request) Append(dst []byte) []byte {
 	case RequestReceipt:
 		dst = AppendString(binary.AppendUvarint(dst, uint64(r.ID)), r.Receipt)
 		return binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, uint64(r.History)), uint64(r.Position))
+	case RequestSpare:
+		return dst
+	case RequestWatch:
+		return binary.AppendUvarint(dst, uint64(r.Node))
 	default:
 		return binary.AppendUvarint(dst, uint64(r.Position))
 	}
@@ -111,6 +118,9 @@ func ParseRequest(message []byte) (Request, error) {
 		r.Token = in.string()
 	case RequestReceipt:
 		r.ID, r.Receipt, r.History, r.Position = in.uint32(), in.string(), lsn.History(in.fixed64()), lsn.Position(in.uint())
+	case RequestSpare:
+	case RequestWatch:
+		r.Node = NodeID(in.uint32())
 	case RequestPing, RequestAwait:
 		r.Position = lsn.Position(in.uint())
 	default:

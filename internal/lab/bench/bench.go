@@ -153,7 +153,7 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return r.fleet.gather(ctx, r.Config, len(r.users), r.died)
+	return r.fleet.gather(ctx, r.Config, len(r.users), len(r.target.URLs), r.died)
 }
 
 func (r *run) startDatabase(ctx context.Context) (err error) {

@@ -47,7 +47,7 @@ func (g *Gateway) SetLoad(load Load) { g.load.Store(&load) }
 func (g *Gateway) Connections() int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return len(g.connections) - len(g.plain)
+	return len(g.connections) - len(g.plain) - g.spareCount
 }
 
 // Advisable counts the connections that have signed in and take advice.
@@ -87,6 +87,7 @@ func (c *connection) noteRequest(uri []byte) error {
 	_, query, _ := bytes.Cut(uri, []byte("?"))
 	values, _ := url.ParseQuery(string(query)) // It skips what it cannot read, which may be a proxy's.
 	c.takesAdvice = values.Has(protocol.AdviceParameter)
+	c.takesOffers = values.Get(protocol.AdviceParameter) == protocol.TakesOffers
 	return nil
 }
 

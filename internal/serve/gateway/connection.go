@@ -61,10 +61,14 @@ type connection struct {
 	// So it does borne.
 	borne borne
 
+	// watches is set once the connection has been a spare. The reader sets it, with the gateway's mu held.
+	watches protocol.NodeID
+
 	// Only the reader uses these. It is one goroutine at a time: see parking.
 	input       *input
 	session     delivery.Session
 	takesAdvice bool
+	takesOffers bool
 	payer       Payer
 	// arriving has the request that is being read.
 	arriving *Account
@@ -85,18 +89,25 @@ func newConnection(g *Gateway, conn net.Conn) (*connection, error) {
 	return c, c.socket.open(g, conn)
 }
 
-// start signs the client in, and then reads on in a new goroutine, which leaves behind the stack
-// that the handshakes grew.
 func (c *connection) start(ctx context.Context) {
-	err := c.upgrade()
-	if err == nil {
-		err = c.signIn(ctx)
+	if err := c.upgrade(); err != nil {
+		c.close(ctx, err)
+		return
 	}
-	if err != nil {
+	c.enter(ctx)
+}
+
+// enter signs the client in, and then reads on in a new goroutine, which leaves behind the stack
+// that the handshakes grew.
+func (c *connection) enter(ctx context.Context) {
+	if err := c.signIn(ctx); errors.Is(err, errParked) {
+		return
+	} else if err != nil {
 		c.close(ctx, err)
 		return
 	}
 	c.offerAdvice()
+	c.offer(false)
 	c.resume = func() { c.serve(ctx, c.serveRequest(ctx)) }
 	go c.serve(ctx, nil)
 }

@@ -29,6 +29,7 @@ const (
 	causeFull      = "full"
 	causeAbandoned = "abandoned"
 	causeShutdown  = "shutdown"
+	causeSpare     = "spare"
 	causeInternal  = "internal"
 )
 
@@ -57,6 +58,8 @@ func explain(err error) (cause string, notice *protocol.Error) {
 		return causeProtocol, protocol.NewError(sqlerr.ProtocolViolation, err.Error(), 0)
 	case errors.Is(err, errShutdown):
 		return causeShutdown, protocol.NewError(codeShutdown, err.Error(), minRetry)
+	case errors.Is(err, errNoSpare):
+		return causeSpare, protocol.NewError(codeCannotConnectNow, err.Error(), minRetry)
 	case errors.Is(err, errSlow):
 		return causeSlow, protocol.NewError(sqlerr.InsufficientResources, err.Error(), time.Second)
 	case errors.Is(err, errInternal):

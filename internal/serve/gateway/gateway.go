@@ -22,9 +22,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/base/memory"
+	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/format/receipt"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/serve/auth"
@@ -84,6 +86,8 @@ type Gateway struct {
 	gate              *gate
 	reading, printing *places
 	load              atomic.Pointer[Load]
+	spares            atomic.Pointer[Spares]
+	offers            *rate.Limiter
 	// clockZero is when the clock that clients see read zero. It is long enough ago that every
 	// instant that matters has a positive reading.
 	clockZero time.Time
@@ -102,7 +106,10 @@ type Gateway struct {
 	plain map[*connection]bool
 	// advisable has those that have signed in and take advice.
 	advisable map[*connection]advised
-	ended     sync.WaitGroup
+	// watchers has the spares, by their clients' node.
+	watchers   map[protocol.NodeID]*watchers
+	spareCount int
+	ended      sync.WaitGroup
 }
 
 // New makes a gateway and registers its metrics.
@@ -128,7 +135,9 @@ func New(config Config) (*Gateway, error) {
 	g.outputMemory = NewBudget(config.Memory, memory.Output, config.Limits.NodeBacklogBytes, 0)
 	g.queryMemory = NewBudget(config.Memory, memory.Requests, config.Limits.NodeQueryBytes, smallQueryBytes)
 	g.plainMemory = NewBudget(config.Memory, memory.Streams, config.Limits.NodePlainBytes, smallQueryBytes)
+	g.watchers, g.offers = map[protocol.NodeID]*watchers{}, rate.NewLimiter(offersPerSecond, offersPerSecond)
 	g.SetLoad(Load{})
+	g.SetSpares(Spares{})
 	if g.poller, err = newPoller(); err != nil {
 		return nil, err
 	}
@@ -168,7 +177,7 @@ func (g *Gateway) admit(ctx context.Context, conn net.Conn) error {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if len(g.connections)+g.dialed >= g.config.Limits.Connections {
+	if !g.findFiles(1) {
 		// Saying why would take a handshake, and a client goes elsewhere just the same.
 		conn.Close()
 		g.metrics.closed.WithLabelValues(causeFull).Inc()
@@ -190,6 +199,7 @@ func (g *Gateway) forget(c *connection) {
 	delete(g.connections, c)
 	delete(g.plain, c)
 	delete(g.advisable, c)
+	g.unwatch(c)
 	g.ended.Done()
 }
 

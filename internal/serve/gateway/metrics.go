@@ -34,6 +34,9 @@ func newMetrics(registerer prometheus.Registerer, g *Gateway) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "fanlight_connections", Help: "Open client connections."}, func() float64 {
 		return float64(g.Connections())
 	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "fanlight_spare_connections", Help: "Spare links that other nodes' clients keep here."}, func() float64 {
+		return float64(g.SpareCount())
+	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "fanlight_waiting_handshakes", Help: "Handshakes that wait for a core."}, func() float64 {
 		return float64(g.Handshakes())
 	})

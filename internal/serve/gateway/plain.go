@@ -130,7 +130,7 @@ var errFull = errors.New("this node has all the connections that its limit on op
 // DialSelf connects Config.HTTP to the gateway's own address. Both ends count as connections.
 func (g *Gateway) DialSelf(ctx context.Context, network, address string) (net.Conn, error) {
 	g.mu.Lock()
-	if len(g.connections)+g.dialed+2 > g.config.Limits.Connections {
+	if !g.findFiles(2) {
 		g.mu.Unlock()
 		return nil, errFull
 	}

@@ -33,6 +33,8 @@ func (c *connection) handle(ctx context.Context, request *protocol.Request, read
 	case request.Kind == protocol.RequestPing:
 		c.acknowledge(request.Position)
 		c.pong()
+	case request.Kind == protocol.RequestSpare:
+		c.offer(true)
 	case request.Kind == protocol.RequestAwait:
 		c.session.Await(request.Position)
 	case request.Kind == protocol.RequestReceipt && c.gateway.config.FindReceipt != nil:

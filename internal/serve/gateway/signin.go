@@ -80,10 +80,11 @@ func plainOrigin(origin string) string {
 // signIn opens the engine's session. It checks the token before it reads anything that is resumed,
 // so a stranger can make the node hold only a token's worth of memory.
 func (c *connection) signIn(ctx context.Context) error {
-	hello, err := c.readHello()
+	hello, err := c.readHello(ctx)
 	if err != nil {
 		return err
 	}
+	c.leaveSpares()
 	if c.gateway.load.Load().TurnAway {
 		return errOverloaded
 	}
@@ -110,8 +111,8 @@ func (c *connection) signIn(ctx context.Context) error {
 	return err
 }
 
-// readHello answers the pings that come first, all within the deadline that upgrade set.
-func (c *connection) readHello() (hello protocol.Request, err error) {
+// readHello answers the pings that come first, all within the deadline that upgrade set, unless the connection is a spare.
+func (c *connection) readHello(ctx context.Context) (hello protocol.Request, err error) {
 	for err == nil && hello.Kind != protocol.RequestHello {
 		err = c.input.next(tokenBytes, func(request protocol.Request, err error) error {
 			switch hello = request; {
@@ -119,12 +120,17 @@ func (c *connection) readHello() (hello protocol.Request, err error) {
 				return errTokenTooLong
 			case err != nil || request.Kind == protocol.RequestHello:
 				return err
+			case request.Kind == protocol.RequestWatch:
+				return c.watch(request.Node)
 			case request.Kind != protocol.RequestPing:
 				return protocol.Violation("request %d came before the hello", request.Kind)
 			}
 			c.pong()
 			return nil
 		})
+		if err == nil && hello.Kind != protocol.RequestHello {
+			err = c.standBy(ctx)
+		}
 	}
 	return hello, err
 }

@@ -79,7 +79,7 @@ func (n *node) serveAsClient(w http.ResponseWriter, r *http.Request, linger time
 	}
 	c.memory, c.who, c.expires = &streamMemory{account: gateway.SignIn(ctx, grant)}, grant.Identity, grant.Expires
 	defer c.memory.release()
-	c.config = client.Config{URLs: []string{"ws://" + n.clientAddress}, Token: token, Dial: n.dialOnce(gateway.Serving(ctx), c.memory)}
+	c.config = client.Config{URLs: []string{"ws://" + n.clientAddress}, Token: token, NoSpare: true, Dial: n.dialOnce(gateway.Serving(ctx), c.memory)}
 	err = c.read(r, decode)
 	if c.memory.exhausted() {
 		err = errNoStreamMemory

@@ -30,6 +30,7 @@ func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics pr
 	if own, err := url.Parse(n.clientURL(n.member.Status().Address)); err == nil {
 		balancer.Name = protocol.NameOf(own)
 	}
+	var lookout balance.Lookout
 	for started := time.Now(); ; {
 		stopping := ctx.Err() != nil
 		reading := balance.Reading{
@@ -39,7 +40,10 @@ func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics pr
 		reading.TailLag = n.engine.TailLag(reading.MeanLag)
 		reading.Peers, reading.Majority = n.member.PeerLoads()
 		verdict := balancer.Judge(reading)
+		verdict.Load.TakesSpares = front.TakesSpares()
 		n.member.SetLoad(verdict.Load)
+		own, peers := n.member.Neighbours()
+		front.SetSpares(lookout.Judge(reading.Now, own, peers))
 		n.engine.HoldBackResumes(verdict.Pressed)
 		n.engine.HoldBackNew(verdict.Pressed || front.Handshakes() > 0)
 		load := gateway.Load{Pressed: verdict.Pressed, Crowded: n.engine.WaitingResumes() > manyResumes, TurnAway: verdict.TurnAway, Standing: verdict.Standing}

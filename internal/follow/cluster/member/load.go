@@ -1,5 +1,7 @@
 package member
 
+import "time"
+
 // Load is what a node tells its peers about its clients. A Member only carries it.
 type Load struct {
 	// Known is false until the node has said.
@@ -12,6 +14,29 @@ type Load struct {
 	Ready, Calm, Room bool
 	// Stopping asks the peers to make room for its clients.
 	Stopping bool
+	// TakesSpares says that it has files left for the spare links of their clients.
+	TakesSpares bool
+}
+
+// Neighbour is a node as its clients' spare links need to know it.
+type Neighbour struct {
+	// ID is random, and not zero. A restart changes it.
+	ID   uint32
+	Zone string
+	Load Load
+	// Silence is the time since it was last in touch, and Gone says that nothing listens at its address.
+	Silence time.Duration
+	Gone    bool
+}
+
+// Neighbours gives this node, and the peers that have been in touch and have not taken their leave.
+func (m *Member) Neighbours() (own Neighbour, peers []Neighbour) {
+	for _, p := range m.mesh.peers {
+		if p.kin && p.Load.Known && !p.Leaving {
+			peers = append(peers, Neighbour{ID: uint32(p.Incarnation), Zone: p.Zone, Load: p.Load, Silence: m.awake - p.heardAt, Gone: p.gone})
+		}
+	}
+	return Neighbour{ID: uint32(m.incarnation), Zone: m.zone, Load: m.load}, peers
 }
 
 // SetLoad sets what the next statuses say.
