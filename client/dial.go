@@ -111,6 +111,7 @@ func (c *Client) dial(ctx context.Context, n *node) (*link, error) {
 		return nil, err
 	}
 	l.conn, l.timing.Upgrade = conn, lap()
+	l.dialed = l.timing.TCP + l.timing.TLS + l.timing.Upgrade
 	if buffered != nil {
 		early, _ := buffered.Peek(buffered.Buffered())
 		l.early = bytes.Clone(early)

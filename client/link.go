@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/gobwas/ws"
 
@@ -19,6 +20,8 @@ const readBufferBytes = 1024
 type link struct {
 	node   *node
 	timing Timing
+	// dialed is how long it took to open, also if that was ahead of time and so is not in timing.
+	dialed time.Duration
 	conn   net.Conn
 	// early has the bytes that arrived with the handshake's answer, or that unread kept.
 	early    []byte

@@ -114,9 +114,9 @@ func (c *Client) finish(err error) {
 
 // open makes the session's link the client's, and sends the hello.
 func (s *session) open() error {
-	c, timing := s.client, &s.link.timing
+	c := s.client
 	s.opened, s.heard = time.Now(), time.Now()
-	s.slowness = timing.TCP + timing.TLS + timing.Upgrade
+	s.slowness = s.link.dialed
 
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -20,6 +20,8 @@ const (
 	maxAsk   = 2 * time.Minute
 	// secondOpinion is how long a node has to answer, once its peer has said that it is silent.
 	secondOpinion = 100 * time.Millisecond
+	// A slow link gets longer. One that only seemed slow, in a storm, is found out by so many early pings.
+	remeasures = 3
 	// With no spare, a client opens one when a ping has had no answer for consultAfter, and up to failoverSpread
 	// more. It does so once in consultEvery, since handshakes would add to an overload.
 	consultAfter = 150 * time.Millisecond
@@ -33,11 +35,12 @@ var errNoSpare = errors.New("the node of the spare link is not ready")
 // lookout is what a session has against the loss of its node.
 type lookout struct {
 	// offer is the node's last, and backup the node that it points to, or nil.
-	offer  protocol.Offer
-	backup *node
-	spare  *spare
-	asks   int
-	askAt  time.Time
+	offer      protocol.Offer
+	backup     *node
+	spare      *spare
+	asks       int
+	askAt      time.Time
+	remeasured int
 	// consultDelay is drawn once, and nextConsult is the earliest for another spare of that kind.
 	consultDelay time.Duration
 	nextConsult  time.Time
@@ -78,7 +81,7 @@ func (s *session) takeOffer(offer protocol.Offer) {
 
 // tendSpare asks for a spare, or keeps one alive. It needs no timer, since a session ticks every few seconds.
 func (s *session) tendSpare(now time.Time) {
-	switch sp := s.spare; {
+	switch sp, hushed := s.spare, now.Sub(s.hushed) < protocol.BusyFor; {
 	case sp != nil && sp.ended():
 		if s.spare = nil; sp.granted {
 			s.asks, s.askAt = 0, now.Add(jitter(firstAsk))
@@ -87,7 +90,11 @@ func (s *session) tendSpare(now time.Time) {
 		sp.close()
 	case sp != nil:
 		sp.keepAlive(now)
-	case s.backup != nil && !s.client.config.NoSpare && !now.Before(s.askAt) && now.Sub(s.hushed) >= protocol.BusyFor:
+		if s.remeasured < remeasures && s.slowness > secondOpinion && !s.awaitingPong && !hushed && now.Sub(s.pinged) >= firstAsk {
+			s.remeasured++
+			s.ping(now)
+		}
+	case s.backup != nil && !s.client.config.NoSpare && !now.Before(s.askAt) && !hushed:
 		s.askAt = now.Add(jitter(min(firstAsk<<min(s.asks, 8), maxAsk)))
 		s.asks++
 		s.link.send(&protocol.Request{Kind: protocol.RequestSpare})
@@ -229,6 +236,7 @@ func (sp *spare) take(ctx context.Context) (*link, error) {
 	if <-sp.done; sp.err != nil {
 		return nil, sp.err
 	}
+	sp.link.timing = Timing{TLSResumed: sp.link.timing.TLSResumed}
 	return sp.link, nil
 }
 

@@ -30,6 +30,8 @@ const settledAfterMs = 60_000;
 const stalePingEveryMs = 1000;
 /** How long a node has to answer, once its peer has said that it is silent. */
 const secondOpinionMs = 100;
+const earlyPings = 4;
+const earlyPingEveryMs = 3000;
 /** How long a busy node may say nothing, to a client that no spare would warn. */
 const hushedQuietLimitMs = 2000;
 /** After this long with no request, a node has closed the socket. */
@@ -74,6 +76,7 @@ export class Session {
   private heard = now();
   private pinged = never;
   private pinging = false;
+  private pings = 0;
   /** When the node was found quiet, unless it has spoken since. */
   private suspected: Moment | undefined;
   /** Set from a warning until the node speaks. */
@@ -258,13 +261,16 @@ export class Session {
 
   private pingIfDue(at: Moment): void {
     const { stale, hushLeftMs } = this.owner.results.freshness;
-    const everyMs = stale ? stalePingEveryMs : pingEveryMs;
+    // A link may only have seemed slow, in a storm, and a warning should not wait for that.
+    const remeasures = this.lookout.link && this.tripMs > secondOpinionMs && this.pings < earlyPings;
+    const everyMs = stale ? stalePingEveryMs : remeasures ? earlyPingEveryMs : pingEveryMs;
     if (!this.pinging && hushLeftMs <= 0 && (this.suspected || since(this.pinged, at) >= everyMs)) this.ping(at);
   }
 
   private ping(at: Moment): void {
     this.pinged = at;
     this.pinging = true;
+    this.pings++;
     this.send(ping(this.owner.results.place.position));
   }
 }

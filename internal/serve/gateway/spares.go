@@ -21,6 +21,8 @@ const (
 	warnEvery = 500 * time.Millisecond
 	// Spares leave free one part in this many of the connections, so that ordinary churn ends none.
 	freeShare = 10
+	// shortQueue is more handshakes than spares alone keep waiting.
+	shortQueue = 8
 )
 
 var (
@@ -84,11 +86,12 @@ func (g *Gateway) SpareCount() int {
 	return g.spareCount
 }
 
-// TakesSpares reports whether the node has files left for more.
+// TakesSpares reports whether the node has files left for more, and no queue of handshakes.
 func (g *Gateway) TakesSpares() bool {
+	queued := g.Handshakes()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.hasFilesLeft()
+	return g.hasFilesLeft() && queued < shortQueue
 }
 
 // hasFilesLeft needs mu.
