@@ -152,7 +152,7 @@ func (s *session) bequeath(err error) *spare {
 // warn ends the wait of the session's goroutine.
 func (s *session) warn() {
 	s.warned.Store(true)
-	_ = s.link.conn.SetReadDeadline(programStart)
+	_ = s.link.conn.SetReadDeadline(time.Unix(1, 0))
 }
 
 func (sp *spare) end(err error) {

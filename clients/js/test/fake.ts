@@ -6,7 +6,19 @@ import { type Cell, Reader, Writer } from "../src/bytes.js";
 import { heading } from "../src/hash.js";
 import { type ClientOptions, createClient } from "../src/index.js";
 
-const requestNames = ["", "hello", "resume", "subscribe", "unsubscribe", "refresh", "ping", "await", "receipt"];
+const requestNames = [
+  "",
+  "hello",
+  "resume",
+  "subscribe",
+  "unsubscribe",
+  "refresh",
+  "ping",
+  "await",
+  "receipt",
+  "spare",
+  "watch",
+];
 
 export const jwt = (claims: string) => `h.${Buffer.from(claims).toString("base64url")}.s`;
 export const tokenOf = (sub: string, more = {}) => jwt(JSON.stringify({ role: "authenticated", sub, ...more }));
@@ -196,6 +208,14 @@ export class FakeSocket {
 
   find(id: number, outcome: number, position = 0): void {
     this.batch((out) => out.byte(10).uint(id).byte(outcome).uint(position));
+  }
+
+  offer(from: number, to: number, keep: boolean): void {
+    this.batch((out) => out.byte(11).uint(7).uint(from).uint(to).byte(Number(keep)));
+  }
+
+  warn(): void {
+    this.batch((out) => out.byte(12));
   }
 
   renew(id: number, cursor: string): void {
