@@ -59,6 +59,8 @@ func (w *trio) start(t *testing.T, config client.Config) {
 	t.Cleanup(func() {
 		c.Close()
 		time.Sleep(2 * time.Second)
+		w.mu.Lock()
+		defer w.mu.Unlock()
 		if i := slices.IndexFunc(w.links, func(l *trioLink) bool { return !l.closed }); i >= 0 {
 			t.Errorf("a link to %s outlives the client", w.links[i].node)
 		}
@@ -71,6 +73,8 @@ func (w *trio) change(do func()) {
 	defer w.mu.Unlock()
 	do()
 }
+
+func (w *trio) breakFirst() { w.change(func() { w.links[0].conn.Close() }) }
 
 func (w *trio) say(l *trioLink, record func([]byte) []byte) {
 	if !w.silent[l.node] {
@@ -160,7 +164,7 @@ func TestALostNodeIsLeftAtOnce(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *trio){
 		"a broken link": func(t *testing.T, w *trio) {
 			w.start(t, client.Config{})
-			w.links[0].conn.Close()
+			w.breakFirst()
 			w.expect(t, 0, 2, "a", "b")
 		},
 		"a warning": func(t *testing.T, w *trio) {
@@ -199,7 +203,7 @@ func TestALostNodeIsLeftAtOnce(t *testing.T) {
 		"the spare is lost too": func(t *testing.T, w *trio) {
 			w.start(t, client.Config{})
 			w.accuse("b")
-			w.links[0].conn.Close()
+			w.breakFirst()
 			w.expect(t, 800*ms, 3, "a", "c")
 		},
 	} {
@@ -235,7 +239,7 @@ func TestASpareIsTakenOnlyOnceAllItsPongsHaveCome(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		time.Sleep(time.Millisecond)
-		w.links[0].conn.Close()
+		w.breakFirst()
 		w.expect(t, 200*time.Millisecond, 2, "a", "b")
 	})
 }
