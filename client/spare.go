@@ -23,9 +23,11 @@ const (
 	// A slow link gets longer. One that only seemed slow, in a storm, is found out by so many early pings.
 	remeasures = 3
 	// With no spare, a client opens one when a ping has had no answer for consultAfter, and up to failoverSpread
-	// more. It does so once in consultEvery, since handshakes would add to an overload.
+	// more. It does so once in consultEvery, since handshakes would add to an overload. If the
+	// node that it asks has gone since the offer, it tries up to consultTries.
 	consultAfter = 150 * time.Millisecond
 	consultEvery = time.Minute
+	consultTries = 3
 	// hushedQuietLimit is the quietLimit of a busy node, for a client that no spare would warn.
 	hushedQuietLimit = 2 * time.Second
 )
@@ -44,6 +46,7 @@ type lookout struct {
 	// consultDelay is drawn once, and nextConsult is the earliest for another spare of that kind.
 	consultDelay time.Duration
 	nextConsult  time.Time
+	triesLeft    int
 }
 
 // spare is a link on which nobody has signed in. It has a goroutine of its own.
@@ -84,7 +87,11 @@ func (s *session) tendSpare(now time.Time) {
 	switch sp, hushed := s.spare, now.Sub(s.hushed) < protocol.BusyFor; {
 	case sp != nil && sp.ended():
 		if s.spare = nil; sp.granted {
-			s.asks, s.askAt = 0, now.Add(jitter(firstAsk))
+			s.asks, s.askAt, s.triesLeft = 0, now.Add(jitter(firstAsk)), 0
+		} else if others := s.client.nodes.others(s.node, 2); others[0] != s.backup {
+			s.backup = others[0]
+		} else {
+			s.backup = others[1]
 		}
 	case sp != nil && s.client.config.NoSpare && s.suspected.IsZero():
 		sp.close()
@@ -103,19 +110,24 @@ func (s *session) tendSpare(now time.Time) {
 
 // mayConsult reports whether only a new link could tell that the node is silent.
 func (s *session) mayConsult(now time.Time) bool {
-	return s.backup != nil && s.spare == nil && !now.Before(s.nextConsult)
+	return s.backup != nil && s.spare == nil && (s.triesLeft > 0 || !now.Before(s.nextConsult))
 }
 
 // consult opens a spare while the node is suspected. It returns when it must next be called, or else the time that it is given.
 func (s *session) consult(now, next time.Time) time.Time {
-	if !s.mayConsult(now) {
-		return next
+	if s.mayConsult(now) {
+		if due := s.suspected.Add(s.slowness + s.consultDelay); now.Before(due) {
+			return earlier(due, next)
+		}
+		if s.triesLeft == 0 {
+			s.triesLeft, s.nextConsult = consultTries, now.Add(consultEvery)
+		}
+		s.triesLeft--
+		s.openSpare()
 	}
-	if due := s.suspected.Add(s.slowness + s.consultDelay); now.Before(due) {
-		return earlier(due, next)
+	if s.triesLeft > 0 {
+		return earlier(now.Add(firstBackoff), next)
 	}
-	s.nextConsult = now.Add(consultEvery)
-	s.openSpare()
 	return next
 }
 

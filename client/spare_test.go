@@ -26,6 +26,7 @@ type trio struct {
 	// These are set before the client starts.
 	grants, busy bool
 	trip         time.Duration
+	gone         string
 
 	mu     sync.Mutex
 	silent map[string]bool
@@ -47,6 +48,9 @@ func (w *trio) start(t *testing.T, config client.Config) {
 	w.zero, w.silent = time.Now().Add(-clock), map[string]bool{}
 	config.URLs, config.Token = []string{"ws://a", "ws://b", "ws://c"}, "token"
 	config.Dial = func(_ context.Context, _, address string) (net.Conn, error) {
+		if address == w.gone+":80" {
+			return nil, net.ErrClosed
+		}
 		near, far := net.Pipe()
 		l := &trioLink{node: strings.TrimSuffix(address, ":80"), conn: far}
 		w.change(func() { w.links = append(w.links, l) })
@@ -193,6 +197,12 @@ func TestALostNodeIsLeftAtOnce(t *testing.T) {
 			w.expect(t, 0, 1, "a")
 			w.accuse("a")
 			w.expect(t, 2000*ms, 2, "a", "b")
+		},
+		"no spare, and the offer's node has gone": func(t *testing.T, w *trio) {
+			w.gone = "b"
+			w.start(t, client.Config{NoSpare: true})
+			w.accuse("a")
+			w.expect(t, 2100*ms, 2, "a", "c")
 		},
 		"no spare, and a busy node": func(t *testing.T, w *trio) {
 			w.busy, w.trip = true, ms

@@ -16,6 +16,9 @@ const maxAskMs = 120_000;
 const consultAfterMs = 150;
 /** It does that only so often, since handshakes would add to an overload. */
 const consultEveryMs = 60_000;
+/** If the node that it asks has gone since the offer, it tries up to so many. */
+const consultTries = 3;
+const retryMs = 100;
 
 /** What one session has against the loss of its node. Times are on the monotonic clock. */
 export class Lookout {
@@ -28,6 +31,7 @@ export class Lookout {
   private asks = 0;
   private askAt = 0;
   private nextConsult = 0;
+  private triesLeft = 0;
   private readonly consultDelayMs = consultAfterMs + Math.random() * failoverSpreadMs;
   /** Counts the pongs to come. A session would take one for the answer to its own ping, and misjudge the node's clock. */
   private owed = 0;
@@ -44,7 +48,7 @@ export class Lookout {
 
   /** Whether only a new link could tell that the node is silent. */
   get mayConsult(): boolean {
-    return !!this.backup && !this.link && performance.now() >= this.nextConsult;
+    return !!this.backup && !this.link && (this.triesLeft > 0 || performance.now() >= this.nextConsult);
   }
 
   /** If the client knows its own node by the offer's name, then it would know the other one too. */
@@ -74,11 +78,13 @@ export class Lookout {
 
   /** Opens a spare once the node's answer is so much overdue. It gives the time until it must be called again. */
   consult(overdueMs: number): number {
-    if (!this.mayConsult) return Infinity;
-    if (overdueMs < this.consultDelayMs) return this.consultDelayMs - overdueMs;
-    this.nextConsult = performance.now() + consultEveryMs;
-    this.open();
-    return Infinity;
+    if (this.mayConsult) {
+      if (overdueMs < this.consultDelayMs) return this.consultDelayMs - overdueMs;
+      this.triesLeft = (this.triesLeft || consultTries) - 1;
+      this.nextConsult = performance.now() + consultEveryMs;
+      this.open();
+    }
+    return this.triesLeft ? retryMs : Infinity;
   }
 
   /** Has the spare open like a new link, once its node has answered anew. It may have been lost together with the other one. */
@@ -106,6 +112,7 @@ export class Lookout {
     const broke = (error: Error) => {
       this.close();
       this.taker?.broke(error, false);
+      this.backup = this.nodes.others(this.node, 2).find((other) => other !== this.backup) ?? this.backup;
       if (!this.asks) this.askAfter(firstAskMs);
     };
     const received = (message: unknown) => {
@@ -113,7 +120,7 @@ export class Lookout {
       if (record?.kind === "warning") return this.warned?.();
       const pong = record?.kind === "pong";
       if (pong) this.link?.keep(handlers);
-      if (pong && (--this.owed || !this.taker)) this.asks = 0;
+      if (pong && (--this.owed || !this.taker)) this.asks = this.triesLeft = 0;
       else if (pong && record.standing & readyFlag) this.taker?.opened?.();
       else broke(new Error("the node of the spare link is not ready"));
     };

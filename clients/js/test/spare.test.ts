@@ -78,6 +78,14 @@ for (const [name, grants, options, standing, withinMs] of [
   });
 }
 
+test("another peer is asked if the offer's has gone", async (t) => {
+  const { world } = await trio(t, false);
+  await world.pass(2000);
+  world.sockets[1]!.onclose();
+  await world.pass(100);
+  assert.equal(world.sockets[2]?.url, "ws://c");
+});
+
 test("a spare that was lost too holds nothing up for long", async (t) => {
   const { world, own, spare } = await trio(t, true);
   own.onclose();

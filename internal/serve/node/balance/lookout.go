@@ -11,11 +11,12 @@ import (
 )
 
 const (
-	// A peer is silent after silentAfter, which is three of its statuses. One that was under pressure gets
-	// lateSilentAfter, and so does one that has lately stalled and come back: its clients would leave it at each stall.
-	silentAfter     = 300 * time.Millisecond
-	lateSilentAfter = time.Second
-	stallMemory     = 30 * time.Second
+	// A peer is silent after silentAfter, which is three of its statuses. One that was under pressure gets pressedSilentAfter.
+	// One that has lately stalled and come back gets half as long again as that took, or its clients would leave it at each stall.
+	silentAfter        = 300 * time.Millisecond
+	pressedSilentAfter = 650 * time.Millisecond
+	maxSilentAfter     = time.Second
+	stallMemory        = 30 * time.Second
 	// watchFor is how long a silence lasts before the spares for that peer are ended. Their clients have not come, so they still hear it.
 	watchFor = 5 * time.Second
 	// spareSlack allows for the clients that a peer has got since its last status.
@@ -28,9 +29,8 @@ type Lookout struct {
 }
 
 type stall struct {
-	// going is set during a silence, and waryUntil once one has ended.
-	going     bool
-	waryUntil time.Duration
+	// going is the silence so far, and longest counts until waryUntil.
+	going, longest, waryUntil time.Duration
 }
 
 // Judge takes the node and its peers as they are now.
@@ -61,9 +61,9 @@ func (l *Lookout) Judge(now time.Duration, own member.Neighbour, peers []member.
 	for _, p := range peers {
 		id := protocol.NodeID(p.ID)
 		stalls[id] = l.stalls[id].after(now, p.Silence)
-		limit := silentAfter
-		if !p.Load.Calm || now < stalls[id].waryUntil {
-			limit = lateSilentAfter
+		limit := min(max(silentAfter, stalls[id].longest*3/2), maxSilentAfter)
+		if !p.Load.Calm {
+			limit = max(limit, pressedSilentAfter)
 		}
 		watched := gateway.Watched{Silent: p.Gone || inTouch && p.Silence >= limit}
 		if own.Load.Ready {
@@ -96,10 +96,12 @@ func mostSpares(own, peer member.Neighbour, nodes []member.Neighbour) int {
 }
 
 func (s stall) after(now, silence time.Duration) stall {
-	going := silence >= silentAfter
-	if s.going && !going {
-		s.waryUntil = now + stallMemory
+	if now >= s.waryUntil {
+		s.longest = 0
 	}
-	s.going = going
+	if silence < s.going && s.going >= silentAfter {
+		s.longest, s.waryUntil = max(s.longest, s.going), now+stallMemory
+	}
+	s.going = silence
 	return s
 }

@@ -55,12 +55,12 @@ func TestAPeerIsSilentSoonerIfItWasSteady(t *testing.T) {
 	expect(0, 250*ms, false)
 	expect(0, 300*ms, true)
 	expect(time.Second, 0, false)
-	expect(2*time.Second, 900*ms, false) // It has stalled before.
-	expect(2*time.Second, time.Second, true)
+	expect(2*time.Second, 400*ms, false) // It has stalled before.
+	expect(2*time.Second, 450*ms, true)
 	expect(3*time.Second, 0, false)
 	expect(time.Minute, 300*ms, true)
 	nodes[1].Load.Calm = false
-	expect(time.Minute, 900*ms, false)
+	expect(time.Minute, 600*ms, false)
 	nodes[2].Silence, nodes[3].Silence = time.Second, time.Second
 	expect(time.Minute, 2*time.Second, false) // It is this node that is cut off.
 }
