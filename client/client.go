@@ -115,6 +115,7 @@ func start(config Config, prepare func(*Client)) (*Client, error) {
 	if config.Token == "" && config.RefreshToken == nil {
 		return nil, protocol.NewError(sqlerr.InvalidAuthorization, "no token: a client needs a JWT to sign in with", 0)
 	}
+	config.NoSpare = true
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{
 		config:        config,

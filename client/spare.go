@@ -25,7 +25,7 @@ const (
 	// With no spare, a client opens one when a ping has had no answer for consultAfter, and up to failoverSpread
 	// more. It does so once in consultEvery, since handshakes would add to an overload. If the
 	// node that it asks has gone since the offer, it tries up to consultTries.
-	consultAfter = 150 * time.Millisecond
+	consultAfter = 50 * time.Millisecond
 	consultEvery = time.Minute
 	consultTries = 3
 	// hushedQuietLimit is the quietLimit of a busy node, for a client that no spare would warn.
@@ -69,7 +69,7 @@ type spare struct {
 func (s *session) takeOffer(offer protocol.Offer) {
 	ns := s.client.nodes
 	if s.offer.Node == 0 {
-		s.askAt, s.consultDelay = s.heard.Add(jitter(firstAsk)), consultAfter+rand.N(failoverSpread)
+		s.askAt, s.consultDelay = s.heard.Add(jitter(firstAsk)), consultAfter+rand.N(consultAfter)
 	}
 	s.offer, s.backup = offer, nil
 	if i := slices.IndexFunc(ns.all, func(n *node) bool { return n.name == offer.To }); i >= 0 && offer.To != offer.From {

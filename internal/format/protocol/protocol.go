@@ -24,7 +24,7 @@ const (
 	MarkAfter = StaleAfter - 250*time.Millisecond
 	// ProgressEvery is how long a node leaves a connection with no steps without a progress record.
 	// These are a quarter of a busy node's writes, so it is as long as "about a second" allows.
-	ProgressEvery = 950 * time.Millisecond
+	ProgressEvery = 400 * time.Millisecond
 	// PingEvery is the longest that a client waits between pings.
 	PingEvery = 20 * time.Second
 	// BusyFor is how long after a pong with the flag Busy a client neither pings nor asks for progress.
