@@ -46,6 +46,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [publishing](publishing.md): What gets published, and how tables are copied
 - [reading-the-log](reading-the-log.md): Reading PostgreSQL's log quickly
 - [reloads](reloads.md): A reload that resets only those whom a setting could concern
+- [retracing](retracing.md): A new reader searches the log that it missed
 - [rewritten-tables](rewritten-tables.md): Rows that change without being logged
 - [role-changes](role-changes.md): Changes to roles on PostgreSQL
 - [sender-headroom](sender-headroom.md): Giving PostgreSQL's sender room
@@ -68,6 +69,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 
 ## Latency and load
 
+- [a-waiting-crowd](a-waiting-crowd.md): A waiting crowd takes nothing from those who are served
 - [after-a-bulk-update](after-a-bulk-update.md): Where the time goes after a bulk update
 - [catching-up](catching-up.md): Why a late node caught up slowly
 - [cheaper-marking](cheaper-marking.md): Cheaper marking
@@ -81,6 +83,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [helpdesk](helpdesk.md): Where a deep application's time goes
 - [inboxes](inboxes.md): Routing fills inboxes, and one pool drains them
 - [lanes](lanes.md): Rear lanes: a wide commit or a hot row holds up only those whom it reaches
+- [late-readers](late-readers.md): A late reader looks each route up once
 - [less-garbage](less-garbage.md): Less garbage, and cheaper visits
 - [marking-in-turns](marking-in-turns.md): A collector that marks in turns
 - [monitor-thread](monitor-thread.md): A tenth of a node's CPU was Go's monitor thread
@@ -90,10 +93,12 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [query-costs](query-costs.md): What each query costs
 - [scheduling](scheduling.md): Shards, runners and crews
 - [series](series.md): A burst to a hot row is routed once
+- [seven-applications](seven-applications.md): Seven applications at full size
 - [slice-after-lanes](slice-after-lanes.md): The main job after lanes, early heartbeats and the image
 - [slowest-per-cent](slowest-per-cent.md): Where the slowest per cent comes from
 - [socket-writes](socket-writes.md): Who writes to a client's socket
 - [staged-commit](staged-commit.md): What is left of a large transaction at its commit
+- [the-burst](the-burst.md): The burst after a wide commit waits for PostgreSQL
 - [timers-and-short-cuts](timers-and-short-cuts.md): One timer for parked sockets, and the decoder's short cuts
 - [visits](visits.md): What a visit costs
 - [vouchers](vouchers.md): Vouchers and short lists: fewer cells for a policy
@@ -121,16 +126,19 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [search-and-paths](search-and-paths.md): Text search and JSON paths
 - [search-sketches](search-sketches.md): An index for searches that has one entry for a row
 - [settings](settings.md): Settings
+- [surveys](surveys.md): Surveys: a fair trial for every plan, now and then
 - [values](values.md): How values are held
 - [viewport](viewport.md): A map's viewport, and points in areas
 
 ## Tables and windows
 
+- [archive](archive.md): Running `archive`
 - [automatic-indexes](automatic-indexes.md): Choosing and building indexes without statistics
 - [cold-rows-under-load](cold-rows-under-load.md): Cold rows under load
 - [cold-writes](cold-writes.md): Following writes to cold rows
 - [commits-beyond-memory](commits-beyond-memory.md): Commits beyond memory
 - [image-as-checkpoint](image-as-checkpoint.md): The image as the checkpoint
+- [indexes-on-disk](indexes-on-disk.md): Building an index on the disk
 - [inheritance](inheritance.md): Inheritance between a user's windows
 - [lookouts](lookouts.md): Keeping nothing for other tenants' rows
 - [partial-tables](partial-tables.md): Tables larger than memory
@@ -167,16 +175,20 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 
 ## The cluster
 
+- [a-strained-reader](a-strained-reader.md): A strained reader keeps its lease
 - [cluster-log](cluster-log.md): The chain, the relay and checkpoints
 - [cluster-membership](cluster-membership.md): Who reads the log, and how nodes find each other
 - [early-heartbeats](early-heartbeats.md): First results without waiting for the next heartbeat
+- [files-in-a-storm](files-in-a-storm.md): Open files in a storm
 - [handing-over](handing-over.md): Handing a stopping node's clients over
 - [handshakes-yield](handshakes-yield.md): Why storms made connected users late
 - [helm-chart](helm-chart.md): A Helm chart in place of the manifest
+- [idle-cluster](idle-cluster.md): A quiet idle cluster
 - [leaving-a-lost-node](leaving-a-lost-node.md): Leaving a lost node at once
 - [losing-a-node](losing-a-node.md): Losing a node sooner and more quietly
 - [operating-a-fleet](operating-a-fleet.md): Seeing a cluster, and changing it while it runs
 - [relay-shape](relay-shape.md): The shape of the relay
+- [shares-by-spare-cores](shares-by-spare-cores.md): Shares that follow spare cores
 - [storms](storms.md): Storms, and sending load where there is room
 - [takeover](takeover.md): Shortening a takeover
 - [warm-standby](warm-standby.md): A warm standby within eight connections

@@ -81,3 +81,7 @@ Limits:
 - If the primary fails a question for a reason of its own, such as a snapshot that is too old, only the executor judges that result, and the log says so.
 - If the login in `--db` has settings of its own, such as `search_path`, they hide the server's, and the executor assumes PostgreSQL's defaults.
 - A run must stay on one history.
+
+## Rare cases, as of 0.4.0
+
+- Rows that tie under `ORDER BY` may come in any order. Only the executor judges a query that reads `now()`, or whose answer depends on ties inside it, and one that depends on the secret for hidden keys passes with any answer. A run must stay on one history.

@@ -48,3 +48,7 @@ Each batch of commits names the commit before it and carries a running hash, so 
 The reader confirms the slot up to what a majority of the **roster** has synced, so no single node can make the database keep log. A node is dropped from the roster when its disk is 5 s behind, and added when it has caught up. Changing the roster takes a majority of the old one, not counting nodes whose port is closed or that report a stalled disk or a backlog. Without one, the database decides: a reader that has kept its lease for 5 to 30 s goes on with the nodes that it has.
 
 A database that is restored from an old disk keeps its slot, and uses the same positions again without any error. So the slot is always left at least one commit behind, and a new reader checks that the stream repeats its own last commit, with the same timestamp. A node that holds commits which the database has lost reports that too.
+
+## Rare cases, as of 0.4.0
+
+- While a peer takes a checkpoint, the log may grow to half of `--max-log-mib` plus that checkpoint's size, if that is more.

@@ -70,3 +70,8 @@ Timeouts run on a clock that advances at most 50 ms a tick, so a starved node do
 *From [the manual](../docs/operations/cluster.md), as it stood at commit fe19db2b.*
 
 A restored or cloned database carries the original's lease, and so the addresses of its nodes. Each node therefore asks its own `--db` for the database's OID and the server's start time, and ignores every peer that found others. Nodes that start together take turns at this. After a restart of the server or a promotion, only the reader asks again, and the nodes that knew it take its word, so the history goes on. While the reader copies or streams, all its sessions are on one server. A node that is given a new server's URL leaves the old server's cluster.
+
+## Rare cases, as of 0.4.0
+
+- If half of the nodes are lost, and then the rest before the others have caught up, a new history starts.
+- Peers use TLS 1.3 with a key derived from the cluster secret, and check each other's in both directions. Connections that have yet to show it may take a 64th of the node's open files, from 8 to 512, and past that the oldest is closed.

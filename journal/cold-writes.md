@@ -32,9 +32,25 @@ and its files were dropped from the page cache four times a second. Each build r
 
 - That the page cache could stay. The prototype reached 27,000 with `O_DIRECT` and `io_submit`, which we left out, since a node whose image fits in the page cache would lose that.
   But the read that is not to wait takes 27% of the node's CPU. We take it that a miss starts the disk's read there, on a processor that is not given away.
-  The next step is to ask `cachestat`, and send only the misses past the cache.
 
 ## Not built
 
 Old rows from `REPLICA IDENTITY FULL` need a flag in each op, and would double the log of tables that fit in memory unless the reader knew which do. The staging after fetches and the packed rows of
 [an earlier attempt](cold-rows-under-load.md) are not in either. Deletes and changes of indexed columns gain only the reading ahead, and were not timed.
+
+## Past the page cache
+
+A program in C read 4,000 bytes at random from a node's files, on four cores, once each way:
+
+| | CPU a read | reads a second |
+|---|--:|--:|
+| Through the page cache, asking first, on 16 threads | 24.6 µs | 69,000 |
+| `cachestat` and then `O_DIRECT`, on 16 threads | 19.7 µs | 60,000 |
+| `io_submit` of 4, from one thread | 12.8 µs | 28,000 |
+| `io_submit` of 16 | 7.1 µs | 45,000 |
+
+So the gain is in the batch, and not in `cachestat`, which also needs Linux 6.5. We built that: a file went past the cache once 28 of its last 32 reads had missed it, but for one read in 16.
+
+**It was taken out again,** and is in history as "Read cold files past the page cache". In one run of [`archive`](archive.md) each, sign-in took 110 s with it and 220 without, but 40,000 cold rows
+stalled others for 2.9 to 4.7 s with it and 3.1 to 5.3 without. Then the long run fell over with it. All reads pass through two threads there, which may suffer more on saturated cores
+than 64 that each wait by themselves. We could not rule that out.

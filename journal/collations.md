@@ -53,3 +53,8 @@ They fail with `0A000` on a text with a character whose class is not known:
 | An earlier release, another C library such as musl, and libc locales of Ethiopia and Eritrea | Beyond ASCII: spaces for `\s`, digits for `\d`, digits, vowel signs and unusual or newer letters for `\w`, `\y` and classes of letters, and all for `print`, `graph` and `punct`. |
 
 A library that tells no release, or a later one, must also class and order a small sample as the known ones do. Otherwise it counts as an earlier release.
+
+## Rare cases, as of 0.4.0
+
+- Under ICU, text is refused if it has a character whose place is not known: before 60, any beyond ASCII; under 62 and 63, those that are newer than 60 and five rare ones; after 78, all unless you accept its collations, and then those that 78 lacks.
+- Run the same release of glibc on the nodes and the database for `ar_SA`, `ber_DZ`, `cv_RU`, `kab_DZ`, `lv_LV`, `or_IN`, `sl_SI`, `th_TH` and Swedish: across a release that changed them they are refused, Swedish only for text with a `w`. If the releases differ and one is past 2.43, so is all text unless you accept its collations, and then a character that the node's locale does not list.

@@ -255,3 +255,7 @@ A cycle that began just before a transaction's first part still runs. One did in
 Running cycles early, right after an update, would make that rarer and cycles more frequent. By our estimate the two cancel, so only one that has used nine tenths of its headroom is brought forward.
 
 Not measured: the full load, PostgreSQL, and a node with a third of its CPU taken away.
+
+## Rare cases, as of 0.4.0
+
+- In any build, a collection waits up to 10 s for a large transaction or a wide commit, unless memory is short. Only package `memory` steers the collector, and a test enforces it.

@@ -122,3 +122,8 @@ If a migration keeps locking a table that a changed policy, view or function nam
 The log has no rows for a rewrite that computes values, a new key, a renamed enum label, a changed or newly used composite type, `CREATE TABLE AS`, `SET LOGGED`, or the time before a table was published.
 A key that moves to an existing unique index needs no copy, nor does a label if the database shows within 250 ms that no row has it.
 A table can be copied if it is written during a migration in which one column takes another's name. It is if nodes compute one of its stored generated columns, after any change of that column's type, of glibc or ICU, of the math library if it calls that, or of the rules of a zone that it names.
+
+## Rare cases, as of 0.4.0
+
+- The cursor record after the stale item tells the next node to ignore its hash. If that node knows the answer at that position, the subscription stays stale through the replay, and is reset at the present. So does any that is past a limit at that position: it then ends, or gets the reset `expired`.
+- While a migration locks a table that a changed policy, view or function names, the subscriptions that use it wait.

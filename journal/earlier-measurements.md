@@ -326,3 +326,8 @@ This is one run of 120 s, with a fresh seed. It was not audited, and it is not `
 
 Runs on such machines differ widely. With the log [read in another way](sender-headroom.md#a-link-with-delay), two had a p99 of 231 ms and 1.2 s.
 The slower one was audited, and none of its 1.5 million results was wrong.
+
+## Rare cases, as of 0.4.0
+
+- *Top 20 by lower()* got no index in time at 2 million rows. A collated key takes over 100 bytes here, and a node's own   indexes have a budget. Without one, a limit also reads its range again whenever it runs short.
+- During the events of `bench-features`, the users watch *policy: IN*. A migration is timed from its commit until its table's results have followed. Eight more users run the expensive queries, over and over: a quadratic join, a regular expression, a sort by a hash, and 100 million generated rows. After a restart the clients are still waiting out their own back-off when the node is ready.

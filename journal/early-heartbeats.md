@@ -93,3 +93,7 @@ Not measured: the benchmark's `slice`, and a primary across a network, where a h
 No clocks are compared. Each node sends each other node a status about ten times a second, with its own clock's reading. A heartbeat that began after a status arrived has committed after everything that existed when the status was sent. The reader returns the reading with that heartbeat's position, and the node is then fresh as of that reading. Nodes in the first level of the tree do the same for those below.
 
 A new subscription or a wait for a write does not wait for that pace. Its node sends its upstream a status at once, and the reader makes an early heartbeat. Heartbeats are over 5 ms apart, and all who ask meanwhile share the next. While eight have not come back through the log, none is brought forward.
+
+## Rare cases, as of 0.4.0
+
+- A late node gives a position that is over a second old only the progress that is due. Otherwise it sends progress again after the next heartbeat, which it brings forward unless the position is over a second old.

@@ -581,3 +581,192 @@ It follows the one above.
 +	return v.found, missed
 +}
 ```
+
+## Before the release of 0.4.0
+
+A model that wrote none of the code ran these on the packages' build of 15c1ca02, with five nodes and PostgreSQL 18. The first is the recorder itself, on nine cores. The others are the copy above, two at a time on four cores each, with
+`-herd 0 -light 40 -no-probes`. That copy checks R1 to R5 again, with ten waits a second, and sets `max_wal_size = 192MB` to save disk. It changes no rule. No verdict has a wrong row, a leak, a gap, or a breach of V1 to V3, R1 to R3 or R5, and each found all its planted faults.
+
+| seed | options | clients | faults | steps | `BROKEN` by |
+|---|---|--:|--:|--:|---|
+| 874956763 | the defaults: all faults, 400 commits a second, and the 15 quick probes, which held | 1,849 | 45 | 6,601,309 | D2a 3,190, D2g 514, D2n 207, D2b 25, D2-roles-again 4, F1h 1, P8 1 |
+| 607273921 | `-owner -clients 24 -rate 150`, all faults | 117 | 52 | 664,912 | D2a 275, D7x 144, D2-roles-again 88, D2g 2, D7 2, F1h 1 |
+| 121733674 | `-stand-in -clients 16 -rate 100`: kills, the primary, migrations and overlapping faults | 109 | 34 | 228,109 | Nothing: it held. |
+| 586990730 | `-no-physical -clients 24 -rate 150`, 1 MiB for tables, all faults. Its cores were saturated. | 117 | 50 | 824,682 | D2a 162, D7 79, D2g 42, D2b 24, D7x 19, R4 16, P8 5, G1-slow 3, F1h 1 |
+| 459033467 | `-standby listed -zones -clients 16 -rate 100`: seven failovers, a lost zone and overlapping faults | 109 | 11 | 142,878 | D2a 115 |
+
+| rule | belongs to, by its time and reason |
+|---|---|
+| D2a | known-24 |
+| D2b | known-14: a reader that was cut off just after a migration. Ten were stale marks beside the dropped namesake below. |
+| D2g | 238 to known-12's dropped partition. Over 300 followed [a namesake that was dropped during a takeover](bugs/catalog-dropped-tenant-resets-others.md), which the known issues lacked. A few followed a column's change at a takeover: known-62. |
+| D2n | The same namesake, at the next migration. |
+| D2-roles-again | Under the owner's login, one takeover amid overlapping faults: known-13. The first run's four were stale marks for a dropped namesake. |
+| D7x, D7, and the five P8 | [Two changes of one table in one look](bugs/record-two-changes-copy-table.md), here 40 ms to 1.1 s apart. |
+| G1-slow | known-21: 41 to 53 s on saturated cores |
+| R4 | Waits for writes of the last 7 s ended `unknown`, two seconds after two nodes had taken a peer's checkpoint. The protocol allows that, and the TypeScript page now names the case. |
+| F1h | known-4 |
+| The first run's P8 | Probably no bug, but the run counts as failed. See below. |
+
+**The ninth connection** was in one sample, as the paused primary woke. It had the two streams, and seven ordinary connections of a role whose limit of 6 PostgreSQL was enforcing in those milliseconds.
+But `pg_stat_activity` is not read at one moment. With no Fanlight at all, nine programs that kept logging in under a limit of 6 showed as 7 in 2 of 171,393 samples. The rule is unchanged.
+
+**Seed 60324576** of [the new reader's search](retracing.md#measured) was not kept, so this goes by its names. D2a is known-24, D2b known-14, and D2c and D2-roles-again known-13. D7x is the two changes in one look.
+So, probably, are its P8 and D7: `VACUUM FULL` alone in an outage copies nothing in the fence's tests, and beside a new or dropped column it does.
+
+**The manual** has the same ten promises as before its rewrite. It had lost one condition of a failover without a reset, that the standby has every commit that nodes have read, which is back.
+No run checks the idle cluster, the outbox, or a full node's refusals. The one empty partition's reset just after a start did not come again, and is listed with known-63.
+
+### The receipts' patch
+
+It follows the two above.
+
+```diff
+--- cluster.go
++++ cluster.go
+@@ -193,7 +193,7 @@
+ 			must(command("chown", "postgres", home))
+ 		}
+ 		must(p.tool("initdb", "-U", "postgres", "--locale=C.UTF-8", "--no-sync"))
+-		must(os.WriteFile(filepath.Join(p.dir, "postgresql.auto.conf"), []byte("max_slot_wal_keep_size = '8GB'\n"), 0o600))
++		must(os.WriteFile(filepath.Join(p.dir, "postgresql.auto.conf"), []byte("max_slot_wal_keep_size = '8GB'\nmax_wal_size = '192MB'\n"), 0o600))
+ 		if *noPhysical {
+ 			must(os.WriteFile(filepath.Join(p.dir, "pg_hba.conf"), []byte("host all all 127.0.0.1/32 trust\n"), 0o600))
+ 		}
+--- main.go
++++ main.go
+@@ -647,6 +647,8 @@
+ 	caughtUp(steady)
+ 	revocations := &revoker{c: c, caught: map[string]bool{}}
+ 	go revocations.run(rand.New(rand.NewSource(*seed - 1)))
++	var waits []wait
++	l.wg.Go(func() { waits = waitForReceipts(l, c.addresses()) })
+ 	summaries := 0
+ 	for _, f := range append([]fault{calm, first}, faults...) {
+ 		if f.newHistory {
+@@ -775,6 +777,8 @@
+ 	caught, missed = caught+caughtToo, append(missed, missedToo...)
+ 	unrevoked, missedToo := revocations.verdict()
+ 	found, caught, missed = append(found, unrevoked...), caught+3-len(missedToo), append(missed, missedToo...)
++	unkept, missedToo := judgeWaits(waits, w.lines[0])
++	found, caught, missed = append(found, unkept...), caught+5-len(missedToo), append(missed, missedToo...)
+ 
+ 	// The probes come after the model's work, which would starve them.
+ 	probed, probeCount := runProbes(map[bool]string{false: "quick", true: "no such probe"}[*noProbes])
+--- receipts.go
++++ receipts.go
+@@ -0,0 +1,113 @@
++package main
++
++// Waits for receipts beside all faults, until the history may change. The rules are those of typescript.md's "Your own writes".
++
++import (
++	"context"
++	"errors"
++	"fmt"
++	"slices"
++	"sync"
++	"time"
++
++	"github.com/fanlight/fanlight/client"
++)
++
++type wait struct {
++	serial   int64
++	from, to time.Duration
++	outcome  error
++	position uint64 // the result's, afterwards
++}
++
++// waitForReceipts rolls back one write in 12. It gives the waits once the load has stopped.
++func waitForReceipts(l *load, addresses []string) (waits []wait) {
++	var mu sync.Mutex
++	var waiting sync.WaitGroup
++	var clients []*client.Client
++	var subs []*client.Subscription
++	for i := range addresses {
++		c, err := client.New(client.Config{URLs: urls(addresses, i), Token: identities[0].token(0)})
++		must(err)
++		defer c.Close()
++		q := client.Query{SQL: queries[accountsQuery].sql}
++		for _, p := range queries[accountsQuery].params(identities[0]) {
++			q.Params = append(q.Params, client.Text(p))
++		}
++		clients, subs = append(clients, c), append(subs, c.Subscribe(q))
++	}
++	waitFor(30*time.Second, func() bool {
++		return !slices.ContainsFunc(subs, func(s *client.Subscription) bool { return s.Result().State != client.Live })
++	})
++	all, cancelAll := context.WithCancel(bg)
++	defer cancelAll()
++	for w := l.writer(*seed*100 + 31); !l.stop.Load() && !restoreIsNear.Load(); time.Sleep(100 * time.Millisecond) {
++		var rows [][]string
++		w.run("receipt", func() {
++			if w.transfer(); w.err == nil {
++				rows, w.err = ask(w.conn, client.ReceiptSQL)
++			}
++			if w.rng.Intn(12) == 0 {
++				w.err = errRollBack
++			}
++		})
++		if rows == nil {
++			continue
++		}
++		i, one := w.rng.Intn(len(clients)), wait{serial: w.tx.serial, from: now()}
++		waiting.Go(func() {
++			ctx, cancel := context.WithTimeout(all, time.Minute)
++			defer cancel()
++			one.outcome = clients[i].WaitForWrite(ctx, rows[0][0])
++			one.to, one.position = now(), uint64(subs[i].Result().Position)
++			mu.Lock()
++			defer mu.Unlock()
++			if !restoreIsNear.Load() {
++				waits = append(waits, one)
++			}
++		})
++	}
++	if restoreIsNear.Load() {
++		cancelAll()
++	}
++	waiting.Wait()
++	return waits
++}
++
++func (one wait) judge(ends map[int64]uint64) (rule string) {
++	switch end := ends[one.serial]; {
++	case one.outcome == nil && end == 0:
++		return "R1"
++	case one.outcome == nil && one.position < end:
++		return "R2"
++	case one.outcome == client.ErrLostWrite && end != 0:
++		return "R3"
++	case one.outcome == client.ErrUnknownWrite:
++		return "R4"
++	case one.outcome != nil && one.outcome != client.ErrLostWrite:
++		return "R5"
++	}
++	return ""
++}
++
++func judgeWaits(waits []wait, tl *timeline) (found []violation, missed []string) {
++	ends, outcomes := map[int64]uint64{}, map[string]int{}
++	for i, tx := range tl.commits {
++		ends[tx.serial] = tl.ends[i]
++	}
++	for _, one := range waits {
++		outcomes[map[bool]string{true: "done", false: "not_done"}[one.outcome == nil]]++
++		if rule := one.judge(ends); rule != "" {
++			found = append(found, violation{rule, fmt.Sprintf("the wait from %v to %v gave %v at %s; its commit ends at %s", one.from, one.to, one.outcome, showLSN(one.position), showLSN(ends[one.serial])), one.from})
++		}
++	}
++	say("receipts=%s", counts(outcomes))
++	real := tl.commits[0].serial
++	for rule, one := range map[string]wait{"R1": {serial: -1}, "R2": {serial: real, position: ends[real] - 1}, "R3": {serial: real, outcome: client.ErrLostWrite},
++		"R4": {serial: real, outcome: client.ErrUnknownWrite}, "R5": {serial: real, outcome: errors.New("another")}} {
++		if one.judge(ends) != rule || outcomes["done"] == 0 {
++			missed = append(missed, rule)
++		}
++	}
++	return found, missed
++}
+```

@@ -127,3 +127,20 @@ Nothing was wrong or reset. The noise is larger than the 1 ms that we allowed ou
   `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE starts_with(slot_name, 'fanlight_')`.
 - A minor upgrade needs no step, and resets only [the few queries whose answers it changes](../docs/reference/functions.md#minor-releases). After an upgrade to a major release that nodes do not know, results stay stale, and their logs say `too new`.
 - Before `pg_upgrade` from 17 or later, stop the nodes and drop their slot. They copy the tables again afterwards. If `--db` lists both servers, [name the one to follow](../docs/operations/cluster.md#fanlight-follow).
+
+## Rare cases, as of 0.4.0
+
+- Of the empty publications `fanlight_options_<n>`, the newest has the setup's options as its comment, where an older dump cannot replace them. The old ones stay, since `pg_restore --clean` expects them.
+- An upgrade or an undo waits up to a minute for a dump that is reading definitions, and then fails and changes nothing.
+- If nodes use the owner's login, the database does not enforce the limit on connections, and the login gets a `search_path` for `template0`, with a copy of the options.
+- A former primary has no record of the promotion that replaced it, and a drill looks like a failover. So nodes follow a server only if no other listed host takes writes or refuses their login, and one of these holds:
+  - It is the one that they followed before: the same host, system and timeline.
+  - Every other host answers as its standby. One that receives no log must have reached its timeline.
+  - Their server shut down cleanly, no node has seen it take writes since, and this one has all of its log.
+  - You named it with `fanlight follow`.
+- After `fanlight follow`, nodes pass over these, even if they take writes:
+  - A server on an earlier timeline that they had followed, or that takes writes at the time.
+  - The server that they left, if it is of another system, as after an upgrade.
+  - Any other that takes writes at the time, until it restarts.
+  - A host that refuses the login at the time, until it takes it again.
+- A standby that is promoted for a drill during a clean stop of the primary is then the only primary, so nodes follow it. Results are stale about 2 s after the old one takes writes again, until you name one.

@@ -88,3 +88,9 @@ statement that PostgreSQL would reject, as for an ambiguous name, fails only whe
 A helper with very many branches cannot narrow a scan. Call such a one once, as in `org_id IN (SELECT my_orgs())`, and not for each row.
 Any other keeps its [probes](../docs/reference/sql.md#queries-that-scale) unless a row and a subquery together decide whether it raises an error, or it
 sets a variable to an expression of the row that can fail and is not [simple](../docs/reference/sql.md#simple-expressions). A subquery that may fail only on bad data, as by a division, is run on the rows that the probes find, [like any condition](../docs/reference/sql.md#errors-that-depend-on-rows).
+
+## Rare cases, as of 0.4.0
+
+- PL/pgSQL may not have cursors, `GET DIAGNOSTICS`; `FOREACH` with `SLICE` or several variables; assigning to a slice, or to a field of a parameter; `ALIAS`, `COLLATE` or a `record`'s default in a declaration; a record's field whose type depends on the branch taken or the round of a loop. When they are reached: `SQLERRM` outside a `RAISE`, and catching an error amid the rows of `RETURN QUERY` or `FOR`
+- A `RETURN` or `BEGIN ATOMIC` body is refused if a parameter's name has two meanings as PostgreSQL prints it. Rename the parameter, or quote the body.
+- A function that takes a row or a default for a polymorphic argument is refused. Inside a policy, `RAISE` prints `<hidden>` for a value that comes from a row.

@@ -8,7 +8,7 @@ Topic: Latency and load
 
 One audited run of 45 s at 85b8a624, on PostgreSQL 18: 25,000 users, 86,224 subscriptions and 4,000 transactions/s, on three nodes of 4 cores, with default flags.
 The p50 was 2.8 ms, the p99 26 ms and first results' p99 90 ms, on **6.85 cores, where the target is 6**. None of 179,818 results was wrong, and nothing was reset or refused.
-It has not run at that size since [vouchers and short lists](vouchers.md), and nor has any other workload of this kind.
+[Seven applications](seven-applications.md) has later runs.
 
 | part of one node's CPU | |
 |---|--:|
@@ -23,7 +23,7 @@ It has not run at that size since [vouchers and short lists](vouchers.md), and n
 So windows are about a third, and halving them would only just meet the target. Cells, sources, traces and their routes were the most of the windows' heap.
 
 `forum`, after the design of Discourse, was written last and is kept back: nothing was changed for it. It first ran at its small size, with 500 users at 100 transactions/s,
-with a p99 of 3.4 ms and none of 5,875 results wrong. **It has not run at full size.**
+with a p99 of 3.4 ms and none of 5,875 results wrong.
 
 The rest of this entry is single runs with 2,500 users at 400 transactions/s, on four busy cores that the database and the clients shared.
 

@@ -22,7 +22,7 @@ The reader draws the secret with a history's first catalog, and the stand-in wit
 
 | case | chosen | what lost, and why |
 |---|---|---|
-| The view shows the key | The key itself, if every scan of that table in the enclosure shows all of it. A column that a condition fixes counts as shown. | Always to hash shuffles most views, and costs an index for each. To decide for each scan has two readers of a `WITH` query disagree. |
+| The view shows the key | The key itself, if every scan of that table in the enclosure shows all of it. A column that a condition fixes counts as shown. No key does if a window or a grouping set gathers its rows beside another's (`bind/gathering.go`). | Always to hash shuffles most views, and costs an index for each. To decide for each scan has two readers of a `WITH` query disagree. |
 | A column grant leaves out the key | The granted columns go first, with no hash. Rows that agree in those cannot be told apart. | A hash moves a row when its key changes, which this case need not tell. |
 | A join | A hash for each table. A hidden table that later ones determine adds none. | One hash across the join lost rows under streamed limits. With the parent's hash first, an author's anonymous reviews stood beside the signed ones. |
 | A list in stored text that a hidden column is looked up in | Its numbers are hashed: see [places](#places). | Left as they are, `generate_series(1, 99) JOIN staff ON salary = …` ranks salaries. The generated test then found the same in the order that a set function's rows inherit. |
@@ -55,27 +55,52 @@ As on PostgreSQL, a row can move when its hidden key changes, and what a lateral
 ## Places
 
 Besides keys and `ORDER BY`, only two things order rows: their place in a list or a recursion, and the keys of a window. To hash all of those would shuffle a calendar and a leaderboard.
-Whether a view shows the places is known only once it is bound, and its aggregates have their orders by then. So each gets a veil at once, as keys do, which is lifted at the end unless all of this holds (`bind/places.go`):
+Whether a view shows the places is known only once it is bound, and its aggregates have their orders by then. So each gets a veil at once, as keys do, which may be lifted at the end (`bind/places.go`).
 
-- A condition compares a hidden value with one that comes from the list, also through subqueries and other lists (`bind/flow.go`). For a window, its key is not shown, nor its rank.
-- The query that has the list gives something of hidden rows other than counts, sums and averages. A sparkline's order is its meaning, and it names no row.
-- What the view shows of the list does not tell its rows apart.
+The first version lifted it unless it found a condition that compared the list with a hidden value, and it sampled labels at one moment and over one year. That [leaked in nine shapes](bugs/list-places-rank.md).
+Now a veil is lifted only on one of these grounds. An operation that the rules do not know counts against it.
 
-| how to know the last | why not, or why |
+| ground | why the order then tells nothing more | where |
+|---|---|---|
+| Nothing of the list meets a hidden value, except through columns that are shown. | Which rows a place has depends only on what the user sees. A *meeting* is any operation but one that packs values side by side. It is also a key, a limit, or a subquery with the columns that it reads. The rows that a list is made for do not count, since they go before its places. | `flow.go` |
+| What is shown of the list differs in each of its rows. | The label gives the place. It counts only if it is in every row: no `NULL`, outer join, subquery or filter may mask it. | `shown.go`, `logical/labels.go` |
+| The list is stored, or the caller's, as it came. | Its order is data, or is what single calls would tell. Its numbers are still a series. | `sources.go` |
+| A recursion shows its depth, or steps only by equal stored values. | The depth of a tree is data. Its counters are still a series. | `depths.go` |
+| The query gives only counts, sums and averages of hidden rows. | A histogram's order is its meaning, and it names no row. | `places.go` |
+
+The last three are choices, and no proofs: they make an order part of what the view shows, and the manual says so.
+
+| how to know that labels differ | why not, or why |
 |---|---|
 | The list's column is shown as it is. | It shuffles `d::date` and `to_char(d, 'Mon')`. |
 | Any function of it is shown. | `n / 10` would rank the salaries inside each band. |
 | A list of harmless functions | `to_char(d, 'Mon')` is harmless for 12 months, and not for 365 days. |
-| Order by the first place that shows the same, in a window over the list | It is exact, but orders that are already bound would need a new column. Not built. |
-| **Compute the list and its labels while planning** | Up to 4,096 rows, as of one fixed moment. A calendar with stored ends counts as a year. A list that cannot be computed is hashed. |
+| Sample the list while planning, at one moment and over one year | It was a guess, and leaked through `now()` and long calendars. |
+| Order by the first place that shows the same, in a window over the list | It is exact, but orders that are already bound would need a new column. |
+| **Compute the labels of the real list** | It is exact. A fixed list is computed while planning. A series with stored ends or `now()` is computed twice in each run, and gives its rows negative numbers if two labels agree. The hash is `NULL` for positive ones, so no bound order changes. Past 16,384 rows it is hashed. |
 
-Lists of one function in one enclosure are hashed together, or the labels and the values of a chart would not pair. A stored array keeps its order, which is data, and so does the caller's list.
-The generated test found two faults of the first version: a list that was compared with a hidden column only through another list, and a recursion whose looked-up name was taken for a shown counter.
-A tester found [six more shapes](bugs/list-places-rank.md), which are open.
+Lists of one function in one enclosure are hashed together, and copies of one series share their labels, or the labels and the values of a chart would not pair.
+A window's keys are veiled unless they or their rank are shown. Rows that a window has numbered are hashed anew if that number meets a hidden value and is not shown.
+
+**Cost.** These have no `ORDER BY`, came in PostgreSQL's order, and are now shuffled if they give hidden rows:
+
+- A list that meets a hidden value in any way, and whose labels repeat or may be masked, as in `day || title` with a `title` that may be `NULL`. Also one with stored arguments that shows only a label, unless it is a `generate_series` without `WITH ORDINALITY`.
+- A recursion that shows no depth and steps by anything but equal stored values, such as `departs > arrives`, or that counts from the values of many hidden rows.
+- An object of many hidden rows that is taken apart without its keys, and a list of many hidden rows that went through a function which `sources.go` does not know, as under `JSON_TABLE`.
+- Rows under `lag`, `first_value` or a window's list, even if their key is shown. The window's own order still comes first.
+
+A series that is judged in each run is also sorted, so a page of it reads all its days. Over ten years of days and 100,000 rows, a first page took 8 to 11 ms, against 10 to 29 before.
+Over 14,400 hours up to `now()` it took 94 to 459 ms, against 112 to 168. Those are three requests each, on three busy cores.
+
+**What one hash cannot hide.** All readers of an enclosure's rows meet them in one order, so that lists pair. A definition can therefore work out a row's place, as with `array_position` in its own `array_agg`, and look a hidden value up by it.
+Its rows then come in that value's order. That was first written down as a limit. It is [an open leak](bugs/own-place-ranks.md).
+
+**Tests.** `TestPlacesTellNoPermutationOfAHiddenColumn` crosses lists, look-ups and masks, on two databases that differ only in who earns what. Where both show the same rows, their orders must agree on average over six secrets.
+Six planted bugs each failed it: calls that are no meetings, labels that always differ, no mask by `NULL`, none by a missing row, any step taken for a link, and no hash after numbering. `TestAListKeepsItsOrderWhereThatRanksNothing` has the everyday orders.
 
 ## The order of each kind of row
 
-*From [the manual](../docs/reference/sql.md), as it stood at commit fe19db2b.*
+*This is the long form of [the manual](../docs/reference/sql.md#order).*
 
 No order ranks a key that the user may not read:
 
@@ -84,7 +109,7 @@ No order ranks a key that the user may not read:
 | of a table without a key | all their columns |
 | of a table whose key is not granted | the columns that are granted |
 | inside a view or a `SECURITY DEFINER` function that reads with another's rights | their key, if it gives the whole key as plain columns wherever it reads that table. Otherwise by a hash of the key. The same goes for groups. |
-| of a list or a counting recursion there, if a hidden value is compared with it | their places, if it shows what tells them apart, as a calendar's dates do, or gives only counts, sums and averages. Otherwise by a hash. A stored array and the caller's list keep their order. |
+| of a list or a recursion there | their places, on one of [these grounds](#places). Otherwise by a hash. |
 | that a window there leaves in its order | its keys as far as they are shown, or all if their rank is. Then by a hash. |
 | inside a policy | their key |
 
@@ -96,8 +121,8 @@ If several such rows fail, the query gets the least of their errors, by SQLSTATE
 
 As on PostgreSQL, a row can move when its hidden key changes, or any column if it has no key. The rows that a lateral subquery or an outer join gives
 for one hidden row stay together, and so do those of one place in a list. An `ORDER BY` or a loop in stored text always holds.
-An order that the definition spells out also shows, and can rank a hidden column: that of a window's `ORDER BY`, of a recursion's depth, or of a list such as `generate_series`
-whose numbers it looks up by a `LEFT JOIN` or a subquery. Give such a view an `ORDER BY` of columns that it shows.
+An order that the definition spells out also shows, and can rank a hidden column: that of a stored array or object, of a list that is made of one row's values, of the depth of a walk along stored links, of the sides of a `UNION ALL`,
+or of a list that gives only totals. Give such a view an `ORDER BY` of columns that it shows.
 
 The order of a subquery in `FROM` carries over to the query around it, to its window functions and to its `json_agg`,
 `array_agg` or `string_agg`, unless those have an order of their own. A lateral subquery's rows come in its order for each row before it in turn. Drizzle, Kysely, Prisma and

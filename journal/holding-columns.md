@@ -34,7 +34,7 @@ Partitions, heirs and parents hold the same columns by name. Otherwise a leaf co
 ## Upgrades
 
 A node of 0.3.0 would take an unheld column for one full of NULLs, and as the reader it would forget the mark. So it is relayed no log past the first such catalog. For a rolling upgrade to stay unnoticed,
-the reader drops nothing until it has heard no such node for 30 s, and the stamp then remembers that. `--leave-out` does not wait.
+the reader drops nothing until it has heard no such node for 30 s [of its own uptime](bugs/restart-strands-earlier-nodes.md), and the stamp then remembers that. `--leave-out` does not wait.
 
 ## Wrong guesses
 
@@ -49,3 +49,8 @@ To remember that no value has been dropped yet would spare that. It was not buil
 
 At first a column went as soon as nothing read it. The fault test of access that is taken and given back then failed: a `REVOKE` and a `GRANT` of one column cost a copy and a reset, as would
 a policy that is dropped and made again. So a column that was held now stays for ten minutes after the last such change. Its values were on the disks already. The time is in the stamp, so a change of reader does not start it again.
+
+## Rare cases, as of 0.4.0
+
+- PostgreSQL still sends every column to the reader, which may keep a large transaction's messages in a nameless file until they are logged.
+- If a column that `--leave-out` names is in its table's key, the whole table is refused.

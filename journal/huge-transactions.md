@@ -64,3 +64,7 @@ differed less between the versions than between the runs, which was up to twofol
   heartbeats on a slow link. So over a link of 200 MB/s these 886 MiB add about 5 s for each level of the tree.
 - Applying later commits on other tables first. They would have to be hidden from every query that reads both.
 - A change of a table's key, or a clash of keys, still copies that table through memory.
+
+## Rare cases, as of 0.4.0
+
+- If the reader is replaced soon after a huge transaction, PostgreSQL decodes it again before it sends anything, which takes about as long as the first time.

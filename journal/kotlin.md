@@ -35,4 +35,7 @@ Three bugs were planted, and the scenario caught each: saved rows shown under ot
 
 Compiling takes 23 s, once. On three busy cores, with the quick compiler only, the first result took 4 ms for 10 rows and 30 ms for 10,000. The median step, with the commit, took 2.7 and 3.2 ms. That is one run.
 
+A write used to wait for the first token and only then join the outbox's line. One that was called just as the token came passed it. A write whose caller was cancelled while it stood in the line,
+as when a screen closes, was never saved. Now a write joins the line first, and runs in the client's own scope. `unawaitedWrites` in the scenario shows both.
+
 Not built: patches, so a result that is cut off starts over; `keep`; a spare link. Not tried: a device, TLS, R8, and a real failover of the database under the outbox. The test's server only loses a write after giving its receipt.

@@ -44,3 +44,8 @@ The others' p99 is higher with spares, since all users come at once: 25 to 97 ms
 
 At the peak, 20,000 files leave spares for only 37% of the users, so [the p99 there](where-the-time-goes.md#on-many-machines) is that of a client without one. The Kotlin client has none.
 Behind one address, a spare lands on a random node and may need a few tries. That was not measured.
+
+## Rare cases, as of 0.4.0
+
+- A client that has had no pong for 0.15 to 0.55 s, and has no spare link, opens one, to learn whether the node is silent. It does so once a minute at most, and tries up to three nodes.
+- A **warning** comes after 0.3 s of silence, or up to 1 s if that node was late or has stalled lately, and then twice a second.

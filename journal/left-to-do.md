@@ -14,14 +14,21 @@ Topic: Testing and measuring
 ## Not run
 
 - The witness on PostgreSQL 16 and 17, or beside nodes of 0.3.0. No tester had its last change, by which it takes one of the reader's places under a login without a limit.
-- By a tester: the server's libraries; [the hashed places of lists](hidden-orders.md#places); [hidden leaves](cheaper-marking.md) and the restart of a read in `store/read.go`; [the steered window](steering-the-window.md); [results that go on](poor-link.md); [the guards of a copy's queries](bugs/copy-runs-late-expression.md#the-ways-that-no-lock-closes); and the check of omitted rollbacks for receipts.
-- The outbox had only a reading and one probe. Nobody has tried a failover while the physical log leads, or the recorder at its default load on this code.
+- By a tester: the server's libraries; the last fixes to [the places of lists](hidden-orders.md#places), which a tester made; shares under CPU quotas, and a storm under a low limit on files; [the steered window](steering-the-window.md); [results that go on](poor-link.md); [the guards of a copy's queries](bugs/copy-runs-late-expression.md#the-ways-that-no-lock-closes); and the check of omitted rollbacks for receipts.
+- Cohorts under the race detector amid faults, and whether dropped columns leave the disk in a rolling upgrade.
+- `slice` with a follower under TLS, and `peers/run` on this release.
 - Key and settings files in odd encodings, clients over TLS, and `gateway/giveway.go`, by a tester.
 - The fix for tabs that close together, in a real browser for long enough to show the race.
 - The search of the physical log on any managed service, or over a slow link.
 
 ## Leads that nobody has shown
 
+- With many indexes wanted on the disk at once, on shared cores, first results took 15 to 43 s. `Tend` clears and folds before it builds, which may be the cause.
+- By reading, `indexAhead` can miss a table that is truncated and refilled between two looks, and a subscription that ends while it waits for an index leaves a goroutine until the build ends.
+- A pause of 0.5 s left a starved node with 4 of its 483 clients. Two minutes after its core was free again, it asked for only 0.26 of a share.
+- By reading, `keep()` in a tab from before a sign-out removes the next sign-in's kept entry for the same query.
+- By reading, `closeAtLastCommit` in `blind_test.go` can still miss a fence's commit that takes its id before the first probe and ends after the heartbeat.
+- One five-minute run at `slice` had 1,308 stale marks. Later runs had none, and the cause is unknown.
 - Two crash failovers under the recorder paused updates for 16 and 20 s. With 3,000 tables, three temporary views a second stop nearly all transcription.
 - The forecast serves a partitioned table only for rows in its own order of columns, unless one partition has all of the changes.
 - A fast shutdown of PostgreSQL waited about 9 s after only the witness's connection had been lost in silence. By reading, changed zone files can wait 10 s longer for a round.

@@ -40,3 +40,8 @@ One run on three busy cores, with the stand-in. A step is timed from before its 
 The test commits as fast as it can, so it has less progress than 20 s would bring: at most 50 events of about 190 bytes. Short cells make the ratio worse, since an event costs about 150 bytes without them.
 
 Each step hashes the whole result that it changes. That is the 1 ms between the last row and the others, and it would limit a result of 10,000 rows to about 1,000 steps a second for each core.
+
+## Rare cases, as of 0.4.0
+
+- A map of 250 vans costs 247 kB over 1,000 moves, for 115 kB on the binary protocol. `TestAMapCostsUnderThreeTimesTheBinaryProtocolsBytes` in `e2e` logs that.
+- A caller that closes its half of the socket cannot be told from one that has gone. Its stream ends at once, and `POST /query` gets 5 seconds more.

@@ -108,3 +108,7 @@ correction within those bounds, which is none on one machine. Clocks are taken t
 
 Real clients do not share a heap, so a worker collects its garbage only after 512 KiB for each user. A long run
 takes that much more memory, up to two thirds of the machine.
+
+## Rare cases, as of 0.4.0
+
+- The clients run in worker processes, each with as many users as its limit on open files allows, and at most 19,900. With several nodes it is half of that, since users keep spare links.

@@ -51,3 +51,7 @@ A tester (a model) drew helper functions from grammars of policies, and compared
 - **A handler saw the old `FOUND`.** PostgreSQL sets it once the query of a `SELECT INTO` has run, before `STRICT` and the conversions. Only a failure of the query itself leaves it alone. Four of 1,260 differed.
 
 After the fixes, 1,140 climbs, 1,320 bodies with handlers and 1,200 recursive walks agreed. `loops.sql` and `exceptions.sql` among the planner's answers have the cases.
+
+## Rare cases, as of 0.4.0
+
+- While a handler catches the error of a subquery, every change to that subquery's tables runs it again. A handler may catch the absence of an object only if the body spells its name plainly.

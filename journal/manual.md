@@ -2,7 +2,7 @@
 
 Topic: Foundations
 
-*All but [the last section](#the-cut-that-landed) is from commit 1015f4a9, which never landed.*
+*All before [the cut that landed](#the-cut-that-landed) is from commit 1015f4a9, which never did.*
 
 ## The problem
 
@@ -78,3 +78,33 @@ One cut was taken back. The remedies for a refused generated column had gone to 
 The aim is missed by 26,000 words. Reaching it would mean moving flags, limits and formats into entries that nobody keeps current. It would take a smaller product, or a reference that is generated from the code.
 
 The changelog had three sections that were headed by commits. Giving them numbers such as 0.1.1 lost, because those binaries print the earlier number. They are now that release's updates.
+
+## The rewrite for 0.4.0
+
+The section above guessed that only a smaller product could have a shorter manual. That was wrong. Moving lines had left each remaining sentence as it was, with all its clauses.
+This time each page was read whole and written again, and only its samples and the tables of formats were copied.
+
+| By `wc -w` over `docs/` | Before | After |
+|---|--:|--:|
+| All pages | 56,770 | 33,600 |
+| The same, without code samples and the bars of tables | 49,099 | 28,100 |
+| The protocol | 5,759 | 3,950 |
+| The PostgreSQL guide | 5,234 | 2,650 |
+| SQL | 4,938 | 2,300 |
+| The TypeScript client | 4,838 | 3,200 |
+| The cluster | 2,747 | 1,200 |
+| A node's flags and metrics | 2,375 | 900 |
+
+Of the 23,000 words that went, about 4,300 moved to 46 entries, under the heading "Rare cases, as of 0.4.0". The rest were of these kinds:
+
+- What the product says itself. `--help` describes each flag, `/metrics` each metric, and a refusal names what it refuses. So the pages list what is refused, and no longer also what works.
+- PostgreSQL's own rules, such as how policies combine, which the pages had restated.
+- The same fact on several pages. What a failure does stood in the guarantees, the cluster's page, the runbook and the protocol.
+- Timers and thresholds that nobody can set or act on.
+
+Tables whose cells held paragraphs became lists of sentences. A script then listed each name in backquotes, and each figure with a unit, that was in neither the new pages, the journal nor `--help`.
+That found about twenty formats and steps to put back, such as the fields of `check --json` and of the outbox. It cannot find a lost reason, which only reading did.
+Running about thirty of the listed refusals showed that some were out of date: `format` with `%I`, three functions of `citext`, and `\m`, `\M` and `\Y` in a regular expression all work.
+
+The aim of 30,000 by `wc -w` is still missed, by 3,600. What is left is the protocol, from which three libraries are written, the promises, the known issues, the list of functions, and samples that tests run.
+A test of each page's length was left out, because it would fail the change that documents a fix.

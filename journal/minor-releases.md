@@ -43,3 +43,8 @@ They were not compared, since no release has them. CI installs Debian's newest 1
 
 **Tests.** `TestFixesOfMinorReleasesAreFollowed` has the server judge the side that it is on. `pgtest.RestartAs` patches the number in a copy of the server's program, for
 `TestAMinorUpgradeResetsOnlyThoseWhoseAnswersItChanges`, `TestAnUnknownMajorReleaseIsNotFollowed` and the setup's warning.
+
+## Rare cases, as of 0.4.0
+
+- A fault of PostgreSQL that only some of its plans have is not followed. Nor is its overflow, before August 2026, in comparing an `ltree` with one that is over 14,653 labels deeper.
+- `internal/sql/resolve/builtin.txt` lists all that each release has built in. To add a release, run that package's test on it with `-record`, and raise `resolve.Newest`. A minor release that changes an answer gets a line in `internal/sql/catalog/fixes.go`.

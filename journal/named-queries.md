@@ -21,3 +21,9 @@ with a time to retry, and its resumes are judged.
 between, and any node that it does not know counts as nullable.
 
 Not done: bounds on parameters, a mode that only records, and unions of an enum's labels.
+
+## Rare cases, as of 0.4.0
+
+- Once a connection has used a query that is only for some roles, a refresh to another role closes it with a time to retry.
+- The types of `fanlight types` follow the default parsers. A column may be `null` unless it is a count or a table's `NOT NULL` column. An array is taken to have one dimension. For a list, write `= ANY($1)`. A string for a JSON parameter is JSON text.
+- A query has at most one `@name` and one `@roles`. Comment a query out together with its annotations: a list in which they are left above it is refused, with the line.

@@ -114,3 +114,10 @@ without compression, and the nodes have [`--compress`](../docs/operations/securi
 | One row changed | 2,800 |
 | 44 rows changed, evenly spread | 14,000 |
 | All rows changed | 62,000 |
+
+## Rare cases, as of 0.4.0
+
+- Once a step has patched 16 MiB of results, the rest are sent whole.
+- The four sets of claims and URLs that were saved last keep their rows. A save erases what its user saved from the same cluster under other URLs.
+- A query of `client.keep` is lost if the last save came from a tab that never had it, or amid its migration. At a limit it goes last, with the event `unsaved`.
+- If a save fails, the one before it is erased too. A connection waits at most 3 seconds for the saved rows.

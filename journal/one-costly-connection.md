@@ -45,3 +45,10 @@ one user gets three quarters at most. A visitor's connection counts as a user, a
 If a result of up to 8 MiB finds no room, the visitor with most unsent output has its socket reset in its favour. That one must have held over 256 KiB for 2 s, and hold over twice what the asker would.
 
 Large or frequent queries are unpacked and checked on half of the node's cores, one at a time for each user. Large results are printed in the same way.
+
+## Rare cases, as of 0.4.0
+
+- Each parameter counts for 32 bytes more towards a connection's 63.5 MiB.
+- Past a node's limit on unsent output, no result over 128 KiB starts. Later it closes with 53000 connections with more than 256 KiB, and 57P03 at a row of that size.
+- Below 5,120 open files a node keeps 256 for itself, or a quarter if that is less.
+- After a close for any limit, a client that goes on reading still gets the steps that came before it, while it has a good token.

@@ -68,3 +68,10 @@ instead a Go client of the node's own gateway. That triples the sockets, which i
 | What | How |
 |---|---|
 | A key in the JWKS | Publish it, then sign with it. A node fetches the JWKS about every 30 seconds, and when no key that it knows verifies a token, at most every 5 seconds. Tokens that arrive during a fetch wait for it, for up to 3 seconds. A key may be replaced under the same `kid`. Between fetches, a token that fails under a known `kid` is told to come back if its `iat` is later than the last fetch, and is refused otherwise. While fetches fail, it is told to come back. A withdrawn key stops working at the next fetch, but an open connection lasts until its token expires or is revoked. After `--jwks-max-age`, 5 minutes by default, with no fetch that worked, no key is trusted, and tokens are told to come back. An entry that cannot be read, or is not for signatures, is skipped. A fetch that fails is repeated every 5 seconds, and `status` and `fanlight_keys_trusted_seconds` say how long the keys will last. A node that has run before starts even if the key server is down or gives no key set, and is not ready until it has a key or a JWT secret. A 4xx other than 429 stops its start, as a wrong URL. |
+
+## Rare cases, as of 0.4.0
+
+- An admin address with no password must be on loopback, and answers only to `localhost`, an IP address or the name in `--admin`. That keeps out web pages in a browser on the same machine.
+- An hour after its start and then daily, a node waits for `--history`, cuts its log and merges its checkpoint's files. That takes a core and may write the whole checkpoint. A peer that is away meanwhile needs a checkpoint to come back.
+- `deploy/release.sh DIRECTORY` builds the packages, the client and the chart from a clean checkout, with their checksums.
+- The admin address takes a 64th of the limit on open files, from 16 to 512, and then closes the connection that has been idle longest.

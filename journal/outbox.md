@@ -61,3 +61,10 @@ Each commit runs every waiting patch again, so the time grows with the queue. 2,
 ## Tests
 
 `outbox-random.test.ts` runs two tabs through kills, a failing store, three bearers, late and dropped answers, and failovers. Its first run found that a listener of the outbox could read the last user's guess, between two lines of a change of token. Of eight planted bugs it found six, and the other two got cases of their own. `TestEachOfflineWriteCommitsOnceInOrderAsItsOwnUser` does the like with Chromium and PostgreSQL.
+
+## Rare cases, as of 0.4.0
+
+- A patch that uses `before` does not start on rows that came after its write was first sent. After a crash, saved rows can lack a write that left in the last second.
+- One tab sends at a time where there are Web Locks. Elsewhere two may send the same key.
+- `writeTimeoutMs` is 15 s by default, and doubles at each miss, up to 16 times that.
+- `applyOnce` refuses for a `RefusedWrite`, and with the database's message for the SQLSTATEs 22…, 23…, 42501, 44000, 54000 and P0001.

@@ -29,6 +29,8 @@ The layers are inside package `image`, so the store sees a new table under new n
 One commit updated 2.5 million neighbouring cold rows, on PostgreSQL 18 and a node with four processors. A user of another table waited 13.7 s at 16 million rows, in a node of 497 MiB.
 That is one run, beside the next on the same machine, whose host withheld 45 CPU seconds.
 
+A later run on four quiet cores gave 4.7 s, with [more files of one section](archive.md#wrong-guesses). Which of the two helped is not known.
+
 At 40 million rows the run gave no figure: the node answered the query that follows with "not up to date". The build before did the same at 16 million. So it is **not shown** that the wait is the same at any size.
 The commit was not profiled. Each index's sample is still read whole, which is one key in 256.
 

@@ -145,3 +145,14 @@ These were written before any machine was started. [Where the time goes](where-t
 3. At the peak, how long do users wait when a node, the reader or a zone is lost, and in a rolling restart? One machine cannot hold that load, or cut a node's power.
 
 The 20 nodes are the job. The database and each of two drivers need 8 cores: the second drives the faults while the first audits. Clients get 16 machines of 8 cores, since 18 were more than half idle.
+
+## Questions for a fifth visit
+
+These were written before any machine was started. [Where the time goes](where-the-time-goes.md) has the answers.
+
+1. With [shares that follow spare cores](shares-by-spare-cores.md), is the peak's run valid, and what is its p99? How many users move, and do they come to rest? One machine has no hosts that withhold cores by themselves.
+2. Does the lease [stay where it is](a-strained-reader.md), also under Go's own collector?
+3. With [files on loan](files-in-a-storm.md), how long do a lost zone's users wait? If it is still over 20 s, then cores were the bound and files were not.
+4. What does the fence wait for? A commit passes only once it is visible, so a probe on the database's own machine will time a commit and a snapshot.
+
+The 20 nodes are the job. The database and two drivers need 8 cores each, and so do 16 client machines, whose timers were 8 ms late where a valid run allows 10. The database is seeded before the others are started.

@@ -71,3 +71,7 @@ Arithmetic can fail. Joining texts and building JSON do not count, and a value s
   `UNION ALL`, or one that a constant rules out, as beside `OR true`. Any other part that the result does not need may give `42501` or not, also where
   PostgreSQL does the opposite. The error names the table or function, so remove that part or grant it. No answer holds a value that is not granted.
   A revoked built-in function on constants can give another error first: `6 / round(0, 1)` gives `22012`.
+
+## Rare cases, as of 0.4.0
+
+- A query that can fail on a row gets a view's computed column only as a whole, so that no error tells of one part. That can cost it probes.

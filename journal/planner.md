@@ -82,3 +82,7 @@ Write a key the same wherever you use it. PostgreSQL also finds keys in forms th
 | a key that is used with other casts of numbers or texts, another `COLLATE`, or `IN` for `= ANY` | `SELECT n + 1::bigint … GROUP BY n::bigint` | repeat the key as written |
 | a column that a `FULL JOIN` and another join both merge, unless it is itself the key and no subquery reads it | `… FULL JOIN b USING (n) FULL JOIN c USING (n) GROUP BY a.n, b.n, c.n` | move the joins into a subquery |
 | an expression on a key that only some grouping sets have, if a constant or a parameter may simplify the key | `SELECT coalesce($1, n) IS NULL … GROUP BY ROLLUP (coalesce($1, n))` | compute the key in a subquery |
+
+## Rare cases, as of 0.4.0
+
+- A constant or a function's argument in only some grouping sets is refused. So is a column that only the key of a table with inheriting children determines.

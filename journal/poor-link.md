@@ -26,8 +26,14 @@ That 1 MB now arrives after 4 connections, which carried 1,045 and 1,096 KiB in 
 
 Of 30 jobs that were opened in the morning, 17 opened offline, since 16 closed queries are kept.
 
-An open subscription would pin a query, and so would a handle with `close`. Both end with the page. A technician who restarts the app while online would lose the day's details 10 seconds later, unless that screen happened to run again. So a pin is a time, saved beside the rows and so under the same claims. Nothing has to release it.
+An open subscription would pin a query, and so would a handle with `close`. Both end with the page. A technician who restarts the app while online would lose the day's details 10 seconds later, unless that screen happened to run again. So a pin is a time, saved under the same claims as the rows. Nothing has to release it.
 
 A pinned query is a closed query that is exempt from the count. A screen takes its rows over at once, with no second subscription.
 
-Tabs do not share pins, because the last tab to save replaces the whole snapshot.
+The pin was at first a field of the saved result. That lost it in three ways. A run that has heard no node saves no snapshot, so a `keep` with no network resolved and was gone at the next start.
+A query with no rows yet had nowhere to be saved. And the last tab to save replaces the whole snapshot. Saving the snapshot offline would have mended only the first, and could put old rows over another tab's.
+So each pin is an entry of its own, written at the call, and a start asks for every pinned query that has no rows.
+
+## Rare cases, as of 0.4.0
+
+- Only a token with the same `iss`, `sub` and role keeps earlier output coming. Without a `sub`, it must have the same claims, apart from `exp`, `iat`, `nbf` and `jti`.

@@ -136,3 +136,14 @@ A stored column that nodes compute is also refused, with `0A000` and its name, i
 | has the text of a float or a `bytea`. That depends on the writer's settings. | Cast through `numeric`, or use `encode`. |
 
 If someone edits a publication, the reader puts it right, and the tables that may have missed a change are copied again. Before PostgreSQL 18, dropping or renaming either starts a new history, since no stream can get past that.
+
+## Rare cases, as of 0.4.0
+
+- A generated column has stored values that its expression no longer gives, as after a `numeric` was widened: Run `UPDATE t SET a = a` for a column that it depends on, and then `ALTER TABLE t ALTER c TYPE …` with the type that it has.
+- A generated column could, when checked, run a function or use a type of a less trusted owner: Give that to the setup's login, and run the same `ALTER TABLE`.
+- A generated column has a check that fails. One that could reach a less trusted owner's code runs as that owner, in a temporary function. Unless a superuser ran the setup, the owner needs `TEMPORARY` on the database. No type in it may belong to a third role.: Mend what the reader's log names, and run the same `ALTER TABLE`.
+- A generated column depends on the writer's settings, by a zone's abbreviation or the text of a float or a `bytea`: Use a name such as `'Europe/Paris'`, cast through `numeric`, or use `encode`.
+- A generated column names a zone whose rules have changed since the server started: Restart the server.
+- If someone edits a publication, the reader puts it right, and copies the tables that may have missed a change. Before version 18, dropping or renaming one resets everyone.
+- If you revoke built-in functions from `PUBLIC`, run the setup again as a superuser.
+- Event triggers that fire for Fanlight's DDL run with their usual search path. During the setup, that lacks a schema in which a less trusted role has an operator, or a namesake of a built-in function that the setup calls. If a trigger then misses a table, give its function a `search_path`.

@@ -52,3 +52,8 @@ A node takes 182 ns and 46 bytes for each (`BenchmarkAdd` in `ledger`). At 20,00
 ## Tests
 
 `clients/js/test/receipts.test.ts` runs writes through random crashes, former primaries that live on, old nodes and late answers. Of six planted bugs it found four. The other two need an answer in flight at the last request, and got cases of their own. `ledger` is checked against the true record of a random log. `e2e/host` has receipts on PostgreSQL, and amid a rolling upgrade.
+
+## Rare cases, as of 0.4.0
+
+- A node takes at most 65,536 with one commit, and says unknown for what may be among the rest. So it does for a receipt that is older than a commit from logical replication, or that may lie inside a savepoint which a large transaction rolled back.
+- Past about 1,000 waits at once, the node's limit on requests lets about 150 end each second.

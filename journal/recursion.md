@@ -60,3 +60,7 @@ The work above predates the [rule on hidden rows](../docs/reference/sql.md#privi
 
 A list's test assumes that its subquery uses the row for nothing but the key, and that the list's cell is never replaced by a trace, which keeps only a first row.
 Without the test, a new folder among 2,000 looked at 19,000 to 61,000 rows in `TestAChangeToATreeCostsWhatItChanges`. With it, each commit there looks at fewer than 400.
+
+## Rare cases, as of 0.4.0
+
+- Refused are the recursive reference inside an inner `WITH`, a column of `SEARCH` or `CYCLE` inside the recursive term, and   sorting by `SEARCH DEPTH FIRST` over an enum.

@@ -37,3 +37,7 @@ Nor did our tests of a call inside `RETURN QUERY` or under a handler, since each
 The stand-in has no compact plans, so there a body with two calls gets `54001`.
 
 At first such a body used up both budgets before it was refused: 5.3 s for one with six calls, on busy cores. Each chain of copies is now charged extra, and the same test took 0.4 s on idle ones.
+
+## Rare cases, as of 0.4.0
+
+- A function may call itself. `RETURN f(…)` in PL/pgSQL runs as a loop. Any other such call fails with `54000` past 32 levels, or past 8 if the body calls itself twice or has very many branches. A long body that does so is refused, and so are most with a handler or `RETURN QUERY` around the call.

@@ -62,3 +62,7 @@ A namesake that is not followed, such as a materialized view, was not counted at
 **The audit called every result wrong** if its own login had a `search_path`, which hides the server's. Its planner then refused all queries.
 `TestBenchFailsWhenResultsAreWrong` passed only when the one query that it falsifies was among the 20 faults that are logged, in 2 runs of 3.
 The audit now assumes PostgreSQL's defaults, as `fanlight check` does, and the test wants no other fault.
+
+## Rare cases, as of 0.4.0
+
+- A new primary's first writes do not count, unless it reloads or restarts before a reader has reached it. If a superuser ran the setup, a reload's time is 0.2 s once a file has been edited.

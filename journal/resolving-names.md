@@ -69,3 +69,8 @@ In a policy, a view or a `BEGIN ATOMIC` body, a whole row has the column names t
 As on PostgreSQL, a parameter needs a type: write `concat(name, $1::text)`. Three forms for which PostgreSQL gives `42P08` or `42P18` are answered, as if
 the parameter had its cast: `$1 IS NULL OR x = $1` and `SELECT $1 … WHERE x = $1` take the type from the later use, and a parameter that the query does not use is text.
 A subscription cannot declare types as a driver can, and with those PostgreSQL gives the same rows.
+
+## Rare cases, as of 0.4.0
+
+- `session_user` is the login that your API would have used, such as `authenticator`, and is refused if that is not clear. `pg_has_role` needs its privilege and one of its roles as constants. Beside a handler on PostgreSQL, both must be constants that exist.
+- Refused among built-in functions and operators are any that the manual does not list; one that was replaced, renamed or moved, as is such a built-in type; a cast or function that calls one from which `EXECUTE` was revoked; `VARIADIC` other than before `ARRAY[…]`

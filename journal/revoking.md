@@ -55,3 +55,7 @@ A token's unverified `iss` chooses the keys, so no issuer can sign for another. 
 | **Each entry must state a prefix** | Chosen. It may be empty, as when users move between providers with their IDs. |
 
 `--jwt-role-claim` would have opened a hole. A visitor's token skips the checks of issuer and audience because its `role` is `anon`, and another claim could then have given it any role. Such a token is now always `anon`.
+
+## Rare cases, as of 0.4.0
+
+- A newer token is one whose `iat` is after the second of the revocation, by the issuer's clock. If that is ahead, a token from just before is closed, but can sign in again.

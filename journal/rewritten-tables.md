@@ -181,3 +181,8 @@ rewrite or a `TRUNCATE`. One that goes whole also does after a change of reader,
 The worst delay comes before the copy starts, while PostgreSQL's sender works through the rows that the rewrite logged.
 The query reads by the key. One that needs the other index also waits for that to be built.
 These are two runs of `go test ./e2e -run RewriteOfALargeTable -v -rewrite-rows 1000000`, with PostgreSQL 18 and 3 nodes on 16 cores of one virtual machine.
+
+## Rare cases, as of 0.4.0
+
+- If the setup's login has rights that the table's owner lacks, a copy's read may hold `SHARE UPDATE EXCLUSIVE`. It then has autovacuum cancelled, and gives way to your own `VACUUM` and `ANALYZE`.
+- From 256 MiB, a table with a key is normally read in ranges, and carries on from its last one.

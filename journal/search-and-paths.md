@@ -68,3 +68,9 @@ No function of these is on the whitelist of `plan.Harmless`, so no query calls o
 
 PostgREST's wrapper needed only `response.headers` and `response.status` to count as unset. That holds only where the subscriber names them. In a policy or a function
 they are refused like any other custom setting.
+
+## Rare cases, as of 0.4.0
+
+- Refused are JSON paths with a method other than `type`, `size`, `abs`, `floor`, `ceiling` and `double`; with a variable, in an operator; with a   comment, a number that is not decimal, or an escape outside quotes or other than JSON's. So is arithmetic with a method or a filter at its end   that stands inside another expression, as in `@.a - @.b.abs() < 2`. PostgreSQL prints `(@.a - @.b).abs() < 2` the same way.
+- Refused are more than 28 negations in a row, and a phrase that spans more than 16,384 words
+- Refused is `ts_rank` of a query of seven words or more that has one both whole and as a prefix. PostgreSQL's sort decides that rank.

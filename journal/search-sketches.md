@@ -75,3 +75,7 @@ On 18 alone, 50 conditions gave the same rows or error with and without 5,400 hi
 - Searches from outside a view's barrier. Their hints give probes, and could give sketches.
 - Routing writes by word. Each open search is tested on each write in its ranges.
 - `ORDER BY … <->` alone, and `@>` on arrays and `jsonb`, whose elements could be terms.
+
+## Rare cases, as of 0.4.0
+
+- No index serves, under a policy, what a commit has to read again, as when a `LIMIT` runs short of rows, and a start that may pass a limit on work. So hidden rows cannot change how many rows count.

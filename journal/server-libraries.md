@@ -65,3 +65,10 @@ Classes of characters under a later library still follow Unicode 17 for the char
 
 **Tests.** `TestMathIsRefusedIfTheServerRoundsOtherwise`, `TestATakeoverKeepsTheSamplesOfTheSameServer`, `TestEachDifferingSampleRefusesWhatRestsOnIt`, `TestWhatNoLastDigitCanChangeIsServedUnderAnyLibrary`,
 `TestASearchIsRefusedIfTheServersWordListWasEdited` and `TestALaterICUIsRefusedUnlessItIsAccepted`.
+
+## Rare cases, as of 0.4.0
+
+- Nodes know a managed service by a role that it makes: Aiven, Akamai, Alibaba Cloud, AlloyDB, Amazon RDS and Aurora, Azure, Cloud SQL, Crunchy Bridge, Databricks, DigitalOcean, EDB, Heroku, IBM Cloud, Instaclustr, Neon, Oracle Cloud, PlanetScale, Scaleway, Snowflake, Supabase, Tencent Cloud, Tiger Data, UpCloud, Vultr and Yandex Cloud. None was tried on the service.
+- Distances are sampled too, at each reload or change of an extension, and every 10 minutes. For that the nodes' role must be allowed to execute them, and their owner must be a superuser or have the rights of the setup's login.
+- `fanlight check` takes `--accept` too, but does not compare math, which depends on each node's machine.
+- Under a later glibc or ICU, classes such as `\w` follow Unicode 17 for the characters that it assigns.

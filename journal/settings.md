@@ -87,3 +87,11 @@ It also checks every ten seconds whether a zone's present time has changed. Ever
 every three days, which takes about 1% of one of the server's cores. No zone has had a shorter period.
 
 The stand-in has the rules of 2026c.
+
+## Rare cases, as of 0.4.0
+
+- PostgreSQL cannot list the defaults in a server's configuration, so nodes ask for each name that is mapped or that stands in a policy, view or function. If only a subscriber's own SQL has a name under one of your patterns, a token without that claim is refused until you map the name too. Under `request.jwt.claim`, such a name, or one that is not ASCII, is taken to have no default in the server's configuration.
+- A setting cannot be both mapped and fixed, but a fixed one is excepted from a pattern such as `app.*=*`.
+- A comment on the schema `fanlight` maps nothing. If it gives a mapped setting another claim, that mapping stops counting, and the setup asks for `--setting`.
+- These values refuse the queries that they bear on: `array_nulls = off`, `standard_conforming_strings = off`, `timezone_abbreviations` other than `Default`, an `lc_numeric` or `lc_time` that `to_char` would follow, and `plpgsql.extra_errors`. A `role` or `restrict_nonsystem_relation_kind = view` refuses all of a role's queries. The text of a range, a composite value or `money` is refused if a setting would change it.
+- For a mapped setting, the default of any role that can log in counts, since the application's server may use that login. That of the token's own role prevails.

@@ -119,3 +119,9 @@ disconnected, and the log is freed.
 ### Speed
 
 Before 0.2.0 it [held Tallyhouse's 20,000 transactions/s](earlier-measurements.md#the-stand-ins-speed) on 10 million rows. That build synced once for each batch of commits, and this one twice.
+
+## Rare cases, as of 0.4.0
+
+- Damage to the log before the checkpoint loses no commit. The files up to there are renamed to `*.damaged`, which you may delete, and slots that need them are lost.
+- The file `synced` says how far commits were confirmed. An unfinished write past that is cut off with a warning, and kept in the file `cut-tail`.
+- In a directory from before 0.2.0, a name that a migration captured without a trace stays captured, and a table from `CREATE TABLE AS` has plain columns.

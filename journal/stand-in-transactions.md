@@ -84,3 +84,10 @@ In these cases the stand-in waits or fails where PostgreSQL does not:
 - An update may not duplicate a primary key even for a moment. If that is `DEFERRABLE`, the error is `0A000`.
 
 A unique index over an expression costs one scan of the table for each statement that adds keys.
+
+## Rare cases, as of 0.4.0
+
+- Where checking again is not enough, as under an outer join, the statement runs again on a newer snapshot. Its answer is then that of a statement which began a moment later, where PostgreSQL may keep the row's old partner.
+- A `REPEATABLE READ` transaction may get `40001` after a schema change, or once others have written about 500,000 rows.
+- A unique index over an expression costs one scan of the table for each statement that adds keys. Declare a function `STABLE` if it only reads: large writes are then faster.
+- The stand-in has the main columns of `pg_replication_slots`, `pg_stat_activity`, `pg_roles`, `pg_tables` and `pg_class`. It accepts `ANALYZE`, `VACUUM`, `COMMENT`, storage options and `CREATE EXTENSION` for the extensions that it has built in, without effect. It has no `SET SCHEMA` or `RENAME VALUE`. A `fanlight.as_of` outside its history gets `72000`.

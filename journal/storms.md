@@ -131,3 +131,7 @@ It is also overloaded once a sixteenth of its users are 10 s late, and until the
   subscriptions about a quarter of the cores. New subscriptions are also held back like that while handshakes wait.
 - While deliveries are 0.3 s late, a node that hears most others tells a client that pings to keep quiet for 4 s.
 - While 128 resumes wait, handshakes all but stop. The clients in the queue then try other nodes too, so a slow node gets fewer.
+
+## Rare cases, as of 0.4.0
+
+- The keys of the tickets come from the cluster secret, change daily, and are accepted for 7 days.

@@ -41,3 +41,7 @@ would have been simpler, but a commit's record has no bound on its length, and m
 |---|---|
 | A second slot that is already streaming to the standby. | It would save the last three phases, about 110 ms, and none of the first. It costs the primary a second sender all the time, at 0.3 to 0.8 core, and takes the second seat, which a takeover needs. That is arithmetic: it was not measured. |
 | A restart point four times a second. | It would save about 40 ms. Each makes the sender sync files, while every commit waits. |
+
+## Rare cases, as of 0.4.0
+
+- **A restart point** for the slot is logged each second while the log grows quickly, which shortens a takeover. That takes version 16, and `EXECUTE` on `pg_log_standby_snapshot` for the setup's login.

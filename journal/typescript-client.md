@@ -97,3 +97,10 @@ The client needs the option `kysely` to find a query's plugins, also those of `w
 in Kysely, inside JSON too, and each hook runs its own. A plugin that only changes the SQL works. A query throws a `TypeError` if any other plugin reads
 its result or does not hand it on at once, as `ParseJSONResultsPlugin` does. If the plugin changes it afterwards, the result has that error. To find that out, the client calls `transformResult` with no rows.
 It uses methods that Kysely does not document, and is tested with version 0.28.
+
+## Rare cases, as of 0.4.0
+
+- With Drizzle, an outer-joined object is `null` only if all of its columns are, where Drizzle looks at the first. A NULL in a column's array stays `null`, where Drizzle may make `0` of it or throw. Rows under `with` are left to Drizzle.
+- As under `pg`, a `bigint` is a string with Kysely, a `numeric[]` has floats, and a `date` is a `Date` at local midnight. In both libraries, a `Date` that you pass is in local time unless a column of Drizzle's encodes it, and a `bytea` is a `Buffer` if the runtime has those. Unlike there, a `timestamp` is read as UTC, and such a `Date` goes back in UTC, so that it finds its own row. An `interval` is a string, the infinities are the first and last `Date`, and an array of any type is an array. A `Buffer` that is no text counts only as `bytea`.
+- No `Date` holds a year past 275760, so that is an invalid one.
+- A `Date` that Drizzle or Kysely compares with a `date` or `timestamp` is read in the server's zone, so preloaded rows can differ from the live ones.

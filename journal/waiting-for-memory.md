@@ -64,7 +64,7 @@ a message that had already waited 20 ms was held for 8 more, and now is not held
 
 ## Who is refused and who waits, in full
 
-*From [the manual](../docs/reference/sql.md), as it stood at commit fe19db2b.*
+*From [the manual](../docs/reference/sql.md), as it stood at commit fe19db2b. [A waiting crowd](a-waiting-crowd.md) has later changes.*
 
 | The node holds | Refused |
 |---|---|
@@ -84,3 +84,7 @@ does not start for a user who would be past their share of the node's [unsent ou
 Work that makes over 64 KiB of rows waits in line, the oldest first and one piece for each user at a time. The only start of its query, or of its tenant, goes ahead. A line's work in progress takes
 at most about a third of the bound beside its oldest large piece. Starts and resumes have one line, and are refused after 15 seconds in it. Commits and migrations have another, and only wait.
 Users without a `sub` have their own two. Work of a few hundred KiB passes larger work, unless hundreds of users are ahead of it.
+
+## Rare cases, as of 0.4.0
+
+- One user's memory, plans and unsent output have shares of their own, and any work is refused after twelve times `--max-query-time`. These refusals follow what the node really spends, on other users and on hidden rows too. Large work waits in line for memory, and a start or a resume is refused after 15 seconds there.

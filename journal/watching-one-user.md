@@ -44,11 +44,15 @@ One node on the stand-in, on three cores of a busy machine, took 2,000 users wit
 | Audit log | 116, 123, 121 | 3.90, 3.67, 3.60 |
 | All spans | 143, 142, 149 | 3.98, 3.82, 4.12 |
 
-So the audit log adds about 10 µs and 280 bytes to a subscription, and spans about 35 µs. Neither touches a delivery. The binary grows by about 5 MB. `slice` was not run.
+So the audit log adds about 10 µs and 280 bytes to a subscription, and spans about 35 µs. Neither touches a delivery. The binary grows by about 5 MB.
 
-## Not done: a quiet idle cluster
+A tenth of `slice` fits three cores: `fanlight bench --workload workloads/tallyhouse --size slice --set users=25000 --set regions=250 --tps 2000 --nodes 1 --node-cores 2 --postgres BIN --duration 19s`.
+That is 3,000 subscriptions and about 3,200 deliveries a second. The database, the clients and the receiver of spans shared those cores. The variants took turns, and every run's audit found nothing wrong.
 
-An idle cluster writes 181 MB of log and logs in 46,000 times a day. Both have a job. The heartbeat, every 100 ms, is also the lease, which is free after 900 ms, and the proof
-of freshness, which lasts 2 s. Beating every 400 ms would fit inside both, but saves only three quarters, and leaves less slack. A real pause needs the lease's length in the control row, a standby that
-reads it, and readiness that does not rest on freshness. The login every 2 s notices a name that has moved, so the first subscriber after a pause would have to wait for one.
-None of this was tried.
+| | the node's cores | p99, ms | written in a run |
+|---|---|---|---|
+| Both off | 0.409, 0.417, 0.424 | 31, 22, 23 | |
+| Audit log | 0.400, 0.409, 0.414 | 29, 13, 15 | 1.6 MB |
+| All spans | 0.411, 0.423, 0.416 | 11, 34, 20 | 2.5 MB |
+
+Neither cost shows: the CPU is within 3%, and the shared cores decide the p99. The whole of `slice` was not run with them.

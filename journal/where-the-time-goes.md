@@ -16,6 +16,8 @@ These are runs of `peak` at full size: 250,000 users, 600,000 subscriptions, TLS
 | a node's cores; the largest one's memory, GiB | 1.56; 6.4 | 1.52; 5.7 | 1.56; 6.8 |
 | seed | 3663866749 | 1516672132 | 208002563 |
 
+**[A later visit](#the-fifth-visit), with shares that follow spare cores, had a p99 of 1.1 to 1.4 s.** Its hosts were far busier, and its database reached only 13,300 to 16,200 transactions/s. So the runs above are still the last at the full rate.
+
 ## The table
 
 Three figures with slashes say when half, 90% and the last of the machines were there. A commit's times are in ms from its timestamp. The last two columns are about the gentle collector.
@@ -84,7 +86,7 @@ In a plain node's profile, writing to clients takes 19%, applying the log 18%, a
 
 **1. A few nodes have no core to spare, and keep their whole share.** Five nodes were the worst in the seconds that hold 98% of the deliveries beyond the p99. One has 34%: from second 130 on, its host withheld up to two of its four cores.
 Three lost 0.15 to 0.3 cores, and have 47%. The reader has 17%: it needs 0.3 cores more than the others, makes twice their garbage, and serves nearly as many users.
-Shares count connections, and a node sheds users only once it is 2 s late. That is also where the refusals come from. Shares by spare cores, with fewer users on the reader, are not built.
+Shares counted connections, and a node shed users only once it was 2 s late. That is also where the refusals come from. [Shares now follow spare cores](shares-by-spare-cores.md).
 
 **2. A collection still tips those nodes over, though not the others.** Nodes turned unready 9 times, and 8 of those were in a cycle. With Go's collector it was 17 of 17.
 
@@ -144,6 +146,67 @@ It had 22 resets and 44,689 refusals. **From the zone's loss on, the database re
 
 The 22 resets were `expired`, 25 to 32 s after the zone's loss. Probably those users had been offline before it, as the load has some be for up to 45 s.
 The nodes' own count of database connections reached 9, [which can overstate](../docs/internals/bench.md). The server allowed their role 6, and its samples showed at most 2 of their senders.
+
+## The fifth visit
+
+It had the same kinds of machines, in three zones, with [new shares](shares-by-spare-cores.md), [files on loan](files-in-a-storm.md) and [a longer lease for a strained reader](a-strained-reader.md). [The questions](peak-on-many-machines.md#questions-for-a-fifth-visit) were written first.
+**No run is valid, and none shows what those changes do to the p99.** Hosts withheld 1 to 2 of the database's 8 cores, where it had been 0.12, and up to 2.8 of a client machine's. We had no run with equal shares on these hosts, which was a mistake.
+
+Each run lasted 5 minutes after a warm-up of 45 s. The last has two more limits on taking clients, which the first run led to. The four runs took 172 core-hours.
+
+| | b75aa978, gentle | b75aa978, `go build` | 58ab02b7, gentle |
+|---|--:|--:|--:|
+| transactions/s, of 20,000 | 16,170 | 13,334 | 16,003 |
+| p50; **p99**; p99.9, ms | 49; **1,195**; 3,799 | 52; **1,414**; 7,078 | 48; **1,110**; 8,438 |
+| the median second's p99, ms | 164 | 229 | 229 |
+| overloads; refusals; stale marks; resets | 8; 1,511; 500,481; 0 | 6; 430; 439,607; 0 | 2; 234; 261,344; 2 |
+| clients advised to move | 198,400 | 229,492 | 167,148 |
+| moves of the lease | 1 | 0 | 0 |
+| the workers' timers were late by, p99, ms | 10 | 22 | 27 |
+| audited results, none wrong | 1,974,585 | 2,117,917 | 2,102,449 |
+| seed | 3014016370 | 3545067868 | 365976650 |
+
+| half / 90% / the last of the nodes, ms | limit | first gentle | `go build` | last gentle |
+|---|--:|---|---|---|
+| typical: applied | 9 | 40 / 48 / 57 | 44 / 48 / 52 | 41 / 46 / 49 |
+| at the socket | 9 | 46 / 51 / 59 | 49 / 54 / 63 | 48 / 53 / 55 |
+| at the client | 12 | 51 / 60 / 66 | 53 / 57 / 60 | 50 / 55 / 58 |
+| slowest 1%: applied | | 244 / 455 / 3,128 | 144 / 312 / 3,244 | 142 / 192 / 464 |
+| at the socket | | 446 / 2,521 / 6,575 | 313 / 1,277 / 3,278 | **206 / 288** / 3,207 |
+| at the client | 35 | 902 / 2,406 / 4,024 | 1,449 / 2,972 / 4,952 | 739 / 2,808 / 4,936 |
+| the 40,000-row commit's last delivery, median of 14 | 60 | 206 / 267 / 394 | 229 / 302 / 510 | 463 / 582 / 702 |
+
+The limits are counted as above, from round trips of 9.0, 6.8 and 5.7 ms in the last run, with up to 55 at p99. Its machines spent their cores so:
+
+| machines | cores | computing, and writing to sockets | network | disk | withheld | idle | queued |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 20 nodes | 4 | 1.36 | 1.03 | 0.00 | 0.31 | 1.40 | 1.2 |
+| the worst, down to 2,900 users | 4 | 0.96 | 0.73 | 0.01 | 1.15 | 1.33 | 1.0 |
+| the reader, down to 7,800 | 4 | 1.43 | 1.15 | 0.01 | 0.26 | 1.26 | 1.5 |
+| the database | 8 | 4.35 | 0.83 | 0.04 | 1.27 | 1.74 | 40 |
+| 16 client machines | 8 | 1.96 | 1.64 | 0.00 | 1.02 | 3.74 | 3.1 |
+
+**Why the last were last.** In the last run, 58% of the tail lies in 41 s in which one client machine lost 3.5 of its 8 cores. Its users were seconds late, and the median worker's p99 stayed under 0.2 s. The two resets, `expired`, came then too.
+Another 18% is both overloads, on nodes whose hosts had just taken 1.7 to 2.1 cores.
+
+1. **Shares level the idle cores, and do not come to rest.** In the last run every node had 1.2 to 1.6 idle on average, where the worst and the reader had 0.65. But hosts gave and took cores throughout, and 560 clients a second were advised to move.
+   [The first run showed a fault of ours](shares-by-spare-cores.md#at-the-peak).
+2. **The lease moved once,** from a reader whose host had withheld 1.2 to 2.1 cores for 12 s. It had made no heartbeat for 0.93 s, so that move was right.
+3. **The fence waits 9 to 13 ms, which is about one round trip to the database.** It is not for the commit to become visible. On the database's machine a commit took 4.3 to 7.8 ms, about as long as until it was sent, and a snapshot 0.3.
+   Whether that trip is a glance's or the witness's was not separated.
+
+### Its faults
+
+One run of 250 s at b75aa978 had seed 4087201004 and 14,680 transactions/s. None of 1,999,826 audited results was wrong, and 14 subscriptions were reset, for a reason that we did not read.
+
+| | target | its users' p50 and p99; the others' p99 | the cause |
+|---|---|---|---|
+| a node is killed | 1 s; 0.2 s | 1.4, **21 s; 2.8 s** | Spoiled: a client machine had lost 4.4 cores, and users of every node were already seconds late. |
+| the reader is killed | 1 s; 0.5 s | 0.7, **8.9 s; 2.8 s** | The lease moved within a second. That client machine had lost 3.7 cores, and two nodes were overloaded. |
+| a zone of 6 is killed, with 86,000 users | 5 s; 1 s | 3.8 to 4.8, **27 to 30 s; 2.2 s** | Below |
+
+**A zone's loss is no shorter at p99.** Waiting dials no longer hold the files, but users do. Of six survivors that we looked at, the three fullest had all 19,000 in use within 7 s, with over a core idle.
+The remaining users had to find the nodes that lacked cores, in up to 16 attempts. So a node needs files for well over its share, if its peers differ.
 
 ## Pushing
 

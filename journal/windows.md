@@ -135,3 +135,7 @@ Three things cost more than their change:
 Windows copy the rows that they keep, since the store's lie in large slabs, and leave out wide cells that nothing reads. A user is charged for the
 rows that its queries use, and never for hidden rows or for a policy's work. The node counts what is
 really held, and [refuses work](../docs/reference/sql.md#when-a-node-is-full) when it is full.
+
+## Rare cases, as of 0.4.0
+
+- If the database's clock is set back by more than a second, the time follows, and all results are computed afresh.

@@ -72,3 +72,7 @@ or no token yet, unless it has hydrated them. So preload with the claims that th
 A `Date` that Drizzle or Kysely compares with a `date` or `timestamp` is read in the server's zone, so those rows can differ from the live ones.
 For an endless list, preload `firstPage(query, { size })` of `/server`, and use `usePreloadedPages(query, preloaded, { size })`.
 `mutate` does not patch them. They are one user's, so keep the page out of shared caches.
+
+## Rare cases, as of 0.4.0
+
+- Patches apply in the order of their writes, and are never saved. One that would hide a later write that has arrived may go early. While one throws, its result has that error. A reset for other claims drops them all.

@@ -10,7 +10,7 @@ import (
 	"github.com/alecthomas/kong"
 )
 
-// BeforeApply looks for a flag that takes one value and is given several, of which kong keeps the last. Scripts
+// BeforeApply looks for a flag that takes one value and is given several, of which kong keeps one. Scripts
 // override their defaults so, and get a warning. But one that says who gets in is refused.
 func (*cli) BeforeApply(parsed *kong.Context) error {
 	given := map[*kong.Flag]int{}
@@ -25,6 +25,8 @@ func (*cli) BeforeApply(parsed *kong.Context) error {
 				return fmt.Errorf("--%s is given twice, and takes one value: list further issuers in --issuers", flag.Name)
 			case flag.Name == "claim":
 				return fmt.Errorf("--%s is given twice, and takes one value", flag.Name)
+			case strings.HasPrefix(flag.Tag.Type, "existing"):
+				slog.Warn("a flag that takes one path is given twice, so only the first counts", "flag", flag.Name)
 			default:
 				slog.Warn("a flag that takes one value is given twice, so only the last counts", "flag", flag.Name)
 			}

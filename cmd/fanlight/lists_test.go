@@ -1,9 +1,12 @@
 package main
 
 import (
+	"bytes"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestListsAreTrimmed(t *testing.T) {
@@ -42,6 +45,25 @@ func TestNoRepeatedFlagIsDropped(t *testing.T) {
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%s gave %v, want %q", args, err, want)
 		}
+	}
+}
+
+func TestTheWarningSaysWhichOfTwoValuesCounts(t *testing.T) {
+	var log bytes.Buffer
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
+	first := t.TempDir()
+	parsed, err := newParser(t.Context()).Parse([]string{"bench", "--workload", first, "--workload", ".", "--duration", "3s", "--duration", "5s"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	values := map[string]any{}
+	for _, flag := range parsed.Flags() {
+		values[flag.Name] = flag.Target.Interface()
+	}
+	if values["workload"] != first || values["duration"] != 5*time.Second ||
+		!strings.Contains(log.String(), `first counts" flag=workload`) || !strings.Contains(log.String(), `last counts" flag=duration`) {
+		t.Errorf("%v and %v count, and the log has:\n%s", values["workload"], values["duration"], &log)
 	}
 }
 

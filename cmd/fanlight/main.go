@@ -38,7 +38,7 @@ type cli struct {
 }
 
 // version is the release that this source builds.
-const version = "0.3.0"
+const version = "0.4.0"
 
 func newParser(ctx context.Context) *kong.Kong {
 	return kong.Must(&cli{},

@@ -54,3 +54,17 @@ func TestARestartOnAnIdleServerResetsNobodyThoughRolesHaveNoVersions(t *testing.
 		t.Errorf("the resets were %q", resets)
 	}
 }
+
+// Only the physical log can vouch for the roles.
+func TestAnOutageAmidWritesResetsNobodyThoughRolesHaveNoVersions(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, "ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY open ON notes USING (id > 0)")
+	notes := s.view(notesQuery)
+	s.stopNodes()
+	s.sql("INSERT INTO notes VALUES (2, 'meanwhile')")
+	s.startNodes()
+	notes.agree()
+	if _, resets := notes.history(); len(resets) > 0 {
+		t.Errorf("the resets were %q", resets)
+	}
+}

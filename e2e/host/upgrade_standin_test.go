@@ -31,7 +31,7 @@ func (s *site) watchWithTypeScript(binary, query string) (await func(rows string
 // The stand-in and the nodes get the new binary and keep their directories. The release's own clients stay connected.
 func TestAnUpgradeOfTheStandInAndItsNodes(t *testing.T) {
 	t.Parallel()
-	for _, released := range []string{eventTriggers, leaseInARow} {
+	for _, released := range []string{eventTriggers, leaseInARow, logicalLogOnly} {
 		t.Run(released[:7], func(t *testing.T) {
 			t.Parallel()
 			old := buildReleased(t, released)

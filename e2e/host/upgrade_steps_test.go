@@ -15,13 +15,17 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/local"
 )
 
-// optionsInRecords followed 0.2.0, and has the same version.
-const optionsInRecords = "b3c56ee2c845a43523016c5b6989de900ef856a5"
+const (
+	// optionsInRecords followed 0.2.0, and has the same version.
+	optionsInRecords = "b3c56ee2c845a43523016c5b6989de900ef856a5"
+	// logicalLogOnly is 0.3.0.
+	logicalLogOnly = "d8c232bde9f4a9637d93a77a50d34503e5efdbd5"
+)
 
 // withEachRecentRelease runs a test with the program of each release that nodes leave one at a time.
 func withEachRecentRelease(t *testing.T, test func(t *testing.T, old string)) {
 	t.Parallel()
-	for _, released := range []string{optionsInSchema, optionsInRecords} {
+	for _, released := range []string{optionsInSchema, optionsInRecords, logicalLogOnly} {
 		t.Run(released[:8], func(t *testing.T) {
 			t.Parallel()
 			test(t, buildReleased(t, released))

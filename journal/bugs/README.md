@@ -18,6 +18,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [browser-attempts](browser-attempts.md): A browser stayed stale for 48 s behind a balancer
 - [bulk-updates-pass-memory](bulk-updates-pass-memory.md): A run of bulk updates took a small node past its memory
 - [cached-token](cached-token.md): A client gave up when its application's cache outlived a token
+- [calendar-shuffled](calendar-shuffled.md): Some calendars are shuffled, though their order tells nothing
 - [carried-order](carried-order.md): A subquery's order was lost in window functions and in UNION ALL
 - [catalog-drop-then-add-copies](catalog-drop-then-add-copies.md): Dropping a column and then adding another had the table copied
 - [catalog-dropped-tenant-resets-others](catalog-dropped-tenant-resets-others.md): A dropped table reset the readers of its namesakes
@@ -239,6 +240,8 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [half-lost](half-lost.md): The slot stands still when half of the nodes are lost
 - [haproxy-refuses-when-all-are-late](haproxy-refuses-when-all-are-late.md): HAProxy's example refused everyone when all nodes were late
 - [hidden-stale](hidden-stale.md): A hidden page's listeners hear of a stale mark late
+- [idle-node-keeps-dropped-table](idle-node-keeps-dropped-table.md): An idle node kept a dropped table on its disk
+- [index-hides-materialized-view](index-hides-materialized-view.md): An index does not hide a materialized view
 - [index-waits-for-copy](index-waits-for-copy.md): An index that is built concurrently waits for a copy
 - [initcap-words](initcap-words.md): `initcap` found other words than PostgreSQL
 - [insert-during-copy-kills-node](insert-during-copy-kills-node.md): Wide rows that were inserted during a copy killed a node
@@ -300,8 +303,12 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [known-8](known-8.md): A dump with grants fails on a server without the nodes' role
 - [known-9](known-9.md): A part of a dump takes one more option where Fanlight is not
 - [kotlin-sign-out-misses-writes](kotlin-sign-out-misses-writes.md): A sign-out in Kotlin overlooked unsent writes
+- [kotlin-writes-lost-at-close](kotlin-writes-lost-at-close.md): Kotlin writes that were made just before a close were lost
 - [kysely-plugins](kysely-plugins.md): Keys inside JSON missed Kysely's CamelCasePlugin
+- [labels-run-together](labels-run-together.md): Labels that run together count as shown
+- [large-commit-stalls-nodes](large-commit-stalls-nodes.md): A commit that goes to the disk makes all nodes stale
 - [last-token-signs-in](last-token-signs-in.md): The last run's token signed in before the function had answered
+- [late-client-keeps-failed-node](late-client-keeps-failed-node.md): A late client kept a failed node from exiting
 - [late-marks](late-marks.md): Go clients marked results stale late on a starved machine
 - [late-move](late-move.md): A client that was a minute late moved to another node, and was reset
 - [late-origin](late-origin.md): An origin's commit time was taken for the database's
@@ -309,7 +316,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [leave-out-on-stand-in](leave-out-on-stand-in.md): The stand-in ignored `--leave-out`
 - [libpq-options](libpq-options.md): URLs that psql takes were refused
 - [lingering-limit](lingering-limit.md): Unmounted hooks took the subscriptions of those on show
-- [list-places-rank](list-places-rank.md): Some lists still rank a hidden column
+- [list-places-rank](list-places-rank.md): Some lists ranked a hidden column
 - [listed-name-moves](listed-name-moves.md): A listed standby's name moves to a promoted server
 - [live-refused](live-refused.md): `/live` never answered a query that its node refused
 - [load-cascade-misses-migration](load-cascade-misses-migration.md): On the stand-in, a cascade that waited for a migration went by the old keys
@@ -376,6 +383,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [outside-sending-checkpoint-takes-all-files](outside-sending-checkpoint-takes-all-files.md): Sending a checkpoint took all open files
 - [outside-stalled-key-connection](outside-stalled-key-connection.md): One silent connection kept a withdrawn key trusted
 - [own-date](own-date.md): A Date from an application's own conversion selected other rows
+- [own-place-ranks](own-place-ranks.md): A row's place among its own rows ranks a hidden column
 - [owner-restore-locks-setup](owner-restore-locks-setup.md): After the owner restored a dump, no login could run or undo the setup
 - [pages-1](pages-1.md): pages-1: Assign took another job than the one aimed at
 - [pages-2](pages-2.md): pages-2: Start finished a job
@@ -461,6 +469,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [record-switchover-after-migration](record-switchover-after-migration.md): A clean switchover is missed while the stream is being opened
 - [record-takeover-after-large-commit](record-takeover-after-large-commit.md): A takeover after a large transaction takes 8 s
 - [record-takeover-after-late-log](record-takeover-after-late-log.md): A takeover after a late log takes 6 s
+- [record-two-changes-copy-table](record-two-changes-copy-table.md): Two harmless changes in one look have their table copied (open)
 - [record-work-mem-in-outage](record-work-mem-in-outage.md): A harmless change during an outage or a takeover reset subscribers
 - [refix-audit-resets-everyone](refix-audit-resets-everyone.md): The periodic comparison reset everyone for a temporary table
 - [refix-backfill-makes-everyone-stale](refix-backfill-makes-everyone-stale.md): A backfill in a migration made everyone stale
@@ -535,6 +544,8 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [report-kept-queries-fail-open-one](report-kept-queries-fail-open-one.md): Closed queries failed the open one
 - [report-lost-write-stays-on-show](report-lost-write-stays-on-show.md): A write that a failover lost stayed on show
 - [report-settled-patch-stays](report-settled-patch-stays.md): A settled patch kept a deleted row on show
+- [restart-drops-indexes-on-disk](restart-drops-indexes-on-disk.md): A restart dropped the automatic indexes on the disk
+- [restart-strands-earlier-nodes](restart-strands-earlier-nodes.md): A restart amid an upgrade left the nodes of 0.3.0 behind
 - [restore-across-releases](restore-across-releases.md): A dump from an earlier release does not restore with `--clean`
 - [restore-data-only](restore-data-only.md): A dump of data alone could not be restored
 - [restore-grant-race](restore-grant-race.md): Nodes made a plain restore fail among its grants

@@ -30,7 +30,7 @@ An index may call a less trusted role's function on a column, and no lock keeps 
 | **An enum has an implicit cast to text.** The search for a label then compared as text, and called that cast for each row. | The labels go as an array of the enum. |
 | `mood \|\| 'x'` inlines a built-in function in SQL, whose body finds the owner's cast. No dependency shows it. | `plans_safely` refuses polymorphic functions in SQL. |
 | A trusted role's helper in PL/pgSQL, such as `label(anyelement)`, finds that cast too. | It refuses any function that is not in C, if an argument is polymorphic or of a less trusted role's type. |
-| **`ARRAY[]::holder[]`, a function's result and a strict call on `NULL` make a constant with no dependency on its type.** `hstore`'s `populate_record` then ran a domain's check. With no extension, `quote_nullable` ran an enum's cast in a generated column. | `fanlight.types_in` reads the types from the stored expression, in place of `pg_depend`. A column of a domain is let through, and so is a range of a built-in type with no `subtype_diff` of a less trusted role's. |
+| **`ARRAY[]::holder[]`, a function's result and a strict call on `NULL` make a constant with no dependency on its type.** `hstore`'s `populate_record` then ran a domain's check. With no extension, `quote_nullable` ran an enum's cast in a generated column. | `fanlight.types_in` reads the types from the stored expression, in place of `pg_depend`. At first it took offsets in a long script for types on version 15, and so distrusted 5 plain tables of 100. A column of a domain is let through, and so is a range of a built-in type with no `subtype_diff` of a less trusted role's. |
 | By reading: an owner's operator over a built-in function has another as its negator. | It refuses such operators. |
 | The schema is renamed, and another table or a view takes the name between the check and the query. | Each query starts with a call that fails at planning for any other table. Views are restricted. |
 | By reading: the database sets `constraint_exclusion`, and a whole copy of logged columns plans the table's checks. | Every query turns it off. |

@@ -32,6 +32,8 @@ The large commits stay as they are at any rate: one every 20 s, and one a minute
 
 So it ends and catches up at 2,000 commits a second with 2,000 users. With all users and under one core, it fell behind at the first large commit, and stayed so while the writes went on. We did not check that all users had caught up when that wait ended.
 
+**At 100 million rows,** see [the runs of `archive`](../archive.md).
+
 **Left.** The runs at 20,000 are shorter than the history, and the earlier node fell over only once its memory had filled. Delays grew from run to run, and we did not find out why. The load takes a dozen cores, so no test runs it.
 
 **Test.** `store`'s `TestACommitToAColdRowDoesNotWaitForTheDisk` shows one cause, and is expected to fail.

@@ -5,7 +5,7 @@ The manual said half a second, and about 3 s. Found by a model that read the jou
 
 **Cause.** Those are the times after which a client leaves. A moved user then costs 0.71 ms, and each survivor gets 1,333 with half a core to spare. That alone is 1.9 s.
 
-**Open.** [Spare links](../leaving-a-lost-node.md) end the timers and the handshakes, where nodes have files for them. [At the peak](../where-the-time-goes.md#on-many-machines) they do not, and a loss still takes 3 to 4 s, or 30 for a zone. A higher limit on files was not tried.
+**Open.** [Spare links](../leaving-a-lost-node.md) end the timers and the handshakes, where nodes have files for them. [At the peak](../where-the-time-goes.md#on-many-machines) they do not, and a loss still takes 3 to 4 s, or 30 for a zone. [Dials that wait](../files-in-a-storm.md) no longer hold the files, which did not shorten that. A higher limit on files was not tried.
 
 | Idea | Outcome |
 |---|---|

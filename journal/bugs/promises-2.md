@@ -16,21 +16,21 @@ three nodes just after such a reset did not show the repeat, in two tries, so th
 
 **Cost.** The stamp grows by a range of OIDs for each run of policies, constraints and functions, and by a key for each row without an OID.
 
-**Open.** Some graves still count again:
+**Open.** Some graves still count again, unless [the physical log shows](../retracing.md) that nothing has changed since a new reader's head:
 
 - One without an OID whose row no stamp saw alive, that was made while no reader watched, or that outlasts a restart or the slots. Its number is no proof, since a row that is not yet committed counts the same, and may commit and be deleted while the number stands still. `TestADeadRowThatCannotBeCountedIsDoubtedOnce` shows it.
 - That of a table or type whose name is also in another schema.
 - A known one, while its catalog has an unknown one too. The index by table and the index by OID are cleared apart, so their counts cannot be set against each other.
 
-A new reader whose head is before the end of any other doubt ends that later than the last one did. A client that had the lost entries is reset again.
+A new reader whose head was before the end of any other doubt ended that later than the last one did. A client that had the lost entries was reset again.
 The catalogs do not say when a change was made, so only those entries knew that it was over.
 
 That is the recorder's D2b. Seed 735413452 with `-nodes 3 -migrate 1s`, and only kills, pauses and cuts of the reader, gave 43 in 16 faults. Of those, 39 followed a reader that was cut off from its peers and went on serving its own clients.
-A client cannot keep its rows there, since the new reader knows no step of its span. So the span must end sooner: the new reader would search the physical log from its head, and end each doubt at the last commit that changed a catalog.
-That is not built. Ending a doubt one commit early would leak, so it needs the fence's generator and a tester.
+A client cannot keep its rows there, since the new reader knows no step of its span. So the new reader [searches the physical log](../retracing.md), and ends its doubt at the last commit that changed a catalog.
+The reset still repeats if another migration follows the client's position, or if that search is not made.
 
-The recorder's D2d, a reset with another change's reason, did not occur in that run. By reading, it has two causes. A result that resumes stale, at a position where the next reader has no doubt, always gets `schema` (`decideResume`),
-since its cursor has no reason. And a span with two kinds of change has one reason. Neither costs a reset that would not have come.
+The recorder's D2d, a reset with another change's reason, did not occur in that run. By reading, it has two causes. A result that resumes stale, at a position where the next reader has no doubt, always got `schema`.
+Its cursor now has the reason, in a last byte of the binding that 0.3.0 ignores. And a span with two kinds of change has one reason, which may be that of a needless doubt. Neither costs a reset that would not have come.
 
 Under an owner's login on version 15, the promise check reports hundreds of second resets for roles. It gives that name to any unwarranted reset within 45 s of a change to a role, once for each
 subscription, so it covers three causes. In a run that logged each new reader's findings, 8 of 18 doubted [a time that no session had watched](upstream-6.md), and found no grave. Two more also

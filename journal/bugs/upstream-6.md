@@ -10,8 +10,10 @@
 
 **Cost.** Under such a login, readers of tables with row security are still reset if rows were written just then. Nothing else shows that an attribute was not switched and switched back.
 
-An outage counts the same way: it resets those readers if rows were written during it. In both cases, so does [a stranger's transaction after a heartbeat](passing-setting.md#roles-attributes-had-the-same-hole).
+An outage counted the same way: it reset those readers if rows were written during it. In both cases, so does [a stranger's transaction after a heartbeat](passing-setting.md#roles-attributes-had-the-same-hole).
 
 **Test.** `TestDroppedCachesDoubtOnlyRowSecurityAndOnlyAroundWrites`, `TestARestartWithoutWritesDisturbsNobody`.
 
-**Open.** After an outage amid writes such a login has no evidence at all: `TestAnOutageDisturbsNobodyWithoutTheRolesVersions`. `ALTER ROLE … BYPASSRLS` and its undoing write only to `pg_authid`, which the login may not read. `pg_roles` is a view, with no `xmin`. The logical log leaves those transactions out, and invalidations reach only sessions that are open. The table's statistics are written late, also count passwords, and are lost in a crash. With `pg_read_all_data` the reset does not happen.
+A new reader now [searches the physical log](../retracing.md) for a change to a role.
+
+**Open.** If that search fails or finds one, such a login has no other evidence after an outage amid writes: `TestAnOutageDisturbsNobodyWithoutTheRolesVersions`. `ALTER ROLE … BYPASSRLS` and its undoing write only to `pg_authid`, which the login may not read. `pg_roles` is a view, with no `xmin`. The logical log leaves those transactions out, and invalidations reach only sessions that are open. The table's statistics are written late, also count passwords, and are lost in a crash. With `pg_read_all_data` the reset does not happen.

@@ -178,3 +178,49 @@ test("keep rejects with the query's error, at a close, and with no storage", asy
   await assert.rejects(unanswered, { code: "08003" });
   await assert.rejects(world.client().keep(jobs), /needs a storage/);
 });
+
+test("a query that is kept offline is still kept in the next run, whether or not it had rows", async (t) => {
+  const { launch, connect, pass, has } = await device(t, { keep: 0 });
+  const offline = (await launch()).client;
+  await offline.keep(notes);
+  const unanswered = offline.keep(numbered(1));
+  await pass(10);
+  offline.close();
+  await assert.rejects(unanswered, { code: "08003" });
+
+  await launch();
+  const node = await connect();
+  node.step(reset(node.ids.at(-1)!, ["1", "kept1"]));
+  for (let second = 0; second < 12; second++) {
+    node.step();
+    await pass(1000);
+  }
+  assert.deepEqual(["boiler", "gate", "kept1"].filter(has), ["boiler", "gate", "kept1"]);
+});
+
+test("a kept query outlasts another tab's save, and goes with its error or a sign-out", async (t) => {
+  const { launch, connect, pass, has } = await device(t, { keep: 0 });
+  const other = (await launch()).client;
+  const otherNode = await connect();
+  const { client } = await launch();
+  const node = await connect();
+  node.step();
+  const done = [1, 2].map((n) => client.keep(sql`SELECT 'pinned' || ${`pin${n}`}`));
+  node.step(...node.ids.slice(-2).map((id) => reset(id)));
+  await Promise.all(done);
+  client.close();
+  await pass(10);
+  for (const id of ["2", "3"]) otherNode.step(insert(otherNode.ids[0]!, 0, [id, "roof"]));
+  other.close();
+  await pass(10);
+
+  const next = (await launch()).client;
+  const nextNode = await connect();
+  assert.equal(next.results.all.filter(({ query }) => query.sql.includes("pinned")).length, 2);
+  nextNode.step();
+  nextNode.step(end(nextNode.ids.at(-1)!, "42501"));
+  await pass(1100);
+  assert.equal(["pin1", "pin2"].filter(has).length, 1);
+  await next.signOut();
+  assert.ok(!has("pinned"));
+});

@@ -110,8 +110,11 @@ public class Client(
      */
     public suspend fun waitFor(write: String): Unit = confined { waits.await(write) }
 
-    /** Saves a write, and gives its id. It is sent when that is possible, also after a restart. */
-    public suspend fun write(name: String, args: String): String = outbox.add(name, args)
+    /**
+     * Saves a write, and gives its id. It is sent when that is possible, also after a restart. Writes are saved in the order
+     * of their calls, also if a caller is cancelled, as a screen is that closes.
+     */
+    public suspend fun write(name: String, args: String): String = scope.async { outbox.add(name, args) }.await()
 
     /** Replaces the token, also on the open connection. For another user, make another client. */
     public fun setToken(token: String) {

@@ -1,5 +1,7 @@
 package fanlight
 
+import kotlinx.coroutines.CoroutineStart
+import kotlinx.coroutines.async
 import kotlinx.coroutines.flow.MutableStateFlow
 import kotlinx.coroutines.flow.StateFlow
 import kotlinx.coroutines.flow.asStateFlow
@@ -52,13 +54,16 @@ public class Outbox internal constructor(
         for (entry in entries.values.filterNotNull().sortedBy { it.order }) put(entry.copy(owner = ownerOf(claims)))
     }
 
-    internal suspend fun add(name: String, args: String): String = edit { claims ->
+    /** One that was made before the client ended is saved, even if its turn comes after that. */
+    internal suspend fun add(name: String, args: String): String {
         client.error?.let { throw it }
         require(name in kinds) { "the client has no write named \"$name\"" }
-        check(entries.size < MAX_WRITES) { "the outbox is full: its limit is $MAX_WRITES writes" }
-        val write = SavedWrite("$WRITES${claims.user}-${randomHex()}", name, args, System.currentTimeMillis())
-        put(Entry(ownerOf(claims), nextOrder(), newKey(claims), write))
-        write.id
+        return edit { claims ->
+            check(entries.size < MAX_WRITES) { "the outbox is full: its limit is $MAX_WRITES writes" }
+            val write = SavedWrite("$WRITES${claims.user}-${randomHex()}", name, args, System.currentTimeMillis())
+            put(Entry(ownerOf(claims), nextOrder(), newKey(claims), write))
+            write.id
+        }
     }
 
     /** Takes an attempt's answer or error, unless the write has been discarded or the user has changed. */
@@ -89,11 +94,20 @@ public class Outbox internal constructor(
         if (store != null && kinds.isNotEmpty()) client.scope.launch { runCatching { ready() } } // The sender reads again if this fails.
     }
 
-    /** The work is for whoever is the user at the call, also if another has come by its turn. */
+    /**
+     * The work is for whoever is the user at the call, also if another has come by its turn. It takes its place in the
+     * line before it waits for a first token, or a call that came with that token would pass it.
+     */
     private suspend fun <T> edit(writer: Claims? = null, work: suspend (Claims) -> T): T = client.confined {
-        if (client.tokens.claims == null) client.tokens.ensure()
-        val claims = writer ?: checkNotNull(client.tokens.claims)
+        val known = client.scope.async(start = CoroutineStart.UNDISPATCHED) {
+            if (client.tokens.claims == null) {
+                client.tokens.ensure()
+                client.error?.let { throw it } // A token that comes after a sign-out may be the next user's.
+            }
+            writer ?: checkNotNull(client.tokens.claims)
+        }
         turn.withLock {
+            val claims = known.await()
             try {
                 if (user != claims.user) load(claims.user)
                 work(claims)

@@ -13,11 +13,14 @@ import fanlight.Unsent
 import fanlight.UnsentWritesException
 import fanlight.Write
 import kotlinx.coroutines.CompletableDeferred
+import kotlinx.coroutines.CoroutineStart
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.awaitCancellation
+import kotlinx.coroutines.coroutineScope
 import kotlinx.coroutines.delay
 import kotlinx.coroutines.flow.first
 import kotlinx.coroutines.flow.onEach
+import kotlinx.coroutines.launch
 import kotlinx.coroutines.runBlocking
 import kotlinx.coroutines.withContext
 import kotlinx.coroutines.withTimeout
@@ -158,6 +161,36 @@ private class Field(val urls: List<String>, val server: String, val root: File) 
         expect(FileStore(folder).keys(), emptyList())
     }
 
+    /** The second write is made just as the first token comes, and the third by a screen that closes at once. */
+    suspend fun unawaitedWrites() = coroutineScope {
+        val (ann, network) = token("ann") to CompletableDeferred<() -> Unit>()
+        val writes = mapOf<String, Write>("note" to { _, _ -> awaitCancellation() })
+        Client(urls, refreshToken = { network.await()().let { ann } }, store = FileStore(File(root, "unawaited")), writes = writes).use { client ->
+            fun start(text: String) = launch(start = CoroutineStart.UNDISPATCHED) { client.write("note", text) }
+            val first = start("first")
+            network.complete { start("second") }
+            first.join()
+            start("third").cancel()
+            client.write("note", "fourth")
+            expect(client.outbox.writes.value.map { it.args }, listOf("first", "second", "third", "fourth"))
+        }
+    }
+
+    /** Each write waits for the one before it to reach the disk, and the sign-out comes meanwhile. */
+    suspend fun writesBeforeTheEnd() = coroutineScope {
+        val (folder, ann) = File(root, "ending") to token("ann")
+        val (writes, notes) = mapOf<String, Write>("note" to { _, _ -> awaitCancellation() }) to List(20) { "$it" }
+        offline(folder, ann, writes).run {
+            for (note in notes) this@coroutineScope.launch(start = CoroutineStart.UNDISPATCHED) { write("note", note) }.cancel()
+            signOut(Unsent.KEEP)
+            check(runCatching { write("note", "too late") }.isFailure) { "a closed client took a write" }
+        }
+        offline(folder, ann, writes).use { next ->
+            next.outbox.ready()
+            expect(next.outbox.writes.value.map { it.args }, notes)
+        }
+    }
+
     /** Two users share a device, and a server that fails at random. */
     suspend fun outbox(seed: Int) {
         val (folder, random) = File(root, "outbox-$seed") to Random(seed)
@@ -209,6 +242,8 @@ fun main(args: Array<String>) {
                     savedRows()
                     manual()
                     signOutAsNobody()
+                    unawaitedWrites()
+                    writesBeforeTheEnd()
                     for (seed in 1..args[3].toInt()) outbox(seed)
                     time(10)
                     time(10_000)

@@ -5,11 +5,15 @@ type Cause uint8
 
 // The causes of a wait.
 const (
-	ForDisk       Cause = iota // rows that are not in memory
-	ForIndex                   // an index that is being built
-	ForSharedWork              // a summary that another set is computing
-	ForMemory                  // a place among the costly work
+	ForDisk        Cause = iota // rows that are not in memory
+	ForIndex                    // an index that is being built
+	ForIndexOnDisk              // the same of a large table, which can take minutes
+	ForSharedWork               // a summary that another set is computing
+	ForMemory                   // a place among the costly work
 )
+
+// IsIndex reports whether it is either kind of index.
+func (c Cause) IsIndex() bool { return c == ForIndex || c == ForIndexOnDisk }
 
 // Func returns nil once done is closed. Meanwhile the caller's core serves others. An error ends the work.
 //

@@ -54,8 +54,10 @@ type Cluster struct {
 	metrics  *metrics
 	proofs   proofs
 	wanted   wantedProof
-	wake     *time.Timer // the member's WakeAfter
-	replay   replay
+	// awakeUntil is how long, from started, a client needs no Rouse.
+	awakeUntil atomic.Int64
+	wake       *time.Timer // the member's WakeAfter
+	replay     replay
 	// served is set once the node has been ready.
 	served atomic.Bool
 	// warming is set while a standby prepares for a takeover.
@@ -139,7 +141,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 		return nil, err
 	}
 	var held *replica.Replica
-	if err = c.loadOptions(ctx); err == nil {
+	if err = errors.Join(c.loadOptions(), c.checkUpgrade(ctx)); err == nil {
 		held, err = c.recoverAtStart()
 	}
 	if err != nil {
@@ -150,6 +152,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 	c.workers.Go(c.watchReplay)
 	c.stored.Timeline = timeline
 	c.workers.Go(c.keepNotes)
+	c.expectEarlierPeer()
 	c.join(held)
 	go func() {
 		c.run()
@@ -189,7 +192,7 @@ func (c *Cluster) join(held *replica.Replica) {
 	c.metrics = newMetrics(c)
 	config := member.Config{
 		Address: c.config.Advertise, Join: c.config.Join, Zone: c.config.Zone, Logger: c.config.Logger,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), IdleAfter: c.config.IdleAfter,
 	}
 	if held != nil {
 		config.History = held.History()

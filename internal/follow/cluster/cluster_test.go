@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -35,6 +36,20 @@ func TestANodeAloneRestartsWithItsPast(t *testing.T) {
 	if !n.FreshAsOf(after.history, before.position).IsZero() || !n.FreshAsOf(after.history+1, n.seen().position).IsZero() {
 		t.Error("an old position, or one of another history, is said to be fresh")
 	}
+}
+
+// A node whose disk has failed leaves the cluster first, and then waits for its clients' connections to end.
+func TestNoClientWaitsForANodeThatHasLeft(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	n := f.nodes[0]
+	n.config.Join = nil
+	f.converge(n)
+	left := n.Cluster
+	n.stop()
+	var refused atomic.Bool
+	go func() { refused.Store(!left.Rouse()) }()
+	eventually(t, "the client is turned away", refused.Load)
 }
 
 func TestEveryNodeGetsEveryCommitThroughRestarts(t *testing.T) {

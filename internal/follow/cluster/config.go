@@ -50,6 +50,8 @@ type Config struct {
 	Revocations *revocation.Register
 	// Retain is how long past versions of the tables can be read.
 	Retain time.Duration
+	// IdleAfter is how long no node must have had a client for the cluster to be idle. With zero it never is.
+	IdleAfter time.Duration
 	// MaxLogBytes bounds the log on disk. Zero means DefaultMaxLogBytes.
 	MaxLogBytes int64
 	// MaxTablesBytes bounds the rows and indexes in memory. Zero means a third of MemoryLimit.
@@ -71,6 +73,9 @@ func (c *Config) listen() (net.Listener, error) {
 	c.Revocations = cmp.Or(c.Revocations, new(revocation.Register))
 	if c.memoryUsed == nil {
 		c.memoryUsed = memoryUsed
+	}
+	if c.IdleAfter > 0 {
+		c.IdleAfter = max(c.IdleAfter, leastIdleAfter)
 	}
 	c.MaxTablesBytes = cmp.Or(c.MaxTablesBytes, sharedMemory()/tablesShare)
 	if c.MaxLogBytes = cmp.Or(c.MaxLogBytes, DefaultMaxLogBytes); c.MaxLogBytes < minLogBytes {

@@ -30,8 +30,8 @@ const (
 	// third of one core and never keeps a commit waiting for long.
 	checkpointBurst = 2 * time.Millisecond
 	checkpointRest  = 4 * time.Millisecond
-	// Queries wait while an index is built on the disk, and hold the history meanwhile. So a node with
-	// hurryCores gives that one of them. See journal/partial-tables.md.
+	// Queries wait while an index is built on the disk. So on a node with hurryCores, that does not
+	// rest. See journal/indexes-on-disk.md.
 	hurryCores = 3
 	// largeBatchBytes is where applying a batch takes long enough to be worth a line in the log.
 	largeBatchBytes = 32 << 20

@@ -96,6 +96,9 @@ func (c *Cluster) execute(call member.Call) (member.Row, error) {
 		database, err := c.database.Visit(ctx)
 		return member.Row{Database: member.Database(database)}, err
 	}
+	if call.Kind == member.EarlyBeat || call.Kind == member.Heartbeat {
+		c.database.SetIdle(call.Idle)
+	}
 	if call.Kind == member.EarlyBeat {
 		return member.Row{}, c.database.EarlyBeat(ctx, call.Beat)
 	}

@@ -1,9 +1,6 @@
 package cluster
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -16,8 +13,6 @@ const (
 	optionsFile = "options"
 	// tellOptionsFor is how long statuses carry them after a peer was heard to lack them.
 	tellOptionsFor = time.Second
-	// upgradeCheckWait is how long a database that is away delays the first start in an earlier release's directory.
-	upgradeCheckWait = 3 * time.Second
 )
 
 type setupOptions struct {
@@ -27,23 +22,13 @@ type setupOptions struct {
 	tellUntil atomic.Int64
 }
 
-// loadOptions precedes any change to the directory. One with data and no options is an earlier release's, and must stay
-// so if the setup has not been upgraded.
-func (c *Cluster) loadOptions(ctx context.Context) error {
+func (c *Cluster) loadOptions() error {
 	options, found, err := readNote[source.SetupOptions](c, optionsFile)
-	if found || err != nil {
+	if found {
 		c.options.stored = options.Number
 		c.database.LearnSetupOptions(options)
-		return err
 	}
-	if names, _ := c.dir.List(); len(names) > 1 { // The next use of the directory reports a failure.
-		ctx, cancel := context.WithTimeout(ctx, upgradeCheckWait)
-		defer cancel()
-		if _, err := c.database.Visit(ctx); errors.Is(err, source.ErrOldSetup) {
-			return fmt.Errorf("cannot use the database: %w", err)
-		}
-	}
-	return c.writeNote(optionsFile, options)
+	return err
 }
 
 func (c *Cluster) storeOptions() error {

@@ -8,13 +8,14 @@ import (
 
 // Tables describes each table, and is empty until they are loaded.
 func (c *Cluster) Tables() []store.TableStats {
-	if tables := c.tables(); tables != nil {
+	if tables := c.Store(); tables != nil {
 		return tables.TableStats()
 	}
 	return nil
 }
 
-func (c *Cluster) tables() *store.Store {
+// Store is nil until the tables are loaded, and another after they have been copied again.
+func (c *Cluster) Store() *store.Store {
 	if h := c.holding.Load(); h != nil {
 		return h.tables.Load()
 	}
@@ -35,7 +36,7 @@ func (m tableMetrics) Describe(to chan<- *prometheus.Desc) { prometheus.Describe
 
 func (m tableMetrics) Collect(to chan<- prometheus.Metric) {
 	var stats store.Stats
-	if tables := m.cluster.tables(); tables != nil {
+	if tables := m.cluster.Store(); tables != nil {
 		stats = tables.Stats()
 	}
 	var partial float64

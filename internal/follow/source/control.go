@@ -55,7 +55,7 @@ func (s *Source) Heartbeat(ctx context.Context, beat entry.Beat) (Control, error
 	if s.conns.HasLost(beat.Term) {
 		return Control{}, ErrConflict
 	}
-	c, err := s.update(ctx, s.logBeat, beating, beat.Term, beat.Number)
+	c, err := s.update(ctx, s.logBeat(s.beatSeal(ctx)), beating, beat.Term, beat.Number)
 	if errors.Is(err, ErrConflict) {
 		s.conns.LoseTerm(beat.Term)
 	}
@@ -71,8 +71,9 @@ func (s *Source) EarlyBeat(ctx context.Context, beat entry.Beat) error {
 		return err
 	}
 	if err == nil {
+		seal := s.beatSeal(ctx)
 		err = s.conns.With(ctx, func(conn *pgx.Conn) error {
-			_, err := conn.Exec(ctx, "SELECT "+decode.EmitSQL("0", "$1", "$2::int8", "$3::int8", "$4::text"), s.seals.Own(), beat.Term, beat.Number, decode.Seal)
+			_, err := conn.Exec(ctx, "SELECT "+decode.EmitSQL("0", "$1", "$2::int8", "$3::int8", "$4::text"), s.seals.Own(), beat.Term, beat.Number, seal)
 			return err
 		})
 	}
@@ -89,8 +90,21 @@ func (s *Source) keepLease(parameter func(string) string) string {
 		decode.EmitSQL("kept::text || current_setting('fanlight.subtransactions', true)", parameter(s.seals.Own()))
 }
 
-func (s *Source) logBeat(parameter func(string) string) string {
-	return decode.EmitSQL("0", parameter(s.seals.Own()), "term", "beat", parameter(decode.Seal)+"::text")
+func (s *Source) logBeat(seal string) logCall {
+	return func(parameter func(string) string) string {
+		return decode.EmitSQL("0", parameter(s.seals.Own()), "term", "beat", parameter(seal)+"::text")
+	}
+}
+
+// SetIdle says whether no client relies on the next heartbeats. The database's address is then checked less often.
+func (s *Source) SetIdle(idle bool) { s.conns.SetIdle(idle) }
+
+// beatSeal is empty while the address may have moved while the cluster was idle. Such a heartbeat renews the lease, and proves nothing.
+func (s *Source) beatSeal(ctx context.Context) string {
+	if s.conns.AddressChecked(ctx) {
+		return decode.Seal
+	}
+	return ""
 }
 
 // update changes the row. On PostgreSQL it also makes a call with the new columns.

@@ -316,3 +316,12 @@ func TestAReadThatHoldsExpressionsGetsPastAutovacuum(t *testing.T) {
 	}
 	check(t, err)
 }
+
+func TestAnOffsetInAScriptIsNoType(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), anonsTables)
+	var types string
+	check(t, pgtest.Connect(t, m.ownerURL).QueryRow(t.Context(), `SELECT string_agg(id::regtype::text, ' ')
+		FROM fanlight.types_in(format('{CONST :consttype %s :location %s}', 'mood'::regtype::oid, 'plain'::regtype::oid))`).Scan(&types))
+	wantEqual(t, "the types", types, "mood")
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
@@ -77,4 +78,17 @@ func TestAGrantInTheMomentOfTheNodesOwn(t *testing.T) {
 	outcome := m.waitingStatement("GRANT USAGE ON SCHEMA fanlight TO PUBLIC")
 	must(node.Exec(t.Context(), "COMMIT"))(t)
 	testkit.KnownBug(t, "known-58", <-outcome)
+}
+
+// The transaction stands for two that a busy or absent reader sees in one look.
+func TestAColumnThatIsDroppedAndAddedAgainNeedsNoCopy(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), "CREATE TABLE t (id int PRIMARY KEY, a int)")
+	m.catchUp()
+	m.exec("INSERT INTO t VALUES (1); ALTER TABLE t DROP a; ALTER TABLE t ADD a int; INSERT INTO t VALUES (2)")
+	var copied error
+	if countOps(m.verify(), entry.Truncate) > 0 {
+		copied = errors.New("the table was copied")
+	}
+	testkit.KnownBug(t, "record-two-changes-copy-table", copied)
 }

@@ -35,7 +35,7 @@ func (s *Source) StandBy(ctx context.Context) {
 		})
 	})
 	seize, _ := seizure.onPostgreSQL(s.keepLease)
-	beat, _ := beating.onPostgreSQL(s.logBeat)
+	beat, _ := beating.onPostgreSQL(s.logBeat(""))
 	s.conns.KeepLookout(ctx, seize, beat, askAwaited, askSlot, askHead)
 }
 

@@ -276,6 +276,7 @@ func (st *Stream) Costly() bool {
 func (st *Stream) put(ctx context.Context, c *decode.Commit) error {
 	arrival := physical.Arrival{SentAt: time.Unix(value.EpochSeconds, 0).Add(st.holdback.SentAt), ReadAt: st.socket.Born.Add(st.socket.ReadAt)}
 	if st.fence == nil {
+		defer c.Recycle()
 		st.noteArrival(c, arrival, false)
 		return st.entries.Add(ctx, c.Bytes(), c.Entry)
 	}

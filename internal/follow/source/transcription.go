@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -17,6 +18,9 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/physical"
 	"github.com/fanlight/fanlight/internal/follow/source/transcript"
 )
+
+// farthestRetrace is the round trip up to which a takeover may spend some twenty more of those on sparing subscribers a reset.
+const farthestRetrace = 25 * time.Millisecond
 
 // transcription is a source's state of taking commits from the physical log.
 type transcription struct {
@@ -43,6 +47,7 @@ func (st *Stream) withWitness(decoder *decode.Decoder, config fence.Config) fenc
 	if s.config.Private {
 		return config
 	}
+	config.MayRetrace = func() bool { return s.Distance() <= farthestRetrace }
 	config.Witness = func(ctx context.Context, use func(context.Context, *pgconn.PgConn) error) error {
 		return s.conns.LendBeside(ctx, func(ctx context.Context, conn *pgconn.PgConn) error {
 			connect.Socket(conn.Conn()).(*pacing.Conn).UsedUp.Store(new(st.announce))

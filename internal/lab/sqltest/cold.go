@@ -53,3 +53,13 @@ func (h *hookedImage) Scan(span image.Span, yield func(key, value []byte) error)
 	}
 	return h.Image.Scan(span, yield)
 }
+
+// TendCold builds the indexes that the cold tables' image lacks.
+func (db *DB) TendCold() {
+	db.t.Helper()
+	for db.cold.tables.FilesIndex() {
+		if _, err := db.cold.tables.Tend(db.cold.image, func(int) error { return nil }); err != nil {
+			db.t.Fatal(err)
+		}
+	}
+}

@@ -94,7 +94,7 @@ func (sc *scope) setAlarm() {
 		for _, w := range s.waiting {
 			if w.After > sc.at.Position {
 				a.position = min(a.position, w.After)
-			} else if w.unknown == nil {
+			} else if w.unknown == nil && !w.awaitsIndex() {
 				a.time = clock() + admissionPoll
 			}
 		}

@@ -23,6 +23,29 @@ const (
 	markBytes   = 4
 )
 
+// The binding of a stale result ends in a byte for the reason, since the node that resets it may never have had that doubt.
+// That of ReasonSchema is left out. Release 0.3.0 ignores the byte, as it is neither marksFollow nor a whole mark.
+var staleReasons = map[byte]delivery.Reason{'r': delivery.ReasonRoles, 's': delivery.ReasonSettings, 'c': delivery.ReasonCopy, 'e': delivery.ReasonExpired}
+
+func withReason(binding delivery.Binding, reason delivery.Reason) delivery.Binding {
+	for letter, r := range staleReasons {
+		if r == reason && binding != "" {
+			return binding + delivery.Binding(letter)
+		}
+	}
+	return binding
+}
+
+// cutReason undoes withReason.
+func cutReason(binding delivery.Binding) (delivery.Binding, delivery.Reason) {
+	if last := len(binding) - 1; last == digestBytes || last > digestBytes && (last-digestBytes-len(marksFollow))%markBytes == 0 {
+		if reason, found := staleReasons[binding[last]]; found {
+			return binding[:last], reason
+		}
+	}
+	return binding, delivery.ReasonSchema
+}
+
 // claimMarks is a set of hashes of claims' names. Two names with one mark can only end a stale result needlessly.
 type claimMarks map[string]bool
 

@@ -140,7 +140,8 @@ func decideResume(resumed *delivery.Resumed, now attempt) verdict {
 	case unknown:
 		return verdict{action: doPark, err: now.err}
 	case resumed.Stale: // Another reader may have doubted other commits. The client's word must not earn it a whole result from the past.
-		return verdict{action: doDefer, reason: delivery.ReasonSchema}
+		_, reason := cutReason(resumed.Binding)
+		return verdict{action: doDefer, reason: reason}
 	}
 	result := now.rows.Result
 	result.Columns, result.Pause = now.columns, now.pause

@@ -31,6 +31,8 @@ func (sc *scope) cause(s *session, w waiter) string {
 		return "the position " + w.After.String() + ", which its client named"
 	case w.unknown != nil:
 		return "a migration, or a table's copy"
+	case w.awaitsIndex():
+		return "an index of a large table"
 	case s.sink.Backlog() > maxBacklogBytes:
 		return "its client to read earlier output"
 	default:

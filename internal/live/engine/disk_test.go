@@ -85,3 +85,21 @@ func TestASlowDiskHoldsUpOnlyItsReaderWhoLosesNoStep(t *testing.T) {
 		t.Errorf("the pass ended at %v, and not at %v", got, want)
 	}
 }
+
+func TestAStartThatNeedsAnIndexOnDiskHoldsUpNoOtherOfItsUser(t *testing.T) {
+	h := newItems(t, usualPace, time.Hour)
+	h.commit("INSERT INTO items SELECT n, n FROM generate_series(2, 12000) n")
+	h.goCold()
+	c := h.connect(user(1))
+	hot := c.subscribe(tagName(2))
+	late := c.request(delivery.Subscription{SQL: "SELECT id FROM items WHERE tag = 11999"})
+	c.subscribe(tagName(3))
+	h.commit(bumpTag(2))
+	c.want(hot, "initial 2", "update 3")
+	if events := c.eventsOf(late); len(events) > 0 {
+		t.Fatalf("it got %v without its index", events)
+	}
+	h.db.TendCold()
+	c.awaitEvents(late, 1)
+	c.want(late, "initial 11999")
+}

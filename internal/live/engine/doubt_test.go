@@ -197,6 +197,40 @@ func TestAResumeOnANodeWhoseReaderDoubtedOtherCommits(t *testing.T) {
 	c.want(numbers, "initial 0", "schema 1")
 }
 
+// The queries' bindings have one mark of a claim, and none.
+func TestAStaleResultIsResetForItsOwnReasonByANodeThatHadNoDoubt(t *testing.T) {
+	for _, reason := range []string{catalog.ReasonSchema, catalog.ReasonRoles, catalog.ReasonSettings} {
+		here, there := newNotes(t, time.Hour), newNotes(t, time.Hour)
+		c := here.connect(user(1))
+		notes, numbers := c.subscribe(myNotes), c.subscribe(allNumbers)
+		here.setDoubt(&catalog.Doubt{Reason: reason, Everyone: true})
+		there.setDoubt(nil)
+		c.sync()
+		c.disconnect()
+		c.h, c.commitMicros = there, 0
+		c.resume()
+		c.want(notes, "initial 1", "stale 1", reason+" 1")
+		c.want(numbers, "initial 0", "stale 0", reason+" 0")
+	}
+}
+
+func TestAReasonChangesNothingElseThatABindingSays(t *testing.T) {
+	const digest = "rrrrrrrr"
+	for _, binding := range []delivery.Binding{digest, digest + marksFollow, digest + marksFollow + "rrrr", digest + marksFollow + "rrrrssss"} {
+		for _, reason := range []delivery.Reason{delivery.ReasonSchema, delivery.ReasonRoles, delivery.ReasonSettings, delivery.ReasonCopy, delivery.ReasonExpired} {
+			stale := withReason(binding, reason)
+			if rest, got := cutReason(stale); rest != binding || got != reason {
+				t.Errorf("%q for %s reads as %q for %s", binding, reason, rest, got)
+			}
+			for _, claims := range []claimMarks{nil, {}, {"rrrr": true}, {"ssss": true}} {
+				if !sameDigest(stale, binding) || mayRead(stale, claims) != mayRead(binding, claims) {
+					t.Errorf("a node that knows no reasons misreads %q", stale)
+				}
+			}
+		}
+	}
+}
+
 func TestAMigrationCostsNothingForThoseThatItDoesNotTouch(t *testing.T) {
 	h := newNotes(t, time.Hour)
 	c := h.connect(user(1))

@@ -60,6 +60,7 @@ type Engine struct {
 	plans   *planCache
 	costs   *ledger
 	turns   *turns
+	retries retries
 	metrics *metrics
 	current atomic.Pointer[epoch]
 	// summaryBytes belongs to the caller of Advance, and follows the current epoch.

@@ -32,7 +32,7 @@ func (g *guest) giveUp() error {
 func (g *guest) Full() { _ = g.giveUp() }
 
 func (g *guest) Wait(cause wait.Cause, done <-chan struct{}) error {
-	if cause != wait.ForIndex && g.patience > 0 {
+	if !cause.IsIndex() && g.patience > 0 {
 		began := clock()
 		over, err := waitAtMost(g.worker, g.patience, cause, done)
 		g.patience -= clock() - began

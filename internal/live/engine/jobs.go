@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
@@ -67,7 +68,7 @@ func (q quitter) Abandoned() error { return q.abandoned() }
 // Wait looks up from a wait for an index, which can take minutes.
 func (q quitter) Wait(cause wait.Cause, done <-chan struct{}) error {
 	const lookEvery = 100 * time.Millisecond
-	if cause != wait.ForIndex {
+	if !cause.IsIndex() {
 		return q.Worker.Wait(cause, done)
 	}
 	for q.abandoned() == nil {
@@ -102,4 +103,29 @@ func waitAtMost(w window.Worker, limit time.Duration, cause wait.Cause, done <-c
 func unless(job window.Job, abandoned func() error) window.Job {
 	job.Worker = quitter{job.Worker, abandoned}
 	return job
+}
+
+var errAwaitsIndex = errors.New("the query waits for an index on the disk")
+
+// postponer is a worker that gives up in place of waiting for an index on the disk. For minutes, that would hold up its user's
+// other results, and keep all rows that commits replace, until the log was slowed for everyone.
+type postponer struct {
+	window.Worker
+	built <-chan struct{}
+}
+
+func (p *postponer) Wait(cause wait.Cause, done <-chan struct{}) error {
+	if cause != wait.ForIndexOnDisk {
+		return p.Worker.Wait(cause, done)
+	}
+	p.built = done
+	return errAwaitsIndex
+}
+
+// Abandoned keeps the query's other plans from being tried, each of which might ask for an index of its own.
+func (p *postponer) Abandoned() error {
+	if p.built != nil {
+		return errAwaitsIndex
+	}
+	return p.Worker.Abandoned()
 }

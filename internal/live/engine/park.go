@@ -82,6 +82,7 @@ func (sub *subscription) markStale() {
 	}
 	sub.marked, step.Stale = true, append(step.Stale, sub.ID)
 	sub.addBinding()
+	step.Bindings[sub.ID] = withReason(sub.binding, sub.unknown.reason)
 }
 
 // addStale adds to the step the parked subscriptions that the client still takes for live.

@@ -18,7 +18,8 @@ const maxResumeWait = time.Second
 func (r *runner) resume(s *session, from *delivery.Resume) {
 	sc, ep := r.scope, r.scope.epoch
 	for _, resumed := range from.Subscriptions {
-		s.subscriptions[resumed.ID] = &subscription{session: s, Subscription: resumed.Subscription, binding: resumed.Binding, resumed: true}
+		binding, _ := cutReason(resumed.Binding)
+		s.subscriptions[resumed.ID] = &subscription{session: s, Subscription: resumed.Subscription, binding: binding, resumed: true}
 	}
 	reason, arrived := from.Reset, time.Now()
 	s.asked = arrived

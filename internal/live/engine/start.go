@@ -2,7 +2,6 @@ package engine
 
 import (
 	"errors"
-	"time"
 
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/live/window"
@@ -10,14 +9,8 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-const (
-	// retryWhenFull is when to try again a query that the node had no memory or time for. Each try may be costly.
-	retryWhenFull = 2 * time.Second
-	// So the time grows, up to maxRetryWhenFull, until the tries take one part in wasteShare of a core.
-	maxRetryWhenFull, wasteShare = 10 * time.Second, 1000
-	// smallResultBytes is what may start however much output the node has queued.
-	smallResultBytes = 128 << 10
-)
+// smallResultBytes is what may start however much output the node has queued.
+const smallResultBytes = 128 << 10
 
 var errCongested = sqlerr.New(sqlerr.InsufficientResources, "this node has too much unsent output to start a large result")
 
@@ -70,7 +63,13 @@ func (r *runner) begin(s *session, w waiter) {
 	case s.isGuest() && (w.group == 0 || w.group != r.scope.group):
 		err = r.acquireAsGuest(sub)
 	default:
-		err = r.acquire(sub, unless(r.jobAt(r.scope.at, window.Start), s.ctx.Err))
+		job := unless(r.jobAt(r.scope.at, window.Start), s.ctx.Err)
+		worker := &postponer{Worker: job.Worker}
+		job.Worker = worker
+		if err = r.acquire(sub, job); err != nil && worker.built != nil {
+			s.awaitIndex(w, worker.built)
+			return
+		}
 	}
 	if errors.Is(err, errCrowding) {
 		s.waiting = append(s.waiting, w)

@@ -16,7 +16,7 @@ const (
 	admissionPoll = 50 * time.Millisecond
 )
 
-// waiter is a subscription that has not started, because of its position, the node, its socket or the catalog.
+// waiter is a subscription that has not started, because of its position, the node, its socket, the catalog or an index.
 type waiter struct {
 	delivery.Subscription
 	asked time.Time
@@ -24,6 +24,8 @@ type waiter struct {
 	deadline time.Duration
 	// unknown has its planning's reads while it would be parked. Only a migration can end that.
 	unknown *catalog.Reads
+	// index, if set, is closed once the one that it needs is built or given up.
+	index <-chan struct{}
 	// group is one whose visitors have all asked for it.
 	group group
 }
@@ -92,7 +94,7 @@ func (r *runner) subscribe(s *session, w waiter) {
 	// A refresh may have passed it, and the result is then the new token's.
 	behind := !sc.holds(w.asked) || !sc.holds(s.asked) || sc.epoch.lagUpTo(rankNarrow) > maxShardLag
 	switch now := clock(); {
-	case w.After > sc.at.Position:
+	case w.After > sc.at.Position || w.awaitsIndex():
 		w.deadline = 0
 		s.waiting = append(s.waiting, w)
 	case behind && w.deadline != 0 && now > w.deadline:
@@ -109,6 +111,28 @@ func (r *runner) subscribe(s *session, w waiter) {
 		s.waiting = append(s.waiting, w)
 	default:
 		r.begin(s, w)
+	}
+}
+
+// awaitIndex has a subscription start again once an index is there.
+func (s *session) awaitIndex(w waiter, built <-chan struct{}) {
+	w.index, w.deadline = built, 0
+	s.waiting = append(s.waiting, w)
+	go func() {
+		select {
+		case <-built:
+			s.enqueue(priorityLive, func(*runner) {}) // Its runner then attends to it.
+		case <-s.ctx.Done():
+		}
+	}()
+}
+
+func (w *waiter) awaitsIndex() bool {
+	select {
+	case <-w.index:
+		return false
+	default:
+		return w.index != nil
 	}
 }
 

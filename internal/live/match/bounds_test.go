@@ -50,7 +50,7 @@ func TestTheIndexesOfASegmentAreBounded(t *testing.T) {
 			visited++
 		}
 		entries := 0
-		for _, one := range log.segments[0].indexes {
+		for _, one := range log.segments[0].place.shelf.indexes {
 			entries += len(one)
 		}
 		if visited != len(commits) || entries > 20*maxPackedChanges || entries > 20*(550+wide) {

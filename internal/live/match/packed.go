@@ -132,8 +132,7 @@ func (p *packer) pack(s *segment, slabs Slabs) *segment {
 		}
 	}
 	out.slabs = p.slabs
-	indexes, entries := s.copyIndexes()
-	return &segment{contents: contents{packed: out, ends: s.ends, reshaping: s.reshaping}, bytes: s.bytes, indexes: indexes, entries: entries}
+	return &segment{contents: contents{packed: out, ends: s.ends, reshaping: s.reshaping}, bytes: s.bytes, aged: s.aged, place: s.place}
 }
 
 func keyOf(memory string) slabKey { return slabKey{unsafe.StringData(memory), len(memory)} }

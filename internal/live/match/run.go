@@ -14,6 +14,7 @@ type Run struct {
 	contents
 	from, to int
 	sealed   *segment // set if the run is of a segment that can be searched
+	place    place    // of that segment
 }
 
 // Len counts the commits.
@@ -75,7 +76,10 @@ func (r Run) Replay(x *Index) iter.Seq[*entry.Commit] {
 }
 
 func (r Run) replay(x *Index, yield func(*entry.Commit) bool) {
-	if r.sealed != nil && x.keys() < r.Len() {
+	if x.found.shelf != r.place.shelf {
+		x.found.forget() // They would keep that shelf's segments alive.
+	}
+	if r.worthSearching(x) {
 		r.from = r.search(x, yield)
 	}
 	if r.Len() == 0 {
@@ -90,29 +94,49 @@ func (r Run) replay(x *Index, yield func(*entry.Commit) bool) {
 	}
 }
 
+// keysPerCommit is about how many keys can be looked up in the time that going through a commit takes.
+const keysPerCommit = 4
+
+// worthSearching counts all that is left of the shelf, since the findings will serve for that too.
+func (r Run) worthSearching(x *Index) bool {
+	if r.sealed == nil {
+		return false
+	}
+	if x.found.covers(r.place.shelf, r.place.offset+r.start(r.from)) {
+		return true
+	}
+	commits := len(r.ends) - r.from
+	for _, s := range slices.Backward(r.place.shelf.segments) {
+		if s == r.sealed {
+			break
+		}
+		commits += len(s.ends)
+	}
+	return x.keys() < keysPerCommit*commits
+}
+
 // search gives the first commit that is left to go through, if it lacks an index.
 func (r Run) search(x *Index, yield func(*entry.Commit) bool) (next int) {
 	var scratch [32]uint32
-	next = r.from
-	numbers, ok := r.sealed.find(scratch[:0], x, r.start(next))
-	for len(numbers) > 0 && numbers[0] < r.start(r.to) {
-		i := sort.Search(len(r.ends), func(i int) bool { return r.ends[i] > numbers[0] })
-		own, _ := slices.BinarySearch(numbers, r.ends[i])
-		c := r.probe(x, i, numbers[:own])
-		numbers = numbers[own:]
-		added := x.added
-		if !yield(c) {
-			return r.to
+	offset := r.place.offset
+	for next = r.from; next < r.to; {
+		if !x.search(r.place.shelf, r.sealed, offset+r.start(next)) {
+			return next
+		}
+		number, ok := x.found.next(offset+r.start(next), offset+r.start(r.to))
+		if !ok {
+			break
+		}
+		i, numbers := sort.Search(len(r.ends), func(i int) bool { return offset+r.ends[i] > number }), scratch[:0]
+		for ; ok; number, ok = x.found.next(number+1, offset+r.ends[i]) {
+			numbers = append(numbers, number-offset)
+		}
+		if !yield(r.probe(x, i, numbers)) {
+			break
 		}
 		next = i + 1
-		if x.added != added {
-			numbers, ok = r.sealed.find(scratch[:0], x, r.ends[i])
-		}
 	}
-	if ok {
-		return r.to
-	}
-	return next
+	return r.to
 }
 
 // probe offers the changes with some numbers, and gives the commit that they belong to.
@@ -128,14 +152,4 @@ func (r Run) probe(x *Index, commit int, numbers []uint32) *entry.Commit {
 	}
 	x.Probe(c.Position, c.Changes)
 	return &c
-}
-
-// keys counts the lookups that searching a segment takes.
-func (x *Index) keys() (n int) {
-	for _, shapes := range x.tables {
-		for _, routes := range shapes {
-			n += len(routes.buckets)
-		}
-	}
-	return n
 }

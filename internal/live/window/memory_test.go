@@ -2,6 +2,7 @@ package window
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -194,4 +195,39 @@ func TestTheCountOfBytesIsNearTheHeap(t *testing.T) {
 		}
 		t.Log(h.config.Memory.Used(memory.Windows), used)
 	}
+}
+
+func TestACrowdTakesNothingFromThoseWhoAreServed(t *testing.T) {
+	h, r := newBoard(t, 1000), rand.New(rand.NewPCG(*firstSeed, 9))
+	h.commit(`INSERT INTO members SELECT generate_series(3, 500), 1`)
+	h.config.NodeBytes = 1 << 20
+	small := func() string { return fmt.Sprint(`SELECT id FROM jobs WHERE id = `, 1+r.IntN(300)) }
+	large, moving, newest := h.open(user(1), growing), h.open(user(2), small()), 2
+	crowdIn := func() {
+		for h.try(user(newest+1), sqlgen.Query{SQL: small()}).err == nil {
+			newest++
+		}
+	}
+	for range 20 {
+		crowdIn()
+		h.close(moving)
+		crowdIn()
+		moving = h.open(user(2), small())
+	}
+
+	// The rest of the node grows, which lowers the bound.
+	h.config.Memory.SetLimit(memory.Limit{Bytes: h.config.Memory.Used(memory.Windows) * 9 / 10})
+	for id := 1001; id < 1060; id += 20 {
+		h.commit(addJobs(id, id+19))
+	}
+	if rebuilds := h.config.Counts.Rebuilds.Load(); large.err != nil || rebuilds > 0 {
+		t.Fatalf("a user who grew by a fifteenth got %v, after %d rebuilds", large.err, rebuilds)
+	}
+	for _, c := range h.db.Exec(addJobs(2000, 2300)) {
+		h.apply(c)
+	}
+	if !IsRefusal(large.err) {
+		t.Errorf("a user who grew by a third got %v", large.err)
+	}
+	h.closeAll()
 }

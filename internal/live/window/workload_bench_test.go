@@ -32,6 +32,7 @@ var (
 	workloadName  = flag.String("workload", "helpdesk", "the folder in workloads that BenchmarkWorkload runs")
 	workloadUsers = flag.Int("workload-users", 2500, "its users, at its large size otherwise")
 	workloadPlans = flag.String("workload-plans", "", "the queries whose commonest plan it prints")
+	workloadTrial = flag.Int("workload-trials", 0, "for how many openings of each query it also gives every plan's cost")
 )
 
 // application is one of the workloads without sockets or scheduling.
@@ -54,6 +55,8 @@ type queryCost struct {
 	opens, rows, bytes, cells, winner, commitRows int
 	opening, commits                              time.Duration
 	plans                                         map[*plan.Query]int
+	// specs has the first openings.
+	specs []Spec
 }
 
 // BenchmarkWorkload gives what a workload's windows cost, in all and by query. Use -benchtime 1x and -v. A CPU profile has a tag for each part and query.
@@ -185,6 +188,9 @@ func (a *application) open(user int, subscriptions []workload.Subscription) (win
 		c.opens, c.rows, c.winner = c.opens+1, c.rows+a.pass.LookedAt()-looked, c.winner+a.pass.lookedAt
 		c.bytes, c.cells = c.bytes+set.bytes-bytes, c.cells+len(set.cells)-cells
 		c.plans[w.spec.Query]++
+		if len(c.specs) < *workloadTrial {
+			c.specs = append(c.specs, spec)
+		}
 		a.costs[s.Name], w.Tag, windows = c, c, append(windows, w)
 	}
 	return windows
@@ -217,10 +223,31 @@ func (a *application) table() string {
 		c := a.costs[name]
 		fmt.Fprintf(&text, "%-22s %6d %8d %6d %6d %6d %6d %5d | %10d %8d\n", name, c.opens, int(c.opening.Microseconds())/c.opens,
 			c.rows/c.opens, c.winner/c.opens, c.bytes/c.opens>>10, c.cells/c.opens, len(c.plans), c.commits.Milliseconds(), c.commitRows)
+		text.WriteString(a.trials(c))
 		if slices.Contains(strings.Split(*workloadPlans, ","), name) {
 			commonest := slices.MaxFunc(slices.Collect(maps.Keys(c.plans)), func(p, q *plan.Query) int { return c.plans[p] - c.plans[q] })
 			text.WriteString(plan.Explain(commonest))
 		}
 	}
 	return text.String()
+}
+
+// trials gives each plan's mean cost in an empty set, and how often it was chosen.
+func (a *application) trials(c *queryCost) (text string) {
+	if len(c.specs) == 0 {
+		return ""
+	}
+	for i, q := range c.specs[0].Query.Plans() {
+		cost := 0
+		for _, spec := range c.specs {
+			set := a.router.newSet(a.config)
+			set.Summaries, spec.Plan = a.summaries, i+1
+			w, err := set.Open(&a.pass, a.job(Start), spec)
+			testkit.Check(a.t, err)
+			cost += a.pass.spent
+			set.Close(w)
+		}
+		text += fmt.Sprintf(" %d×%d", cost/len(c.specs), c.plans[q])
+	}
+	return "   " + text + "\n"
 }

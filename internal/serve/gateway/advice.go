@@ -50,6 +50,9 @@ func (g *Gateway) Connections() int {
 	return len(g.connections) - len(g.plain) - g.spareCount
 }
 
+// Serving reports whether some connection has signed in. A balancer's health check never does.
+func (g *Gateway) Serving() bool { return g.sessions.Load() > 0 }
+
 // Advisable counts the connections that have signed in and take advice.
 func (g *Gateway) Advisable() int {
 	g.mu.Lock()

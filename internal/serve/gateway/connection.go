@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -63,6 +64,8 @@ type connection struct {
 	caller  caller
 	awaited []awaited
 
+	// arrival is its place among the gateway's arrivals, also once it has left them.
+	arrival *list.Element
 	// watches is set once the connection has been a spare. The reader sets it, with the gateway's mu held.
 	watches protocol.NodeID
 
@@ -200,6 +203,7 @@ func (c *connection) close(ctx context.Context, err error) {
 	defer last.Stop()
 	if c.session != nil {
 		c.session.Close()
+		c.gateway.sessions.Add(-1)
 	}
 	// Closing a socket with unread input resets it, and the client might never learn why it ended.
 	// One that is still taking its output gets all of it, while its token holds.

@@ -27,6 +27,7 @@ const (
 	causeProtocol  = "protocol"
 	causeRefused   = "refused"
 	causeFull      = "full"
+	causeDisplaced = "displaced"
 	causeAbandoned = "abandoned"
 	causeShutdown  = "shutdown"
 	causeSpare     = "spare"
@@ -64,6 +65,8 @@ func explain(err error) (cause string, notice *protocol.Error) {
 		return causeSlow, protocol.NewError(sqlerr.InsufficientResources, err.Error(), time.Second)
 	case errors.Is(err, errInternal):
 		return causeInternal, protocol.NewError(sqlerr.Internal, err.Error(), time.Second)
+	case errors.Is(err, errDisplaced):
+		return causeDisplaced, nil
 	case errors.Is(err, errAbandoned):
 		return causeAbandoned, nil
 	case errors.Is(err, os.ErrDeadlineExceeded):

@@ -50,7 +50,9 @@ func newGate(load *atomic.Pointer[Load]) *gate {
 // handshake is a socket's passage through the gate. Only its reader calls its methods.
 type handshake struct {
 	socket *socket
-	begun  bool
+	// begin is called at the first place. It reports false if the socket has been given up meanwhile.
+	begin func() bool
+	begun bool
 	// plain is set for what seems to be an ordinary HTTP request, which may close its half as soon as it is sent.
 	plain bool
 	// queued is when it last asked for a place, and entered when it got the one that it holds, or zero.
@@ -87,6 +89,9 @@ func (h *handshake) enter() error {
 	}
 	// It may have given up in the kernel's queue too. But without TLS there is little to save.
 	if !h.begun && (g.config.TLS != nil || waited > longQueue) && h.abandoned() {
+		return errAbandoned
+	}
+	if !h.begun && !h.begin() {
 		return errAbandoned
 	}
 	h.begun = true

@@ -8,6 +8,7 @@ package gateway
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -62,6 +63,8 @@ type Config struct {
 
 	// TLS, if set, is required of every client.
 	TLS *tls.Config
+	// Rouse is called before a client is served, and may block until FreshAsOf can be relied on. It reports false if that will never be.
+	Rouse func() bool
 	// Origins are the web origins whose pages may connect, such as "https://app.example.com". Empty
 	// allows all, which is safe because a page must hold a token: no cookie signs it in.
 	Origins []string
@@ -94,6 +97,7 @@ type Gateway struct {
 	load              atomic.Pointer[Load]
 	spares            atomic.Pointer[Spares]
 	offers            *rate.Limiter
+	sessions          atomic.Int64
 	// clockZero is when the clock that clients see read zero. It is long enough ago that every
 	// instant that matters has a positive reading.
 	clockZero time.Time
@@ -110,6 +114,8 @@ type Gateway struct {
 
 	mu          sync.Mutex
 	connections map[*connection]struct{}
+	// arrivals has an arrival for each whose handshake has yet to begin, oldest first.
+	arrivals list.List
 	// dialed counts the sockets of DialSelf.
 	dialed int
 	// plain marks those that Config.HTTP serves.
@@ -188,13 +194,14 @@ func (g *Gateway) admit(ctx context.Context, conn net.Conn) error {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !g.findFiles(1) {
+	if !g.awaitFile() {
 		// Saying why would take a handshake, and a client goes elsewhere just the same.
 		conn.Close()
 		g.metrics.closed.WithLabelValues(causeFull).Inc()
 		return nil
 	}
 	g.connections[c] = struct{}{}
+	c.arrival = g.arrivals.PushBack(arrival{c, time.Now()})
 	g.ended.Add(1)
 	go c.start(ctx)
 	return nil
@@ -211,6 +218,7 @@ func (g *Gateway) forget(c *connection) {
 	delete(g.plain, c)
 	delete(g.advisable, c)
 	g.unwatch(c)
+	g.arrivals.Remove(c.arrival)
 	g.ended.Done()
 }
 

@@ -39,6 +39,7 @@ func (c *connection) opened(session delivery.Session) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.session = session
+	c.gateway.sessions.Add(1)
 }
 
 func (c *connection) describe(ctx context.Context) status.Connection {

@@ -34,7 +34,7 @@ func (c *connection) upgrade() error {
 		return err
 	}
 	var request, response bytes.Buffer
-	c.socket.handshake = &handshake{socket: &c.socket}
+	c.socket.handshake = &handshake{socket: &c.socket, begin: c.leaveArrivals}
 	_, err := ws.Upgrader{OnRequest: c.noteRequest, OnHeader: c.gateway.checkOrigin, Negotiate: c.negotiateDeflate}.Upgrade(struct {
 		io.Reader
 		io.Writer
@@ -103,6 +103,9 @@ func (c *connection) signIn(ctx context.Context) error {
 		c.gateway.metrics.resumed.Inc()
 	} else if hello.Resumes > 0 {
 		return protocol.Violation("a hello with no history resumes subscriptions")
+	}
+	if rouse := c.gateway.config.Rouse; rouse != nil && !rouse() {
+		return errShutdown
 	}
 	session, err := c.gateway.config.Engine.Open(who, options, c)
 	if err == nil {

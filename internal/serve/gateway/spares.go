@@ -19,8 +19,6 @@ const (
 	offersPerSecond = 200
 	// warnEvery repeats a warning, since a client that was still reading older output ignores one.
 	warnEvery = 500 * time.Millisecond
-	// Spares leave free one part in this many of the connections, so that ordinary churn ends none.
-	freeShare = 10
 	// shortQueue is more handshakes than spares alone keep waiting.
 	shortQueue = 8
 )
@@ -91,28 +89,7 @@ func (g *Gateway) TakesSpares() bool {
 	queued := g.Handshakes()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.hasFilesLeft() && queued < shortQueue
-}
-
-// hasFilesLeft needs mu.
-func (g *Gateway) hasFilesLeft() bool {
-	return len(g.connections)+g.dialed <= g.config.Limits.Connections-g.config.Limits.Connections/freeShare
-}
-
-// findFiles reports whether so many more connections fit, and closes spares to that end. It needs mu.
-func (g *Gateway) findFiles(count int) bool {
-	excess := func() int { return len(g.connections) + g.dialed + count - g.config.Limits.Connections }
-	for _, w := range g.watchers {
-		for c := range w.connections {
-			if excess() <= 0 {
-				return true
-			}
-			g.unwatch(c)
-			delete(g.connections, c)
-			c.socket.Close()
-		}
-	}
-	return excess() <= 0
+	return g.hasFree(sparesLeave) && queued < shortQueue
 }
 
 // unwatch needs mu.
@@ -144,7 +121,7 @@ func (c *connection) watch(id protocol.NodeID) error {
 	if w == nil {
 		w = &watchers{connections: map[*connection]bool{}}
 	}
-	granted := known && c.watches == 0 && (peer.Silent || len(w.connections) < peer.Most && g.hasFilesLeft())
+	granted := known && c.watches == 0 && (peer.Silent || len(w.connections) < peer.Most && g.hasFree(sparesLeave))
 	if granted {
 		c.watches, g.watchers[id], w.connections[c] = id, w, true
 		g.spareCount++

@@ -9,6 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/fanlight/fanlight/internal/base/cores"
+	"github.com/fanlight/fanlight/internal/base/memory"
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
@@ -26,26 +28,36 @@ func (n *node) ready() bool { return n.member.Ready() && !n.overloaded.Load() &&
 // Once ctx has ended, it returns when the clients that can be handed over have been.
 func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics prometheus.Registerer) {
 	overloaded := promauto.With(metrics).NewGauge(prometheus.GaugeOpts{Name: "fanlight_overloaded", Help: "1 while the node is not ready because its deliveries are late."})
+	spare := promauto.With(metrics).NewGauge(prometheus.GaugeOpts{Name: "fanlight_spare_cpu_ratio", Help: "The part of its cores that the node could have had besides, in the last second."})
+	share := promauto.With(metrics).NewGauge(prometheus.GaugeOpts{Name: "fanlight_share_ratio", Help: "The part of an equal share of the clients that the node asks for."})
 	balancer := balance.Balancer{History: n.config.History, DrainTime: front.DrainTime()}
 	if own, err := url.Parse(n.clientURL(n.member.Status().Address)); err == nil {
 		balancer.Name = protocol.NameOf(own)
 	}
 	var lookout balance.Lookout
+	var meter cores.Meter
+	var measureAt time.Duration
 	for started := time.Now(); ; {
-		stopping := ctx.Err() != nil
+		stopping, handshakes := ctx.Err() != nil, front.Handshakes()
 		reading := balance.Reading{
-			Now: time.Since(started), Fresh: n.member.Ready() && !stopping, Stopping: stopping, Staleness: n.member.Staleness(),
-			Lag: n.engine.Lag(), MeanLag: n.engine.MeanLag(), Connections: front.Connections(), Advisable: front.Advisable(), Keyless: n.verifier.Keyless(),
+			Now: time.Since(started), Fresh: n.member.Ready() && !stopping, Stopping: stopping, Staleness: max(0, n.member.Staleness()-n.member.IdleLag()),
+			Lag: n.engine.Lag(), MeanLag: n.engine.MeanLag(), Advisable: front.Advisable(), Keyless: n.verifier.Keyless(), Full: front.IsNearlyFull(),
+			Connections: max(front.Connections()-handshakes, 0), Collecting: memory.IsMarkingGently(),
+		}
+		if reading.Now >= measureAt {
+			reading.Cores, measureAt = new(meter.Read()), reading.Now+balance.MeasureEvery
 		}
 		reading.TailLag = n.engine.TailLag(reading.MeanLag)
 		reading.Peers, reading.Majority = n.member.PeerLoads()
 		verdict := balancer.Judge(reading)
-		verdict.Load.TakesSpares = front.TakesSpares()
+		spare.Set(verdict.Load.Spare)
+		share.Set(1 - verdict.Load.Cut)
+		verdict.Load.TakesSpares, verdict.Load.Serving = front.TakesSpares(), front.Serving()
 		n.member.SetLoad(verdict.Load)
 		own, peers := n.member.Neighbours()
 		front.SetSpares(lookout.Judge(reading.Now, own, peers))
 		n.engine.HoldBackResumes(verdict.Pressed)
-		n.engine.HoldBackNew(verdict.Pressed || front.Handshakes() > 0)
+		n.engine.HoldBackNew(verdict.Pressed || handshakes > 0)
 		load := gateway.Load{Pressed: verdict.Pressed, Crowded: n.engine.WaitingResumes() > manyResumes, TurnAway: verdict.TurnAway, Standing: verdict.Standing}
 		if verdict.Hold {
 			load.HoldBeforeMicros = holdBefore(n.engine.HeadMicros(), reading.Staleness, n.config.History)

@@ -129,6 +129,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 
 	config.Cluster.Retain, config.Cluster.Registerer, config.Cluster.Answer = config.History+historyMargin, metrics, n.answer
+	config.Cluster.IdleAfter = config.History // Until then a client may come back to resume.
 	n.engine = engine.New(engine.Config{
 		Retain: config.Cluster.Retain, Limits: config.WindowLimits, Inherit: config.Inherit, Summaries: config.Summaries,
 		Memory: &n.memory, Ready: n.caughtUp, Registerer: metrics,
@@ -191,7 +192,7 @@ func (n *node) loadGuards(ctx context.Context, metrics prometheus.Registerer) (e
 	if n.verifier.FetchesKeys() {
 		reportKeyOutages(metrics, n.verifier)
 	}
-	if n.allow, err = followAllowed(ctx, metrics, n.config.AllowedQueries); err != nil || n.config.TLSCert == "" {
+	if n.allow, err = n.followAllowed(ctx, metrics); err != nil || n.config.TLSCert == "" {
 		return err
 	}
 	n.tls, err = followCertificate(ctx, metrics, n.config.TLSCert, n.config.TLSKey)
@@ -211,7 +212,7 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener, metrics 
 	front, err := gateway.New(gateway.Config{
 		Engine: n.engine, Memory: &n.memory, Verifier: n.verifier, FreshAsOf: n.member.FreshAsOf, Ready: n.ready, HandedOver: handedOver,
 		CursorSecret: n.config.Cluster.Secret, AlternateCursorSecret: n.config.Cluster.AlternateSecret,
-		FindReceipt: n.member.FindReceipt, Audit: n.audit, Tracer: n.tracer,
+		FindReceipt: n.member.FindReceipt, Rouse: n.member.Rouse, Audit: n.audit, Tracer: n.tracer,
 		TLS: n.tls, Compress: n.config.Compress, Origins: n.config.Origins, Allow: n.allow, HTTP: plain, Limits: n.config.GatewayLimits, Registerer: metrics,
 	})
 	if err != nil {

@@ -150,7 +150,8 @@ func allowedAt(path string) *reloaded[check.Allowed] {
 }
 
 // followAllowed gives a function that fails for a query that is not in the files.
-func followAllowed(ctx context.Context, metrics prometheus.Registerer, path string) (gateway.Allow, error) {
+func (n *node) followAllowed(ctx context.Context, metrics prometheus.Registerer) (gateway.Allow, error) {
+	path := n.config.AllowedQueries
 	if path == "" {
 		return allowAll, nil
 	}
@@ -158,6 +159,7 @@ func followAllowed(ctx context.Context, metrics prometheus.Registerer, path stri
 	if err := list.follow(ctx, metrics, path); err != nil {
 		return nil, err
 	}
+	go n.indexAhead(ctx, list)
 	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "fanlight_allowed_queries", Help: "Queries on the list of those that are allowed.",
 	}, func() float64 { return float64(list.Load().Len()) })

@@ -139,7 +139,13 @@ func generatedRows(random *rand.Rand, i int) string {
 }
 
 // namesUnder gives the names in a query's first column under some secret, each at its first place.
-func namesUnder(t *testing.T, db *sqltest.DB, secret, sql string, compact bool) (names []rune) {
+func namesUnder(t *testing.T, db *sqltest.DB, secret, sql string, compact bool) []rune {
+	t.Helper()
+	return namesIn(textsUnder(t, db, secret, sql, compact))
+}
+
+// textsUnder gives a query's first column.
+func textsUnder(t *testing.T, db *sqltest.DB, secret, sql string, compact bool) (texts []string) {
 	t.Helper()
 	cat := withOwnAggregates(db.Catalog())
 	cat.OrderSecret, cat.Tables = secret, slices.Clone(cat.Tables)
@@ -159,7 +165,14 @@ func namesUnder(t *testing.T, db *sqltest.DB, secret, sql string, compact bool) 
 	rows, err := exec.Query(t.Context(), pin.Snapshot(), q, args, session)
 	testkit.Check(t, err)
 	for _, row := range rows {
-		for _, name := range row.Value(q.Output[0]).Str() {
+		texts = append(texts, row.Value(q.Output[0]).Str())
+	}
+	return texts
+}
+
+func namesIn(texts []string) (names []rune) {
+	for _, text := range texts {
+		for _, name := range text {
 			if strings.ContainsRune(ranked, name) && !slices.Contains(names, name) {
 				names = append(names, name)
 			}
@@ -277,64 +290,4 @@ func TestAnUnorderedPageOfHiddenRowsStopsEarly(t *testing.T) {
 			t.Errorf("the plan tells of the secret:\n%s", text)
 		}
 	}
-}
-
-func TestAListKeepsItsOrderWhereThatRanksNothing(t *testing.T) {
-	t.Parallel()
-	db := sqltest.Open(t, `CREATE TABLE events (id int PRIMARY KEY, day date, title text, next int, refs int[]);
-		INSERT INTO events SELECT n * 7 % 13, '2020-01-05'::date + n, chr(96 + n), (n + 1) * 7 % 13, '{7,1,8,2,9,3,10}' FROM generate_series(1, 7) n`)
-	const days, titled = " generate_series('2020-01-06'::timestamp, '2020-01-12', '1 day') d ", " LEFT JOIN events ON day = d"
-	const counted = "(SELECT sum(ascii(title)) FROM events WHERE day = d)"
-	for i, body := range []string{
-		"SELECT title, d FROM" + days + titled,
-		"SELECT title, d::date FROM" + days + titled,
-		"SELECT title, to_char(d, 'Dy') FROM" + days + "JOIN events ON day = d",
-		"SELECT (SELECT title FROM events WHERE day = d), extract(day FROM d) FROM" + days,
-		"SELECT title, d::date FROM generate_series((SELECT min(day) FROM events), '2020-01-12'::timestamp, '1 day') d" + titled,
-		"SELECT title, '2020-01-05'::date + n FROM generate_series(1, 7) n LEFT JOIN events ON day = '2020-01-05'::date + n",
-		"SELECT title, label FROM (VALUES ('z', 7), ('y', 1), ('x', 8), ('w', 2), ('v', 9), ('u', 3), ('t', 10)) v (label, n) JOIN events ON id = n",
-		"SELECT chr(" + counted + "::int), 0 FROM" + days,
-		"SELECT chr(total::int), 0 FROM" + days + "LEFT JOIN (SELECT day, sum(ascii(title)) total FROM events GROUP BY day) t ON day = d",
-		"SELECT json_agg(json_build_object('x', d::date, 'y', title))::text, 0 FROM" + days + titled,
-		"SELECT e.title, 0 FROM events list, unnest(list.refs) n JOIN events e ON e.id = n WHERE list.id = 1",
-		"SELECT chr(96 + n) || upper(title), 0 FROM events, generate_series(1, cardinality(refs)) n WHERE id = 1 AND n <> refs[1] + 1",
-		"WITH RECURSIVE r AS (SELECT title, next, 1 n FROM events WHERE id = 7 UNION ALL SELECT e.title, e.next, n + 1 FROM r JOIN events e ON id = r.next WHERE n < 9) SELECT title, 0 FROM r",
-		"WITH RECURSIVE r (d) AS (SELECT '2020-01-06'::date UNION ALL SELECT d + 1 FROM r WHERE d < '2020-01-12') SELECT title, d FROM r" + titled,
-		"SELECT title, rank() OVER (ORDER BY day) FROM events",
-		"SELECT title, json_build_array(day, sum(id) OVER (ORDER BY day, id)) FROM events",
-	} {
-		db.Exec(fmt.Sprintf("CREATE VIEW v%[1]d (a, b) AS %s; GRANT SELECT ON v%[1]d TO authenticated", i, body))
-		wantRows(t, db, map[string]string{
-			fmt.Sprintf(`SELECT regexp_replace(string_agg(a, ''), '[^a-g]', '', 'g') FROM v%d`, i): "('abcdefg')",
-		})
-	}
-}
-
-func TestListsThatStillRankAHiddenColumn(t *testing.T) {
-	t.Parallel()
-	db := sqltest.Open(t, staffSchema, "ALTER TABLE staff ADD blank text")
-	const listed, found = " FROM generate_series(1, 30) n", " JOIN staff ON salary = n"
-	for i, body := range []string{
-		"SELECT name, n::text || blank" + listed + found,
-		"SELECT name, m" + listed + found + " LEFT JOIN LATERAL (SELECT n m) x ON id = 0",
-		"WITH RECURSIVE l (n, z) AS (SELECT 1, 0 UNION ALL SELECT n + 1, z * 2 FROM l WHERE n < 30) SELECT name, z FROM l" + found,
-		"WITH RECURSIVE l (n) AS (SELECT 1 UNION ALL SELECT n + id FROM l, bands WHERE id = 1 AND n < 30) SELECT name, 0 FROM l" + found,
-		"SELECT (SELECT jsonb_object_agg(salary, name) FROM staff) ->> n::text, 0" + listed,
-		`SELECT name, to_char(d, 'Mon') FROM generate_series((SELECT '2001-01-01'::timestamp FROM bands WHERE id = 1), '2030-01-01', '1 year') d
-			JOIN staff ON salary = extract(year FROM d) - 2000`,
-	} {
-		db.Exec(fmt.Sprintf("CREATE VIEW v%[1]d (a, b) AS %s; GRANT SELECT ON v%[1]d TO authenticated", i, body))
-		var wrong error
-		if names := namesUnder(t, db, "a", fmt.Sprintf("SELECT a FROM v%d WHERE a IS NOT NULL", i), false); string(names) == ranked {
-			wrong = fmt.Errorf("the names are in the order of their salaries in %s", body)
-		}
-		testkit.KnownBug(t, "list-places-rank", wrong)
-	}
-}
-
-func TestAChartsListsPairWhenOneOfThemIsHashed(t *testing.T) {
-	t.Parallel()
-	db := sqltest.Open(t, staffSchema, `CREATE VIEW chart AS WITH list AS (SELECT n FROM generate_series(1, 12) n)
-		SELECT ARRAY(SELECT substr('`+ranked+`', n, 1) FROM list) a, ARRAY(SELECT name FROM list LEFT JOIN staff ON id = n) b; GRANT SELECT ON chart TO authenticated`)
-	wantRows(t, db, map[string]string{"SELECT a = b FROM chart": "(true)"})
 }

@@ -50,6 +50,10 @@ type Flat interface {
 	Bulk() (finish func() error)
 	// Reclaim takes the bytes of cleared spans off the disk, at the latest when the scans under way have ended.
 	Reclaim([]Span) error
+	// ReclaimSoon is Reclaim if that is quick. Otherwise it leaves the work to the background, where Close or a crash ends it.
+	ReclaimSoon([]Span) error
+	// Reclaiming reports whether any such work is left.
+	Reclaiming() bool
 	// Send writes the image of one moment, for Receive. It checks all of that, so damage does not spread.
 	// It may leave out what Kept gave for the receiver's directory.
 	Send(to io.Writer, kept ...string) error

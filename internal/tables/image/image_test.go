@@ -10,10 +10,12 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/base/vfs"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 const prefix = "image-"
@@ -355,4 +357,46 @@ func TestWritingALargeValueTakesLittleMemory(t *testing.T) {
 	if copies := int(after.TotalAlloc-before.TotalAlloc) / len(large); copies > 1 {
 		t.Errorf("it took %d times the value's size", copies)
 	}
+}
+
+func TestALongReclaimGoesOnInTheBackground(t *testing.T) {
+	t.Parallel()
+	dir := &gatedDir{Dir: vfs.NewMemory()}
+	made, err := Pebble{}.Create(dir, prefix)
+	check(t, err)
+	defer made.Close()
+	made.(*layered).Flat.(*database).promptBytes = 0
+	value := make([]byte, 64<<10)
+	for i := range value {
+		value[i] = byte(rand.Uint32())
+	}
+	check(t, made.Write(func(w Writer) error {
+		return errors.Join(w.Set([]byte("a"), []byte("kept")), w.Set([]byte("b1"), value))
+	}))
+	dir.merges.Lock()
+	check(t, made.Write(func(w Writer) error { return w.Clear(Span{"b", "c"}) }))
+	err = made.ReclaimSoon([]Span{{"b", "c"}})
+	underWay := made.Reclaiming()
+	dir.merges.Unlock()
+	if err != nil || !underWay {
+		t.Fatalf("it is not under way: %v", err)
+	}
+	testkit.Eventually(t, "its end", func() bool { return !made.Reclaiming() })
+	if made.Bytes() > int64(len(value))/2 {
+		t.Errorf("%d bytes are left", made.Bytes())
+	}
+}
+
+// gatedDir can hold up the files that merges make.
+type gatedDir struct {
+	vfs.Dir
+	merges sync.RWMutex
+}
+
+func (d *gatedDir) Create(name string) (vfs.File, error) {
+	if strings.HasSuffix(name, sortedSuffix) && !strings.Contains(name, stagedPrefix) {
+		d.merges.RLock()
+		defer d.merges.RUnlock()
+	}
+	return d.Dir.Create(name)
 }

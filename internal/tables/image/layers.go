@@ -143,7 +143,7 @@ func (m *layered) change(edit func(Layers) (unused []string)) error {
 	if m.changing.Unlock(); err != nil {
 		return err
 	}
-	return m.Flat.Reclaim(unused)
+	return m.Flat.ReclaimSoon(unused)
 }
 
 func (l Layers) write(w Writer) error {
@@ -281,8 +281,12 @@ func (w *layerWriter) Clear(span Span) (err error) {
 	return err
 }
 
-func (m *layered) Reclaim(spans []Span) error {
-	var stored []Span
+func (m *layered) Reclaim(spans []Span) error { return m.Flat.Reclaim(m.stored(spans)) }
+
+func (m *layered) ReclaimSoon(spans []Span) error { return m.Flat.ReclaimSoon(m.stored(spans)) }
+
+// stored gives where the entries of some spans lie.
+func (m *layered) stored(spans []Span) (stored []Span) {
 	state := m.state.Load()
 	for _, span := range spans {
 		for _, s := range state.stretches(span) {
@@ -294,5 +298,5 @@ func (m *layered) Reclaim(spans []Span) error {
 			}
 		}
 	}
-	return m.Flat.Reclaim(stored)
+	return stored
 }

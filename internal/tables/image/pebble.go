@@ -88,6 +88,8 @@ type database struct {
 	// Closing db waits for its merges. So it is left to a later call if the log may wait for a read meanwhile.
 	readByKey atomic.Bool
 	merging   atomic.Int32
+	// promptBytes is a field so that tests need little data.
+	promptBytes uint64
 	// stagings numbers the writes and the transfers.
 	stagings atomic.Int64
 	// id is another at each Open. Under one id, a sorted file's name always means the same bytes.
@@ -100,12 +102,14 @@ type database struct {
 	// mustReopen is set while the manifest may name cleared keys, as the bounds of files that are gone, and
 	// when a bulk load begins or ends.
 	mustReopen bool
+	// leftovers has the spans that a goroutine has yet to reclaim. It is at work on the first.
+	leftovers [][]Span
 	// runs counts the writes to each section in a bulk load, and is nil otherwise.
 	runs map[string]int
 }
 
 func openPebble(dir vfs.Dir, prefix string, options *pebble.Options) (Image, error) {
-	d := &database{files: newFiles(dir, prefix), options: options, users: 1, id: rand.Text()}
+	d := &database{files: newFiles(dir, prefix), options: options, users: 1, promptBytes: promptBytes, id: rand.Text()}
 	if err := d.files.removeStaged(stagedPrefix); err != nil {
 		return nil, err
 	}
@@ -308,50 +312,5 @@ func (d *database) stage(fill func(values, pieces Writer) error, ingest func(nam
 			_ = d.files.removeStaged(prefix) // Only to free the space: the next Open does it too.
 		}
 		return err
-	})
-}
-
-// inStretches cuts spans after every few files of the lowest level. Other merges get their turns between those.
-func (d *database) inStretches(spans []Span) (stretches []Span, err error) {
-	const stretchFiles = 8
-	if len(spans) == 0 {
-		return nil, nil
-	}
-	levels, err := d.db.SSTables()
-	if err != nil {
-		return nil, err
-	}
-	lowest := levels[len(levels)-1]
-	for _, span := range spans {
-		for i := stretchFiles; i < len(lowest); i += stretchFiles {
-			if cut := string(lowest[i].Smallest.UserKey); span.From < cut && cut < span.To {
-				stretches, span.From = append(stretches, Span{span.From, cut}), cut
-			}
-		}
-		stretches = append(stretches, span)
-	}
-	return stretches, nil
-}
-
-func (d *database) Reclaim(spans []Span) error {
-	return d.use(func() error {
-		all := slices.Clone(spans)
-		for _, span := range spans {
-			all = append(all, span.pieces())
-		}
-		stretches, err := d.inStretches(all)
-		if err != nil {
-			return d.files.explain(err)
-		}
-		for _, span := range stretches {
-			// After a failure Pebble retries its own merges for ever, so this one may never get its turn.
-			if err := d.db.Compact(d.files.working, []byte(span.From), []byte(span.To), false); err != nil {
-				return d.files.explain(err)
-			}
-		}
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.mustReopen = d.mustReopen || len(spans) > 0
-		return nil
 	})
 }

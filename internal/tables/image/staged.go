@@ -13,6 +13,9 @@ import (
 // stagedPrefix marks the sorted files that are not yet part of the database.
 const stagedPrefix = "staged-"
 
+// sharedFileBytes bounds a file that has several sections. It overlaps all that lies between them, so it must be merged.
+const sharedFileBytes = 256 << 10
+
 // stagedWriter puts the changes of one Write in sorted files.
 type stagedWriter struct {
 	files   *files
@@ -24,6 +27,8 @@ type stagedWriter struct {
 	// open is the last of names, or nil once that is finished. It has taken so many bytes, before compression.
 	open  *sstable.Writer
 	bytes int
+	// shared is set if it has keys of several sections.
+	shared bool
 }
 
 func (w *stagedWriter) Set(key, value []byte) error {
@@ -49,11 +54,11 @@ func (w *stagedWriter) Clear(span Span) error {
 
 // makeRoom gives a large section files of its own, so that merging them touches no other.
 func (w *stagedWriter) makeRoom(key []byte, moreBytes int) error {
-	full := w.bytes > 2*fileBytes
+	full := w.bytes > 2*fileBytes || w.shared && w.bytes > sharedFileBytes
 	if section := key[:min(len(key), sectionBytes)]; string(section) != w.section {
-		w.section = string(section)
+		w.section, w.shared = string(section), w.open != nil
 		bulk := w.noteRun(w.section)
-		full = bulk || w.bytes > syncEveryBytes
+		full = bulk || w.bytes > sharedFileBytes
 		if bulk { // Those files end up in the lowest level.
 			w.options.FilterPolicy = pebble.NoFilterPolicy
 		}
@@ -82,6 +87,6 @@ func (w *stagedWriter) finishFile() error {
 		return nil
 	}
 	err := w.open.Close()
-	w.open, w.bytes = nil, 0
+	w.open, w.bytes, w.shared = nil, 0, false
 	return cmp.Or(w.files.err(), err)
 }

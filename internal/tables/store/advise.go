@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/sql/access"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -26,9 +27,10 @@ const (
 	shortShare = 8
 
 	// An automatic index is dropped when it was not read for unusedSeconds, or for crowdedSeconds
-	// if another needs its room.
-	unusedSeconds  = 3600
-	crowdedSeconds = 60
+	// if another needs its room. One on the disk took far longer to build, and may serve a weekly report.
+	unusedSeconds      = 3600
+	unusedFiledSeconds = 8 * 24 * 3600
+	crowdedSeconds     = 60
 )
 
 // wanted gives the columns of an index that would serve a range better than those that exist, or
@@ -124,14 +126,38 @@ func (s *Store) demandIndex(v *view, r *access.Range, request *access.Request) <
 	return nil
 }
 
-// dropIdleIndexes drops the automatic indexes that were not read for some time. The writer's lock is held.
-func (s *Store) dropIdleIndexes(seconds int64) {
-	for _, v := range s.schema.Load().views {
-		v.dropIndexes(func(ix *index) bool {
-			unfinished := v.partial.Load() != nil && !ix.disk.complete.Load()
-			return s.seconds.Load()-ix.usedAt.Load() > seconds && !v.declares(ix.columns) && !unfinished
-		})
+// causeOf tells what a channel from demandIndex stands for.
+func (v *view) causeOf(built <-chan struct{}) wait.Cause {
+	if slices.ContainsFunc(v.indexList(), func(ix *index) bool { return ix.disk.settled == built }) {
+		return wait.ForIndexOnDisk
 	}
+	return wait.ForIndex
+}
+
+// dropIdleIndexes drops the automatic indexes that were not read for some time, which is another for those of partial tables.
+// The writer's lock is held.
+func (s *Store) dropIdleIndexes(seconds, filedSeconds int64) {
+	for _, v := range s.schema.Load().views {
+		limit := seconds
+		if v.partial.Load() != nil {
+			limit = filedSeconds
+		}
+		s.dropIdleOf(v, limit)
+	}
+}
+
+func (s *Store) dropIdleOf(v *view, seconds int64) {
+	v.dropIndexes(func(ix *index) bool {
+		unfinished := v.partial.Load() != nil && !ix.disk.complete.Load()
+		usedAt := max(ix.usedAt.Load(), s.history.began/1e6) // Before the first commit, the store did not know the time.
+		return s.seconds.Load()-usedAt > seconds && !v.declares(ix.columns) && !unfinished
+	})
+}
+
+// dropCrowding makes room in memory for an index of a table.
+func (s *Store) dropCrowding(v *view) {
+	s.dropIdleIndexes(crowdedSeconds, unusedSeconds)
+	s.dropIdleOf(v, crowdedSeconds)
 }
 
 // dropIndexes drops the secondary indexes that are unwanted. Reads that have begun on them finish.

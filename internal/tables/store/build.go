@@ -159,7 +159,7 @@ func (s *Store) abandon(b *build, v *view) {
 	if v.building == b {
 		v.building, b.missed = nil, nil
 	}
-	s.dropIdleIndexes(crowdedSeconds) // The next attempt may then fit.
+	s.dropCrowding(v) // The next attempt may then fit.
 }
 
 // admit starts collecting edits for a build. It gives the table's current view, a pin on the
@@ -173,7 +173,7 @@ func (s *Store) admit(b *build, asked *view) (*view, *Pin, lsn.Position) {
 	}
 	if b.index.budgeted, b.room = !v.declares(b.index.columns), math.MaxInt64; b.index.budgeted {
 		if b.index.measure(v, s.Head()); !s.hasRoom(v, b.index) {
-			if s.dropIdleIndexes(crowdedSeconds); !s.hasRoom(v, b.index) {
+			if s.dropCrowding(v); !s.hasRoom(v, b.index) {
 				return nil, nil, 0
 			}
 		}

@@ -23,6 +23,8 @@ type filedIndex struct {
 	// sample has some of the image's keys, chosen by their hash. Ranges are measured in it. So that never waits for the disk,
 	// and neither the choice of an index nor a verdict on a query depends on which rows are in memory.
 	sample *tree.Tree
+	// sorting is set while a pass builds it.
+	sorting *sorting
 	// complete is set once the image has all entries. Only then may a reader use the fields above.
 	complete atomic.Bool
 	covers   covers
@@ -36,9 +38,24 @@ type filedIndex struct {
 
 func (f *filedIndex) begin(number tableNumber) { f.number, f.sample = number, tree.New() }
 
+// numbers lists those that it uses.
+func (f *filedIndex) numbers() []tableNumber {
+	switch {
+	case f.number == 0:
+		return nil
+	case f.sorting == nil:
+		return []tableNumber{f.number}
+	default:
+		return []tableNumber{f.number, f.sorting.runsAt, f.sorting.sortedAt}
+	}
+}
+
 func (f *filedIndex) settle() { f.settling.Do(func() { close(f.settled) }) }
 
 func (s *Store) completeIndex(ix *index) {
+	if sorting := ix.disk.sorting; sorting != nil {
+		s.disk.lingering[sorting.runsAt], s.disk.lingering[sorting.sortedAt], ix.disk.sorting = 0, 0, nil
+	}
 	s.disk.readable[ix.disk.number] = true
 	s.markComplete(ix)
 }
@@ -69,9 +86,7 @@ func (w *rowWriter) putIndex(ix *index, number tableNumber, isPrimary bool, edit
 		} else {
 			bytes += filedWeight(edit.key)
 		}
-		if xxhash.Sum64String(edit.key)%sampleShare == 0 {
-			sampled = append(sampled, indexEdit{strings.Clone(edit.key), strings.Clone(edit.primary)})
-		}
+		sampled = edit.sample(sampled)
 		if isPrimary {
 			err = w.pace.add(len(edit.key))
 		} else {
@@ -81,13 +96,23 @@ func (w *rowWriter) putIndex(ix *index, number tableNumber, isPrimary bool, edit
 			return nil, err
 		}
 	}
-	w.prefix = number.samplePrefix()
-	for _, edit := range sampled {
-		if err := w.put(edit.key, value.Row(edit.primary)); err != nil {
-			return nil, err
-		}
+	return sampled, w.putSample(number, sampled)
+}
+
+// sample adds a copy of the edit to those of the sample, if its key belongs there.
+func (e indexEdit) sample(sampled []indexEdit) []indexEdit {
+	if xxhash.Sum64String(e.key)%sampleShare != 0 {
+		return sampled
 	}
-	return sampled, nil
+	return append(sampled, indexEdit{strings.Clone(e.key), strings.Clone(e.primary)})
+}
+
+func (w *rowWriter) putSample(number tableNumber, sampled []indexEdit) (err error) {
+	w.prefix = number.samplePrefix()
+	for i := 0; i < len(sampled) && err == nil; i++ {
+		err = w.put(sampled[i].key, value.Row(sampled[i].primary))
+	}
+	return err
 }
 
 // resample makes sorted edits to the sample, which has no history.

@@ -12,6 +12,8 @@ const (
 	filedSpareBytes = 64 << 20
 	// Keys of up to shortKeyBytes are what joins need, however narrow the rows. Only maxAutomatic bounds those.
 	shortKeyBytes = 64
+	// About weighedRows of a run stand for all.
+	weighedRows = 4096
 )
 
 // filedWeight is what an entry counts for. Its key ends with the primary key, which is also what it leads to, but
@@ -53,25 +55,34 @@ func (s *Store) shedFiled() {
 }
 
 // refuseUnfitting gives up the automatic indexes of a pass that will not fit, if the rows that are left are like the next.
-func (s *Store) refuseUnfitting(v *view, p *pass, next *run) {
-	room, left := s.filedRoom(), max(v.rows.Load()-p.rows, int64(len(next.rows)))
+func (s *Store) refuseUnfitting(v *view, p *pass, next []*run) {
+	var rows int64
+	for _, r := range next {
+		rows += int64(len(r.rows))
+	}
+	room, left := s.filedRoom(), max(v.rows.Load()-p.rows, rows)
 	var keys batch
 	p.indexes = slices.DeleteFunc(p.indexes, func(ix *index) bool {
 		if ix == v.primary || v.declares(ix.columns) {
 			return false
 		}
 		var bytes int64
-		for _, saved := range next.rows {
-			keys.text = keys.text[:0]
-			bytes += filedWeight(ix.keyOf(&keys, saved.row))
+		weighed := 0
+		for _, r := range next {
+			for i := 0; i < len(r.rows); i += 1 + len(r.rows)/weighedRows {
+				keys.text = keys.text[:0]
+				bytes, weighed = bytes+filedWeight(ix.keyOf(&keys, r.rows[i].row)), weighed+1
+			}
 		}
-		if bytes = bytes / int64(max(len(next.rows), 1)) * left; bytes <= max(room, 0) {
+		if bytes = bytes / int64(max(weighed, 1)) * left; bytes <= max(room, 0) {
 			room -= bytes
 			return false
 		}
 		refused := s.refuse(v, ix)
 		if refused {
-			s.disk.lingering[ix.disk.number] = 0
+			for _, number := range ix.disk.numbers() {
+				s.disk.lingering[number] = 0
+			}
 		}
 		return refused
 	})
@@ -91,6 +102,6 @@ func (s *Store) refuse(v *view, ix *index) bool {
 	}
 	v.refused[fmt.Sprint(ix.columns)] = s.seconds.Load() + crowdedSeconds
 	v.dropIndexes(func(other *index) bool { return other == ix })
-	s.dropIdleIndexes(crowdedSeconds) // The next attempt may then fit.
+	s.dropIdleIndexes(unusedSeconds, crowdedSeconds) // The next attempt may then fit.
 	return true
 }

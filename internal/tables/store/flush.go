@@ -66,6 +66,10 @@ func (save *tableSave) checkNewKeys(in image.Image, pace *pace) error {
 	var keys []savedRow
 	helpers := make(chan struct{}, maxPageReads) // Each random key takes a read.
 	probe := func() error {
+		if empty, err := hasNoneAmid(in, save.record.Number, keys); empty || err != nil { // So it is with rising keys.
+			keys = keys[:0]
+			return cmp.Or(err, pace.report())
+		}
 		found, err := getRows(in, save.record.Number, keys, math.MaxInt, helpers)
 		keys = keys[:0]
 		if slices.ContainsFunc(found, func(saved savedRow) bool { return saved.row != "" }) {
@@ -85,6 +89,17 @@ func (save *tableSave) checkNewKeys(in image.Image, pace *pace) error {
 		return nil
 	}
 	return probe()
+}
+
+// hasNoneAmid reports whether a table has no row from the least of some keys to the greatest.
+func hasNoneAmid(in image.Image, number tableNumber, keys []savedRow) (bool, error) {
+	byKey := func(a, b savedRow) int { return cmp.Compare(a.key, b.key) }
+	amid := keyRange{slices.MinFunc(keys, byKey).key, slices.MaxFunc(keys, byKey).key + "\x00"}
+	err := in.Scan(amid.under(number.rowPrefix()), func(_, _ []byte) error { return errEnough })
+	if errors.Is(err, errEnough) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 func (save *tableSave) newKeys(yield func(string) bool) {

@@ -89,6 +89,14 @@ func BenchmarkLargeTable(b *testing.B) {
 	}
 	stage("cold top 50", 900, top50)
 	stage("hot top 50", 900, top50)
+	stage("new index", 1, func(int) {
+		<-s.demandIndex(s.schema.Load().views[jobs], new(access.Range), &access.Request{Order: []value.Order{{Column: 6}}})
+		for s.FilesIndex() {
+			_, err := s.Tend(saved, quiet)
+			testkit.Check(b, err)
+		}
+	})
+	stage("its tidying", 1, func(int) { tendAll(b, s, saved) })
 	for _, batch := range []struct {
 		name        string
 		times, rows int
@@ -106,6 +114,15 @@ func BenchmarkLargeTable(b *testing.B) {
 			})
 		}
 	}
+	ops := make([]entry.Op, *largeRows/8)
+	for i := range ops {
+		ops[i] = update(job(i, statuses[min(i%83, 3)], 7))
+	}
+	huge := packed(&entry.Entry{Position: s.Head() + 1, CommitMicros: s.NowMicros() + 50, Ops: ops}, 1000)
+	stage("one commit of an eighth", 1, func(int) {
+		_, err := s.Apply(huge)
+		testkit.Check(b, err)
+	})
 }
 
 func dropFromPageCache(b *testing.B, dir string) {

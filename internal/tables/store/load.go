@@ -122,16 +122,12 @@ func (l *Loader) memoryOf(v *view) int64 {
 // fileFirstIndexes is for partial tables that were saved as whole ones.
 func (s *Store) fileFirstIndexes(in image.Image, views []*view, progress func(bytes int) error) error {
 	lacksIndexes := func(v *view) bool { return !v.primary.disk.complete.Load() }
-	if !slices.ContainsFunc(views, lacksIndexes) {
-		return nil
-	}
-	finish := in.Bulk()
 	for slices.ContainsFunc(views, lacksIndexes) {
 		if _, err := s.Tend(in, progress); err != nil {
 			return err
 		}
 	}
-	return finish()
+	return nil
 }
 
 // follow makes a new view that of a table in an image.
@@ -159,7 +155,6 @@ func (s *Store) openPartial(from image.Image, v *view, table tableRecord) error 
 		}
 		automatic := newIndex(v, saved.Columns)
 		automatic.budgeted = true
-		automatic.usedAt.Store(s.NowMicros() / 1e6)
 		v.addIndex(automatic)
 		ix := v.indexOn(saved.Columns)
 		ix.disk.begin(saved.Number)

@@ -69,9 +69,7 @@ func (d *disk) noteRecorded(at lsn.Position) {
 func (t *table) numbers() []tableNumber {
 	numbers := []tableNumber{t.filing.number}
 	for _, ix := range t.indexList() {
-		if ix.disk.number != 0 {
-			numbers = append(numbers, ix.disk.number)
-		}
+		numbers = append(numbers, ix.disk.numbers()...)
 	}
 	return numbers
 }
@@ -80,7 +78,7 @@ func (t *table) numbers() []tableNumber {
 func (r *Record) strays(in image.Image) (strays []tableNumber, err error) {
 	listed := r.numbers()
 	for section, stack := range in.Layers() { // One may have no entries.
-		if number := tableNumber(binary.BigEndian.Uint32([]byte(section))); len(stack) > 0 && !slices.Contains(listed, number) {
+		if number := numberOf(section); len(stack) > 0 && !slices.Contains(listed, number) {
 			strays = append(strays, number)
 		}
 	}

@@ -90,7 +90,7 @@ func TestALaterSaveOfTheOldTableDoesNotShowInItsPatch(t *testing.T) {
 	}
 	commit(t, whole, mixedChanges(100, 60)...)
 	commitHuge(t, s, mixedChanges(100, 60)...)
-	if len(saved.Layers()) == 0 {
+	if stack := saved.Layers()[s.schema.Load().views[jobs].filing.number.section()]; len(stack) < 2 {
 		t.Fatal("the table was not patched")
 	}
 	for _, position := range positions {
@@ -151,4 +151,22 @@ func TestAPatchAndItsFoldThroughPowerCuts(t *testing.T) {
 		wantSameJobs(t, s, whole)
 		saved.Close()
 	}
+}
+
+// A node is stale once that has lasted for two seconds, and all nodes are so together.
+func TestALargeCommitHoldsNoOtherUpWhileItReadsTheDisk(t *testing.T) {
+	s, saved := coldJobs(t, 2000, 1)
+	var wrong error
+	s.UseImage(&slowImage{Image: saved, afterGet: func() {
+		if s.writer.TryLock() {
+			s.writer.Unlock()
+		} else {
+			wrong = errors.New("the writer's lock is held while the commit's rows are read from the disk")
+		}
+	}})
+	commitHuge(t, s, mixedChanges(0, 300)...)
+	if stack := saved.Layers()[s.schema.Load().views[jobs].filing.number.section()]; len(stack) < 2 {
+		t.Fatal("the table was not patched")
+	}
+	testkit.KnownBug(t, "large-commit-stalls-nodes", wrong)
 }

@@ -25,6 +25,10 @@ func (n tableNumber) prefix() []byte { return binary.BigEndian.AppendUint32(nil,
 
 func (n tableNumber) section() string { return string(n.prefix()) }
 
+func numberOf(section string) tableNumber {
+	return tableNumber(binary.BigEndian.Uint32([]byte(section)))
+}
+
 const rowPrefixBytes = 5
 
 // rowPrefix comes before the primary key of each row.
@@ -54,6 +58,8 @@ type Record struct {
 	// LastNumber is the greatest that a record has listed. Cleared lists those whose rows may still take room.
 	LastNumber tableNumber
 	Cleared    []tableNumber
+	// unreclaimed has others whose rows may, and that need no clearing. They are stored among Cleared, for a restart to reclaim.
+	unreclaimed []tableNumber
 	// Spare lists those that a restart has no use for: unfinished and derived indexes, and what only old readers need.
 	Spare []tableNumber `json:",omitempty"`
 }
@@ -136,11 +142,29 @@ func findRecord(from image.Image) (record Record, found bool, err error) {
 }
 
 func (r *Record) write(w image.Writer) error {
-	encoded, err := json.Marshal(r)
+	stored := *r
+	stored.Cleared = slices.Concat(r.unreclaimed, r.Cleared)
+	encoded, err := json.Marshal(&stored)
 	if err != nil {
 		return err
 	}
 	return w.Set(tableNumber(0).prefix(), encoded)
+}
+
+// follow keeps the numbers that an earlier record has cleared, unless their rows have left the disk. It adds
+// those under which the image stores what this one clears.
+func (r *Record) follow(cleared []tableNumber, in image.Image) {
+	if in.Reclaiming() {
+		r.unreclaimed = slices.Clone(cleared)
+	}
+	layers := in.Layers()
+	for _, number := range r.Cleared {
+		for _, stored := range layers[number.section()] {
+			if place := numberOf(stored); place != number {
+				r.unreclaimed = append(r.unreclaimed, place)
+			}
+		}
+	}
 }
 
 func (r *Record) reclaim(in image.Image) error {
@@ -148,7 +172,7 @@ func (r *Record) reclaim(in image.Image) error {
 	for _, number := range r.Cleared {
 		spans = append(spans, number.span())
 	}
-	return in.Reclaim(spans)
+	return in.ReclaimSoon(spans)
 }
 
 func damaged(err error) error {

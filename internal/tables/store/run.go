@@ -82,14 +82,15 @@ func (r *run) writeRows(w *rowWriter, t *table) error {
 	return nil
 }
 
-func (r *run) writeIndex(w *rowWriter, t *table, ix *index) (sampled []indexEdit, err error) {
-	return w.putIndex(ix, ix.disk.number, ix == t.primary, func(yield func(indexEdit) bool) {
+func (r *run) writeIndex(w *rowWriter, t *table, ix *index) error {
+	_, err := w.putIndex(ix, ix.disk.number, ix == t.primary, func(yield func(indexEdit) bool) {
 		for _, e := range r.sort(ix) {
 			if !yield(indexEdit{e.Key, r.rows[e.Slot].key}) {
 				return
 			}
 		}
 	})
+	return err
 }
 
 // writeAll adds the rows to a table that is being filed, and to all its indexes.
@@ -102,7 +103,7 @@ func (r *run) writeAll(to image.Image, t *table) error {
 		err := r.writeRows(w, t)
 		for _, ix := range t.indexList() {
 			if err == nil {
-				_, err = r.writeIndex(w, t, ix)
+				err = r.writeIndex(w, t, ix)
 			}
 		}
 		return err

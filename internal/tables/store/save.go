@@ -90,6 +90,7 @@ func (s Snapshot) Save(to image.Image, note json.RawMessage, progress func(bytes
 		}
 	}
 	s.store.retire(before, &record)
+	record.follow(before.Cleared, to)
 	err = to.Write(func(w image.Writer) error {
 		return s.writeImage(&rowWriter{Writer: w, pace: pace}, to.Layers(), record, saves)
 	})
@@ -152,7 +153,7 @@ func (s Snapshot) planSave(save *tableSave, before tableRecord, record *Record, 
 		if save.divides || saved.index.disk.complete.Load() {
 			record.addIndex(&save.record, saved.index, saved.number)
 		} else {
-			record.Spare = append(record.Spare, saved.number)
+			record.Spare = append(record.Spare, saved.index.disk.numbers()...)
 		}
 	}
 	save.record.Divisible = save.record.Divisible && (save.whole || !save.view.filing.otherKeys)

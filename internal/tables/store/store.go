@@ -72,6 +72,8 @@ type Store struct {
 	filedSpareBytes int64           // and crowd them on the disk
 	// These are fields so that tests need few rows.
 	firstPageRows, runBytes, sortBytes, patchShare int
+	// passHands, unless it is zero, replaces handsFor.
+	passHands int
 	// broken is why no entry can be applied any more.
 	broken    error
 	abandoned atomic.Bool

@@ -215,7 +215,7 @@ func (s *Store) vacuum(e *entry.Entry, commitOps, changes int) {
 	s.weigh(newest, ops)
 	if seconds := s.history.elapsed / 1e6; seconds != s.seconds.Load() {
 		s.seconds.Store(seconds)
-		s.dropIdleIndexes(unusedSeconds)
+		s.dropIdleIndexes(unusedSeconds, unusedFiledSeconds)
 		if seconds-s.tx.stage.usedAt > stagedSeconds {
 			s.tx.stage.drop(s.Head())
 		}

@@ -10,7 +10,7 @@ import type { Results } from "../results.js";
 import { clearTimer, setTimer, type Timer } from "../time.js";
 import { Pins } from "./pins.js";
 import { isCurrent, keyOf, resultOf, Saver, statementKey } from "./saver.js";
-import type { SavedResult, Shelf, Snapshot } from "./shelf.js";
+import type { Pin, SavedResult, Shelf, Snapshot } from "./shelf.js";
 
 /** How long a connection waits for a store. */
 const restoreLimitMs = 3000;
@@ -35,7 +35,10 @@ class KeptQuery extends LiveQuery {
   /** The application hears nothing of it. */
   override apply(item: Item, before: bigint): undefined {
     super.apply(item, before);
-    if (item.kind === "end" && item.error.code === nodeFull && !this.pins.has(statementKey(this))) this.discard();
+    if (item.kind !== "end") return;
+    const pinned = this.pins.has(statementKey(this));
+    if (pinned && this.retry === undefined) void this.pins.set(this.query, 0);
+    if (!pinned && item.error.code === nodeFull) this.discard();
   }
 
   discard(): void {
@@ -57,8 +60,8 @@ export class ResultKeeper implements Keeper {
   readonly #saver: Saver;
   /** By statement, the longest closed first. Some may have ended. */
   readonly #kept = new Map<string, KeptQuery>();
-  readonly #pins = new Pins();
-  /** Those that wait for a node to confirm whose the rows are. */
+  readonly #pins = new Pins((pin) => this.shelf.savePin(this.results.claims, pin).catch(this.#report));
+  /** Those that wait for a first token, or for a node to confirm whose the rows are. */
   readonly #pinning: (() => void)[] = [];
   /** The highest id at the time when closed queries last had to go. */
   #roomMadeAt = 0;
@@ -76,7 +79,7 @@ export class ResultKeeper implements Keeper {
     private readonly maxKept: number,
   ) {
     const current = () => [...this.#kept.values(), ...results.all.filter((one) => one.watched)];
-    this.#saver = new Saver(results, shelf, current, this.#pins, this.#report);
+    this.#saver = new Saver(results, shelf, current, this.#report);
     shelf.open();
   }
 
@@ -126,16 +129,27 @@ export class ResultKeeper implements Keeper {
   }
 
   async pin(subscription: LiveQuery, until: number): Promise<void> {
+    const news = () => new Promise<void>((resolve) => this.#pinning.push(resolve));
+    const { query } = subscription;
+    let saved: Promise<void> | undefined;
     try {
+      while (!this.results.claims && !this.#stopped) await news();
+      // The rows may come only in a later run.
+      const { claims } = this.results;
+      if (!this.#stopped) saved = this.#pins.set(query, until);
       await subscription.ready();
       while (!this.#settled || !isCurrent(subscription)) {
-        await new Promise<void>((resolve) => this.#pinning.push(resolve));
+        await news();
         await subscription.ready();
       }
-      this.#pins.set(statementKey(subscription), until);
+      if (claims !== this.results.claims) saved = this.#pins.set(query, until);
+    } catch (error) {
+      if (!this.#stopped) void this.#pins.set(query, 0);
+      throw error;
     } finally {
       subscription.close();
     }
+    await saved;
   }
 
   leaveClaims(): void {
@@ -205,11 +219,11 @@ export class ResultKeeper implements Keeper {
   restore(): void {
     const { claims } = this.results;
     if (!this.#started || !claims) return;
+    for (const resume of this.#pinning.splice(0)) resume();
     this.#restored = new Promise((resolve) => {
       const limit = setTimer(resolve, restoreLimitMs);
-      void this.shelf
-        .load(claims)
-        .then((snapshot) => snapshot && this.#show(snapshot))
+      void Promise.all([this.shelf.loadPins(claims), this.shelf.load(claims)])
+        .then(([pins, snapshot]) => this.#takeUp(claims === this.results.claims ? pins : [], snapshot))
         .catch(this.#report)
         .finally(() => {
           clearTimer(limit);
@@ -218,11 +232,18 @@ export class ResultKeeper implements Keeper {
     });
   }
 
+  #takeUp(pins: Pin[], snapshot: Snapshot | undefined): void {
+    if (this.#stopped) return;
+    for (const pin of pins) this.#pins.restore(pin);
+    if (snapshot) this.#show(snapshot);
+    const asked = new Set(this.results.all.map(statementKey));
+    for (const pin of this.#pins.all) if (!asked.has(keyOf(pin))) this.#ask(pin);
+  }
+
   #show(snapshot: Snapshot): void {
     const { results } = this;
     const own = mayShow({ ...snapshot.place, claims: snapshot.claims }, results.claims);
-    if (this.#stopped || !own) return;
-    for (const result of snapshot.results) this.#pins.restore(keyOf(result), result.keptUntil);
+    if (!own) return;
     // A position that a node has served never goes back.
     if (results.servedHistory || this.connection.session || results.all.some(({ held }) => held)) {
       this.#askAgain(snapshot);

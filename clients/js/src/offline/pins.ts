@@ -1,27 +1,34 @@
-/** Until when `client.keep` holds queries, by statement. They are saved with the rows, and so belong to the same claims. */
-export class Pins {
-  readonly #until = new Map<string, number>();
+import type { Statement } from "../requests.js";
+import { keyOf } from "./saver.js";
+import type { Pin } from "./shelf.js";
 
-  /** Gives the end of a pin that still holds, in milliseconds since 1970. */
-  get(key: string): number | undefined {
-    if (this.#until.get(key)! <= Date.now()) this.#until.delete(key);
-    return this.#until.get(key);
+/** The queries that `client.keep` holds for the present claims. */
+export class Pins {
+  readonly #byKey = new Map<string, Pin>();
+
+  /** `save` never rejects. */
+  constructor(private readonly save: (pin: Pin) => Promise<void>) {}
+
+  get all(): Pin[] {
+    return [...this.#byKey].flatMap(([key, pin]) => (this.has(key) ? [pin] : []));
   }
 
   has(key: string): boolean {
-    return this.get(key) !== undefined;
+    return (this.#byKey.get(key)?.until ?? 0) > Date.now();
   }
 
-  set(key: string, until: number): void {
-    this.#until.set(key, until);
+  set({ sql, params }: Statement, until: number): Promise<void> {
+    const pin = { sql, params, until };
+    this.#byKey.set(keyOf(pin), pin);
+    return this.save(pin);
   }
 
   /** What this run has said is later. */
-  restore(key: string, until: number | undefined): void {
-    if (until && !this.#until.has(key)) this.set(key, until);
+  restore(pin: Pin): void {
+    if (!this.#byKey.has(keyOf(pin))) this.#byKey.set(keyOf(pin), pin);
   }
 
   clear(): void {
-    this.#until.clear();
+    this.#byKey.clear();
   }
 }

@@ -3,7 +3,6 @@ import { nowhere, type Place } from "../records.js";
 import type { Statement } from "../requests.js";
 import type { Results } from "../results.js";
 import { clearTimer, setTimer, type Timer } from "../time.js";
-import type { Pins } from "./pins.js";
 import type { SavedResult, Shelf } from "./shelf.js";
 
 /** The least time between two saves. */
@@ -37,7 +36,7 @@ export class Saver {
   #writes = 0;
   /** Until a node has been heard, the shelf may have newer rows than the client, from another tab. */
   #begun = false;
-  /** What this tab last wrote: its claims, and each result's cursor, rows and pin by identity. */
+  /** What this tab last wrote: its claims, and each result's cursor and rows by identity. */
   #saved: unknown[] = [];
   #place: Place | undefined;
   /** Where it first wrote those rows. */
@@ -50,7 +49,6 @@ export class Saver {
     private readonly results: Results,
     private readonly shelf: Shelf,
     private readonly current: () => LiveQuery[],
-    private readonly pins: Pins,
     private readonly report: (error: unknown) => void,
   ) {}
 
@@ -101,8 +99,8 @@ export class Saver {
           .map((one) => [statementKey(one), one]),
       ).values(),
     ];
-    const results = distinct.map((one) => ({ ...resultOf(one), keptUntil: this.pins.get(statementKey(one)) }));
-    const parts = distinct.flatMap(({ held }, i) => [held!.cursor, held!.share(), results[i]!.keptUntil]);
+    const results = distinct.map(resultOf);
+    const parts = distinct.flatMap(({ held }) => [held!.cursor, held!.share()]);
     const state = [claims, place.history, ...parts];
     const changed = state.length !== this.#saved.length || state.some((part, i) => part !== this.#saved[i]);
     if (!changed && (last ? place.position === this.#place?.position : started - this.#placeAt < placeEveryMs)) return;

@@ -26,8 +26,11 @@ export interface SavedResult extends Statement {
   cursor: Uint8Array;
   columns: readonly Column[];
   rows: Cell[][];
-  /** Set while `client.keep` holds it. */
-  keptUntil?: number | undefined;
+}
+
+/** A query that `client.keep` holds until a time, in milliseconds since 1970. */
+export interface Pin extends Statement {
+  until: number;
 }
 
 /** Results that are all right at one place. */
@@ -66,15 +69,24 @@ const parsePlace = ([history, position, commitMicros]: PrintedPlace): Place => (
   commitMicros,
 });
 
+function parse<T>(text: string | null | undefined): T | undefined {
+  try {
+    return JSON.parse(text ?? "");
+  } catch {
+    return undefined;
+  }
+}
+
 const isAsLate = (claims: Claims, place: Place, other: Place) =>
   mayShow({ ...place, claims }, claims, { ...other, claims });
 
 /**
- * One client's way to a store, which has three kinds of entry:
+ * One client's way to a store, which has four kinds of entry:
  *
  * - `rows/OWNER` is a whole snapshot behind its checksum. It is one entry, so no crash or other tab can leave two positions.
  * - `place/OWNER` says when and by which user that was last saved, and a later place at which the snapshot with that checksum still held.
  *   Any snapshot from before its `since` is outdated.
+ * - `pin/OWNER/QUERY` is a pin. It is apart from the rows, which may not have come yet, and which any tab replaces.
  * - `era` changes when all is erased. Snapshots of another era do not count, and a shelf of another writes no more.
  *   It is never empty, so a store that the browser has wiped is of no shelf's era. It begins with its sign-out's time, or 0.
  *
@@ -177,14 +189,40 @@ export class Shelf {
     return stands;
   }
 
-  /** Erases all that this client has used, and all that its user has saved in any run. */
+  /** Gives the pins that still hold, and removes the others. */
+  loadPins(claims: Claims): Promise<Pin[]> {
+    const owner = this.#ownerOf(claims);
+    const load = async (key: string): Promise<Pin[]> => {
+      const saved = parse<Pin & { era: string }>(await this.store.getItem(key));
+      if (saved && saved.era === this.#era && saved.until > Date.now()) return [saved];
+      await this.store.removeItem(key);
+      return [];
+    };
+    return this.#inTurn(async () => {
+      if (!owner || !(await this.#inEra())) return [];
+      return (await Promise.all((await this.#pinKeys(owner)).map(load))).flat();
+    });
+  }
+
+  /** One whose time is over is removed. */
+  savePin(claims: Claims, pin: Pin): Promise<void> {
+    const owner = this.#ownerOf(claims);
+    const key = `pin/${owner}/${digest(JSON.stringify([pin.sql, pin.params]))}`;
+    return this.#inTurn(async () => {
+      const holds = !!owner && pin.until > Date.now() && (await this.#inEra());
+      if (holds) await this.#set(key, JSON.stringify({ ...pin, era: this.#era }));
+      if (!holds || !(await this.#inEra())) await this.store.removeItem(this.#prefix + key);
+    });
+  }
+
+  /** Erases all rows that this client has used, and all that its user has saved in any run. */
   erase(present: Claims, sparePresent: boolean): Promise<void> {
     const [own, user] = [this.#ownerOf(present), userOf(present, this.cluster)];
     return this.#inTurn(async () => {
       for (const owner of await this.#owners()) {
         const its = (await this.#getPlace(owner))?.user ?? user; // Rows whose user is not known may be this one's.
         const goes = owner === own ? !sparePresent : this.#used.has(owner) || its === user || its === userOf(present);
-        if (goes) await this.#erase(owner);
+        if (goes) await this.#eraseRows(owner);
       }
     });
   }
@@ -224,7 +262,7 @@ export class Shelf {
         await write();
         stands = await this.#inEra();
       } finally {
-        if (!stands) await this.#erase(owner);
+        if (!stands) await this.#eraseRows(owner);
       }
     });
   }
@@ -261,12 +299,7 @@ export class Shelf {
   }
 
   async #getPlace(owner: string): Promise<PlaceEntry | undefined> {
-    const text = await this.#get(`place/${owner}`);
-    try {
-      return JSON.parse(text);
-    } catch {
-      return undefined;
-    }
+    return parse(await this.#get(`place/${owner}`));
   }
 
   #placeEntry(claims: Claims, place: Place, since = place): Entry {
@@ -281,7 +314,16 @@ export class Shelf {
     return [`place/${this.#ownerOf(claims)}`, JSON.stringify({ ...entry, since: printPlace(since) })];
   }
 
+  async #pinKeys(owner: string): Promise<string[]> {
+    return (await this.store.getAllKeys()).filter((key) => key.startsWith(`${this.#prefix}pin/${owner}/`));
+  }
+
   async #erase(owner: string): Promise<void> {
+    await this.#eraseRows(owner);
+    for (const key of await this.#pinKeys(owner)) await this.store.removeItem(key);
+  }
+
+  async #eraseRows(owner: string): Promise<void> {
     for (const kind of ["rows", "place"]) await this.store.removeItem(`${this.#prefix}${kind}/${owner}`);
   }
 

@@ -5,7 +5,7 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { type Client, createClient } from "@fanlight/client";
+import { type Client, createClient, type sql } from "@fanlight/client";
 import { receiptSql } from "@fanlight/client/server";
 import { fakeClient, startFanlight } from "@fanlight/client/testing";
 import { Window } from "happy-dom";
@@ -41,6 +41,20 @@ function screenOf(page: Element, rest: Pick<Screen, "choose" | "close">): Screen
 }
 
 const frameworks: Record<string, (client: Client) => Promise<Screen>> = {
+  async React(client) {
+    const [{ createElement: h }, { flushSync }] = [await import("react"), await import("react-dom")];
+    const { FanlightProvider, useLiveQuery } = await import("@fanlight/client/react");
+    function Jobs({ region }: { region: number }) {
+      const { rows, state } = useLiveQuery(jobsOf(region) as ReturnType<typeof sql<{ id: number; title: string }>>);
+      const items = rows.map(({ id, title }) => h("li", { key: id }, title));
+      return h("ul", { className: state }, items);
+    }
+    const page = document.createElement("div");
+    const root = (await import("react-dom/client")).createRoot(page);
+    const choose = (region: number) => root.render(h(FanlightProvider, { client }, h(Jobs, { region })));
+    flushSync(() => choose(1));
+    return screenOf(page, { choose, close: () => root.unmount() });
+  },
   async Vue(client) {
     const [vue, compiler] = [await import("vue"), await import("vue/compiler-sfc")];
     const { descriptor } = compiler.parse(readFileSync("Jobs.vue", "utf8"));

@@ -87,6 +87,8 @@ type Call struct {
 	Old      Row
 	Beat     entry.Beat
 	Document string
+	// Idle is set on a heartbeat of either kind whose proof no client will rely on.
+	Idle bool
 }
 
 // FeedKind names a source of data.

@@ -2,7 +2,7 @@ package member
 
 import "time"
 
-// Load is what a node tells its peers about its clients. A Member only carries it.
+// Load is what a node tells its peers about its clients. A Member only takes hints from it.
 type Load struct {
 	// Known is false until the node has said.
 	Known bool
@@ -12,10 +12,19 @@ type Load struct {
 	// Ready says that its tables and its deliveries are fresh, Calm that they are well within that, and
 	// Room that it asks for more clients.
 	Ready, Calm, Room bool
-	// Stopping asks the peers to make room for its clients.
-	Stopping bool
+	// Serving says that some connection has signed in.
+	Serving bool
+	// Stopping and Overloaded ask the peers to make room for its clients.
+	Stopping, Overloaded bool
 	// TakesSpares says that it has files left for the spare links of their clients.
 	TakesSpares bool
+	// Cut is the part of an equal share of the clients that it has given up, for want of cores.
+	Cut float64
+	// Spare is the part of its cores that it had to spare in the last second, if KnowsSpare is set.
+	Spare      float64
+	KnowsSpare bool
+	// Strained says that it may well stall for a moment, and go on.
+	Strained bool
 }
 
 // Neighbour is a node as its clients' spare links need to know it.

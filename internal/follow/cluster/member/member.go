@@ -31,6 +31,8 @@ type Config struct {
 	Head    chain.Mark
 	Rand    *rand.Rand
 	Logger  *slog.Logger
+	// IdleAfter is how long the cluster must have had no client to be idle. With zero it never is.
+	IdleAfter time.Duration
 }
 
 // Member is one node's state. Its methods are not safe for concurrent use. Those that take now want
@@ -77,6 +79,7 @@ type Member struct {
 	relay     relay
 	feed      feed
 	haste     haste
+	idle      idleness
 	reader    *reader // nil unless this node believes that it holds the lease
 	leaving   bool
 	load      Load
@@ -92,6 +95,7 @@ func New(config Config, host Host) *Member {
 	}
 	m.candidacy = candidacy{contactAt: -silentAfter, unfitUntil: longAgo, polledAt: longAgo, companyAt: longAgo}
 	m.haste, m.mesh.vouchedAt = haste{wantedAt: longAgo}, longAgo
+	m.idle = idleness{after: config.IdleAfter, busyUntil: config.IdleAfter}
 	for _, address := range config.Join {
 		m.meet(address)
 	}
@@ -108,6 +112,7 @@ func (m *Member) Tick(now time.Duration) {
 	m.watchDisk()
 	m.heads.record(m.awake, m.head.Position)
 	m.tendPeers()
+	m.watchUse()
 	m.watchLag()
 	if m.reader != nil {
 		m.tendRoster()

@@ -64,6 +64,9 @@ type Status struct {
 	Loading bool
 	Leaving bool
 	Load    Load
+	// BusyFor is how long the cluster must stay awake, as far as the sender knows. Up to release 0.3.0, MayIdle is never set.
+	MayIdle bool
+	BusyFor time.Duration
 	// Peers is sent now and then, so that every node comes to know every other.
 	Peers []string
 
@@ -191,6 +194,7 @@ func (m *Member) Receive(now time.Duration, status Status) {
 	for _, address := range status.Peers {
 		m.meet(address)
 	}
+	m.noteBusy(p)
 	m.noteFork(p)
 	m.noteQuestion(p, status.Hurry > old.Hurry)
 	m.noteVouch(p)
@@ -249,6 +253,9 @@ func (m *Member) announceIfDue() {
 
 func (m *Member) announce() {
 	m.mesh.announceAt = m.awake + announceEvery
+	if m.isIdle() {
+		m.mesh.announceAt = m.awake + beatEvery // Longer gaps would make peers slower to see a silence.
+	}
 	gossip := m.awake-m.mesh.gossipedAt >= gossipEvery
 	if gossip {
 		m.mesh.gossipedAt = m.awake
@@ -270,7 +277,7 @@ func (m *Member) status(withPeers bool) Status {
 		History: m.history, Head: m.head.Position, Disk: m.disk, Forked: m.forked, Spare: m.spare,
 		Orphan: m.orphan(), Polling: m.polling(), Guest: m.guest(), Unfit: m.unfit(), Hangs: m.candidacy.hangs, Leaving: m.leaving, Load: m.load,
 		Loading: m.feed.Kind == Fetch || m.feed.partial, RoundTrip: m.candidacy.roundTrip,
-		Zone: m.zone, Distance: m.distance, Assigned: m.relay.assigned,
+		Zone: m.zone, Distance: m.distance, Assigned: m.relay.assigned, MayIdle: m.idle.after > 0, BusyFor: m.busyFor(),
 	}
 	if r := m.reader; r != nil {
 		status.Term, status.Leading, status.Version = r.term, m.leading(), r.row.Version

@@ -71,6 +71,7 @@ func (m *Member) takeOffice(row Row, l lease) {
 		quorum: quorum{metAt: m.awake}, freeAt: m.awake, inheritUntil: m.awake + inheritFor,
 	}
 	m.relay.retryAt = m.awake
+	m.stayAwake(unquietFor)
 	m.announceSoon()
 }
 
@@ -124,7 +125,7 @@ func (m *Member) lead() {
 	case r.wanted != nil && !r.swapped:
 		r.swapped = true
 		m.ask(Call{Kind: Swap, Old: r.row, Document: r.wanted.document()})
-	case m.awake-r.beatAt >= beatEvery-TickEvery/2:
+	case m.awake-r.beatAt >= m.beatPace()-TickEvery/2:
 		m.beat(Heartbeat)
 	case m.needsEarlyBeat():
 		m.beat(EarlyBeat)
@@ -143,7 +144,7 @@ func (m *Member) beat(kind CallKind) {
 	}
 	r.beatNumber++
 	r.beats, r.begunAt = enqueue(r.beats, beat{r.beatNumber, m.now}), m.now
-	m.ask(Call{Kind: kind, Beat: entry.Beat{Term: r.term, Number: r.beatNumber}})
+	m.ask(Call{Kind: kind, Beat: entry.Beat{Term: r.term, Number: r.beatNumber}, Idle: m.isIdle()})
 }
 
 // hasSuccessor reports whether a peer could do what this reader is doing.

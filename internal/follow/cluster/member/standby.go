@@ -101,7 +101,7 @@ func (m *Member) noteLeader(p *peer, old Status) {
 			s.signer, s.signTerm, s.signAt = p.address, p.Term, m.awake
 		}
 		s.noteSign(p.heardAt)
-		s.decodedFor = min(max(s.decodedFor, s.contactAt-s.flowingAt), longWorkFor)
+		s.decodedFor = min(max(s.decodedFor, s.contactAt-s.flowingAt-m.IdleLag()), longWorkFor)
 		if p.Disk.Costly { // Heartbeats go on arriving between the blocks of such a transaction.
 			s.decodedFor = longWorkFor
 		}
@@ -122,11 +122,17 @@ func (s *candidacy) noteSign(at time.Duration) {
 // is gone, because the kernel frees its memory before it closes its sockets.
 func (m *Member) stopped(row Row, l lease) bool {
 	s := &m.candidacy
-	return s.standby && row.Beat.Term == s.signTerm && len(l.Roster) > 0 && m.awake-s.signAt >= max(s.silenceLimit(), s.allowance())
+	return s.standby && row.Beat.Term == s.signTerm && len(l.Roster) > 0 && m.awake-s.signAt >= max(m.silenceLimit(m.peer(s.signer)), s.allowance())
 }
 
-func (s *candidacy) silenceLimit() time.Duration {
-	return s.patience.stretch(max(stoppedAfter, 2*s.silence))
+// silenceLimit is longer for a peer that said it was strained, unless its process is known to have ended. See journal/a-strained-reader.md.
+func (m *Member) silenceLimit(p *peer) time.Duration {
+	s := &m.candidacy
+	limit := max(stoppedAfter, 2*s.silence)
+	if p != nil && p.Load.Strained && s.contactAt >= s.endedBy {
+		limit = max(limit, leaseFor)
+	}
+	return s.patience.stretch(limit)
 }
 
 // noteHangUp follows the end of the connection for the reader's log, which a stalled process keeps open. Behind
@@ -146,7 +152,7 @@ func (m *Member) stepsUp() bool {
 	s := &m.candidacy
 	lost := func(address string, signAt time.Duration) bool {
 		p := m.peer(address)
-		return p != nil && (p.gone || p.Leaving || m.awake-max(p.heardAt, signAt) >= s.silenceLimit())
+		return p != nil && (p.gone || p.Leaving || m.awake-max(p.heardAt, signAt) >= m.silenceLimit(p))
 	}
 	return s.backs != "" && lost(s.backs, longAgo) && lost(s.signer, s.signAt)
 }
@@ -175,7 +181,8 @@ func (m *Member) standBy() {
 		s.standby = false
 	}
 	every := beatEvery
-	if stillFor := m.awake - s.seenAt; s.standby && stillFor > beatEvery && stillFor < 2*leaseFor && s.failures == 0 {
+	stillFor, silent := m.awake-s.seenAt, m.awake-s.signAt > announceEvery
+	if overdue := stillFor > m.beatPace() || silent && stillFor > beatEvery; s.standby && overdue && stillFor < 2*leaseFor && s.failures == 0 {
 		every = TickEvery / 2 // The lease may be about to run out.
 	}
 	if s.call == nil && (s.pollNow || m.awake-s.polledAt >= every) && (s.standby || m.firstInLine()) && m.hasRoom() {
@@ -268,6 +275,9 @@ func (m *Member) consider(row Row, l lease, asked *call) {
 		s.standby && row.Beat.Term == s.signTerm && holder != nil && holder.gone,
 		stillFor >= goneLeaseFor && (holder == nil || holder.gone || m.heard(holder) && holder.Term == 0 || m.stopped(row, l)),
 		stillFor >= timeout:
+		if holder != nil && !holder.gone && holder.Term != 0 {
+			m.logger.Info("the reader has stalled, so this node takes the lease", "silent_for", m.awake-s.signAt, "no_heartbeat_for", stillFor)
+		}
 		m.seize(row, ours)
 	case holder == nil && beating:
 		m.complain("another node has this node's name, and reads the database: give each its own --advertise", "name", m.address)

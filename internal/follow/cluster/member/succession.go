@@ -10,10 +10,14 @@ const (
 	restartedSince = 3 * time.Second
 	// benchFor keeps a standby whose troubles come and go from being named again each time.
 	benchFor = 5 * time.Second
+	weakCut  = 0.2
 )
 
 // serves reports whether a peer is ready for clients and means to stay so, as far as it has said.
 func serves(p *peer) bool { return !p.Load.Known || p.Load.Ready && !p.Load.Stopping }
+
+// hasCores reports whether a peer carries most of an equal share of the clients. All nodes wait for a reader that lacks cores.
+func hasCores(p *peer) bool { return p.Load.Cut < weakCut }
 
 // nameSuccessors names the standby and the second. The standby keeps its place until another is better, since a new one needs time to warm up.
 func (m *Member) nameSuccessors(peers []*peer) {
@@ -25,7 +29,7 @@ func (m *Member) nameSuccessors(peers []*peer) {
 	candidates := prefer(slices.DeleteFunc(slices.Clone(sound), func(p *peer) bool { return !able(p) }), serves)
 	candidates = prefer(candidates, func(p *peer) bool { return m.awake >= p.benchedUntil })
 	before := m.peer(r.standby)
-	r.standby, r.second = keepOrPick(r.standby, lastStarted(elsewhere(nearest(candidates), m.zone))), ""
+	r.standby, r.second = keepOrPick(r.standby, lastStarted(prefer(elsewhere(nearest(candidates), m.zone), hasCores))), ""
 	if before != nil && before.address != r.standby {
 		before.benchedUntil = m.awake + benchFor
 	}

@@ -13,6 +13,10 @@ const TickEvery = 25 * time.Millisecond
 // No answer depends on these. One that is too short for the moment only costs time.
 const (
 	beatEvery = 100 * time.Millisecond
+	// idleBeatEvery fits twice into leaseFor. See journal/idle-cluster.md.
+	idleBeatEvery = 400 * time.Millisecond
+	// unquietFor is how long anything but a client keeps the cluster from being idle.
+	unquietFor = 5 * time.Second
 	// announceEvery is for when no heartbeats arrive. Otherwise each one prompts a status.
 	announceEvery = 150 * time.Millisecond
 	vouchEvery    = beatEvery - TickEvery

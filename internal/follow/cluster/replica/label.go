@@ -55,6 +55,12 @@ func readLabel(dir vfs.Dir) (l label, err error) {
 	return parseLabel(line)
 }
 
+// IsEarlier reports whether an earlier release wrote the replica in a directory, and could not use it after Open.
+func IsEarlier(dir vfs.Dir) bool {
+	l, err := readLabel(dir)
+	return errors.Is(err, ErrOutdated) || err == nil && l.Format < format
+}
+
 func (l label) write(to io.Writer) error { return json.NewEncoder(to).Encode(l) }
 
 func parseLabel(line []byte) (l label, err error) {

@@ -114,10 +114,14 @@ func (f *fakeImage) Send(to io.Writer, _ ...string) error {
 }
 
 func (f *fakeImage) Reclaim([]image.Span) error { return f.failure }
-func (f *fakeImage) Bulk() func() error         { return f.Err }
-func (f *fakeImage) Bytes() int64               { return f.bytes }
-func (f *fakeImage) Err() error                 { return f.failure }
-func (f *fakeImage) Close()                     {}
+
+func (f *fakeImage) ReclaimSoon([]image.Span) error { return f.failure }
+
+func (f *fakeImage) Reclaiming() bool   { return false }
+func (f *fakeImage) Bulk() func() error { return f.Err }
+func (f *fakeImage) Bytes() int64       { return f.bytes }
+func (f *fakeImage) Err() error         { return f.failure }
+func (f *fakeImage) Close()             {}
 
 // fakeWriter insists on the order that Pebble needs.
 type fakeWriter struct {

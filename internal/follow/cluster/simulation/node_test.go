@@ -32,6 +32,11 @@ type machine struct {
 	zone    string
 	// unready keeps its node from being ready for clients.
 	unready bool
+	// strained and cut are what its node says of its cores.
+	strained bool
+	cut      float64
+	// serving has its node say that it has a client.
+	serving bool
 	// slowDisk and slowTables count the faults that delay syncing and applying.
 	slowDisk, slowTables int
 	// stalled is set while no sync returns, and starved while its streams from the primary bring nothing.
@@ -114,6 +119,7 @@ func (m *machine) start() {
 		n.engine = n.newEngine()
 	}
 	config := member.Config{Address: m.address, Join: m.join, Zone: m.zone, Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)), Logger: w.logger(m.address)}
+	config.IdleAfter = w.idleAfter
 	held, err := replica.Open(m.disk, m.options())
 	if err == nil {
 		config.History = held.History()
@@ -126,7 +132,7 @@ func (m *machine) start() {
 	n.member = member.New(config, n)
 	n.control = &session{node: n, connections: 1, end: func() { n.evicted = true }}
 	w.every(func() time.Duration { return member.TickEvery }, n.process, func() {
-		n.member.SetLoad(member.Load{Known: true, Ready: n.fresh() && !m.unready})
+		n.member.SetLoad(member.Load{Known: true, Ready: n.fresh() && !m.unready, Serving: m.serving, Strained: m.strained, Cut: m.cut})
 		n.member.Tick(n.clock())
 	})
 	w.every(func() time.Duration { return w.between(50*ms, 150*ms) << (5 * min(m.slowDisk, 1)) }, n.process, n.sync)
@@ -317,6 +323,9 @@ func (n *node) Call(call member.Call) {
 	n.checkDesertion(call)
 	w, p, answered := n.w, n.w.primary, false
 	n.calling = true
+	if call.Idle {
+		w.idleBeats = append(w.idleBeats, call.Beat)
+	}
 	answer := func(row member.Row, err error) {
 		if answered {
 			return

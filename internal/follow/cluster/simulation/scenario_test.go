@@ -10,9 +10,12 @@ import (
 
 // The times in this file are simulated, so they are the protocol's own and the same on any machine.
 
-func running(t *testing.T, seed uint64, nodes int) *world {
+func running(t *testing.T, seed uint64, nodes int, options ...func(*world)) *world {
 	t.Helper()
 	w := newWorld(seed, nodes)
+	for _, option := range options {
+		option(w)
+	}
 	t.Cleanup(func() {
 		if w.violation != nil {
 			t.Errorf("seed %d: %v", seed, w.violation)

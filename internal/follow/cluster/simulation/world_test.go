@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/format/entry"
 )
 
 const (
@@ -72,6 +73,9 @@ type world struct {
 	origins map[lsn.History]*commit
 	// dialDelay is what it takes to open a connection for a peer's log.
 	dialDelay time.Duration
+	// idleAfter is each node's Config.IdleAfter, and idleBeats has the heartbeats that were made while the cluster was idle.
+	idleAfter time.Duration
+	idleBeats []entry.Beat
 	// clamourUntil is when the nodes stop wanting proofs all the time.
 	clamourUntil time.Duration
 	// together is set while no node has left, or waited long enough, for another to go on alone.

@@ -82,6 +82,7 @@ type Connections struct {
 	// polling makes the statements of a node that has one place take turns.
 	polling *semaphore.Weighted
 	pin     atomic.Pointer[pin]
+	idle    idleness
 }
 
 // Open checks the URL. It does not connect.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/base/wait"
-	"github.com/fanlight/fanlight/internal/follow/source/hosts"
 )
 
 // astrayFor is how long the URL may lead to no primary, in at least astrayVisits, before its last one counts as replaced.
@@ -26,8 +25,10 @@ var ErrAstray = errors.New("the database's address no longer leads to the server
 // shows that the refusal is its own, as after a change of the password.
 func (c *Connections) WatchAddress(ctx context.Context) error {
 	var since time.Time
-	for astray := 0; wait.Sleep(ctx, hosts.RevisitEvery) == nil; {
+	idleEnded := c.idle.watch()
+	for astray := 0; c.idle.awaitRevisit(ctx, idleEnded, astray > 0); {
 		began := time.Now()
+		_, unchecked := c.idle.state()
 		err := c.revisit(ctx)
 		_, refused := errors.AsType[*pgconn.PgError](err)
 		refused = refused && !errors.Is(err, dburl.ErrStandby)
@@ -35,6 +36,7 @@ func (c *Connections) WatchAddress(ctx context.Context) error {
 		case errors.Is(err, errNoPlace):
 		case err == nil, refused && c.ownsRefusal(ctx, err):
 			astray = 0
+			c.idle.checked(unchecked)
 		default:
 			if astray++; astray == 1 {
 				since = began

@@ -31,6 +31,8 @@ type Commit struct {
 	catalog *catalog.Catalog
 	// shelf is set if the entry is packed.
 	shelf *spool.Spool
+	// home is the allocation that it lies in, if that can be used again.
+	home *smallCommit
 }
 
 // Misfit says why a table's change could not be read.

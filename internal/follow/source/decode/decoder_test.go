@@ -133,6 +133,25 @@ func TestChanges(t *testing.T) {
 	}
 }
 
+func TestAnEntryOutlastsItsRecycledCommit(t *testing.T) {
+	var entries []*entry.Entry
+	for _, c := range changeCases {
+		decoded, err := decodeCommit(c.message)
+		if err != nil {
+			t.Fatal(err)
+		}
+		entries = append(entries, decoded.Entry)
+		if decoded.Recycle(); decoded.Entry != nil || decoded.Bytes() != 0 {
+			t.Errorf("%s: the recycled commit still holds %+v", c.name, decoded)
+		}
+	}
+	for i, c := range changeCases {
+		if e := entries[i]; !slices.Equal(e.Ops, []entry.Op{c.want}) || e.Position != 20 {
+			t.Errorf("%s: got %+v, want %+v", c.name, e, c.want)
+		}
+	}
+}
+
 func TestRowsThatDoNotFit(t *testing.T) {
 	for name, messages := range map[string][][]byte{
 		"unknown table":  {describe(7, "public", "other"), changeOf('I', 7, tuple('N'))},
@@ -223,8 +242,12 @@ func BenchmarkDecoder(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
 				for _, message := range messages {
-					if _, err := d.Feed(message); err != nil {
+					c, err := d.Feed(message)
+					if err != nil {
 						b.Fatal(err)
+					}
+					if c != nil {
+						c.Recycle()
 					}
 				}
 			}

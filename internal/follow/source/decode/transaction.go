@@ -3,6 +3,7 @@ package decode
 import (
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -143,9 +144,20 @@ type smallCommit struct {
 	changes [2]change
 }
 
+// smallCommits would otherwise be a sixth of a reader's garbage.
+var smallCommits = sync.Pool{New: func() any { return new(smallCommit) }}
+
+// Recycle ends all use of the commit. Its entry stays as it is.
+func (c *Commit) Recycle() {
+	if small := c.home; small != nil {
+		*small = smallCommit{}
+		smallCommits.Put(small)
+	}
+}
+
 // finish leaves the transaction empty.
 func (t *transaction) finish(guess *catalog.Catalog) *Commit {
-	small := new(smallCommit)
+	small := smallCommits.Get().(*smallCommit)
 	if t.workers != nil {
 		t.endRun(guess)
 		t.settle()
@@ -154,7 +166,7 @@ func (t *transaction) finish(guess *catalog.Catalog) *Commit {
 		t.cut(&small.run)
 	}
 	c := &small.commit
-	*c = Commit{Entry: &entry.Entry{Replicated: t.replicated}, Transaction: t.id, Digest: t.digest, runs: t.runs, shelf: t.shelf}
+	*c = Commit{Entry: &entry.Entry{Replicated: t.replicated}, Transaction: t.id, Digest: t.digest, runs: t.runs, shelf: t.shelf, home: small}
 	t.shelf, t.heldBytes, t.bytes, t.digest = nil, 0, 0, 0
 	t.runs, t.count, t.workers, t.replicated, t.setsCatalog = nil, 0, nil, false, false
 	return c

@@ -59,8 +59,8 @@ func (a *account) set(cat *catalog.Catalog) {
 	a.catalog, a.copying, a.unpublished = cat, cat.Copying(), a.unpublishedIn(cat)
 }
 
-// learn takes a catalog that was just described, and what may have been otherwise until a position.
-func (a *account) learn(cat *catalog.Catalog, markTables func(*catalog.Catalog, int64), doubt *catalog.Doubt, until lsn.Position) {
+// learn takes a catalog that was just described by a look that saw nothing past a position, and what may have been otherwise.
+func (a *account) learn(cat *catalog.Catalog, markTables func(*catalog.Catalog, int64), s span, until lsn.Position) {
 	a.lastMark++
 	markTables(cat, a.lastMark)
 	tables := tablesByID(cat)
@@ -70,10 +70,10 @@ func (a *account) learn(cat *catalog.Catalog, markTables func(*catalog.Catalog, 
 		}
 	}
 	cat.Stamp.Changed = a.catalog.Stamp.Changed
-	if doubt != nil {
-		a.spans = append(a.spans, span{doubt: doubt, until: until})
+	if s.doubt != nil {
+		a.spans = append(a.spans, s)
 	}
-	if doubt != nil || len(a.voided) > 0 || catalog.Changes(a.catalog, cat) != nil || !slices.Equal(cat.Stamp.Unread, a.catalog.Stamp.Unread) {
+	if s.doubt != nil || len(a.voided) > 0 || catalog.Changes(a.catalog, cat) != nil || !slices.Equal(cat.Stamp.Unread, a.catalog.Stamp.Unread) {
 		a.due, cat.Stamp.Changed = true, until
 	}
 	a.set(a.doubting(cat))

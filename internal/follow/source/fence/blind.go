@@ -43,9 +43,12 @@ type blindSpan struct {
 }
 
 // doubtBlind takes the snapshot of a look that could not tell which roles had changed. The span ends
-// when the probes began to tell, or with the commits that will pass before they are asked again.
-func (f *Fence) doubtBlind(look moment) {
+// when the probes began to tell, or with the commits that will pass before they are asked again. It ends by steadyFrom, unless that is zero.
+func (f *Fence) doubtBlind(look moment, steadyFrom lsn.Position) {
 	s := blindSpan{span{doubt: attributeDoubt(f.account.catalog), until: max(f.watch.since, f.gate.Needed())}, look, f.config.Seals}
+	if steadyFrom != 0 {
+		s.until = min(s.until, steadyFrom)
+	}
 	f.account.unproven = append(f.account.unproven, s)
 }
 

@@ -50,7 +50,7 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 	f.inventory = cmp.Or(found.inventory, found.earlier)
 	f.lookedAt = time.Now()
 	if found.unwatched != nil {
-		f.doubtBlind(*found.unwatched)
+		f.doubtBlind(*found.unwatched, found.rolesSteadyFrom)
 	}
 	return nil
 }
@@ -327,14 +327,14 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	if found.reloaded {
 		f.askForSurvey()
 	}
-	doubt := found.doubt(cat).Join(f.judgeAudit(found, cat))
+	doubted := span{doubt: found.doubt(cat).Join(f.judgeAudit(found, cat)), until: until}
 	if first {
-		doubt = doubt.Join(f.account.inherit(found.before))
+		doubted = f.retrace(ctx, found, cat, doubted, f.account.inherit(found.before))
 	}
 	if found.changesUnlocked() {
 		f.unlockedUntil = until
 	}
-	f.account.learn(cat, found.markTables, doubt, until)
+	f.account.learn(cat, found.markTables, doubted, until)
 	if found.outdatesStamp(cat) || found.lost != nil || found.narrows || found.before.Stamp.Edition != edition {
 		f.account.restamp(until)
 	}

@@ -73,6 +73,8 @@ type finding struct {
 	relabelled []string
 	// unwatched is the look's snapshot, if roles may have had other attributes unseen.
 	unwatched *moment
+	// rolesSteadyFrom is a position since which no role has changed, up to the look's end. It is zero if none is known.
+	rolesSteadyFrom lsn.Position
 	// reloaded is set if the server has read its configuration again, and unticked is the alarm's.
 	reloaded bool
 	unticked time.Duration

@@ -177,7 +177,12 @@ func (f *Fence) unlogged(ctx context.Context, suspects []uint32, tail lsn.Positi
 	if known >= to {
 		return suspects, nil
 	}
-	signs, began, err := f.searchLog(ctx, max(known-min(known, searchedBefore), to-min(to, tail)), to, suspects)
+	var signs map[uint32]physical.Sign
+	var began lsn.Position
+	err := f.searchLog(ctx, func(ctx context.Context, conn *pgconn.PgConn) (err error) {
+		signs, began, err = physical.Search(ctx, conn, max(known-min(known, searchedBefore), to-min(to, tail)), to, suspects)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -186,19 +191,20 @@ func (f *Fence) unlogged(ctx context.Context, suspects []uint32, tail lsn.Positi
 	}), nil
 }
 
-func (f *Fence) searchLog(ctx context.Context, from, to lsn.Position, ids []uint32) (map[uint32]physical.Sign, lsn.Position, error) {
+// searchLog lends a connection for the physical log.
+func (f *Fence) searchLog(ctx context.Context, search func(context.Context, *pgconn.PgConn) error) error {
 	if f.watch.pageBytes != physical.PageBytes {
-		return nil, 0, errLogUnsearchable
+		return errLogUnsearchable
 	}
 	f.dismissWitness() // It has the search's seat.
 	ctx, cancel := context.WithTimeout(ctx, readLogLimit)
 	defer cancel()
 	conn, err := f.config.Replicate(ctx)
 	if err != nil {
-		return nil, 0, err
+		return err
 	}
 	defer conn.Close(ctx)
-	return physical.Search(ctx, conn, from, to, ids)
+	return search(ctx, conn)
 }
 
 // uncommitted finds what some of a tick's running transactions may have changed by then, if they are still open afterwards.

@@ -2,10 +2,13 @@ package fence
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/sql/plan"
+	"github.com/fanlight/fanlight/internal/sql/planner"
 )
 
 // nothingFound gives an error if a round doubts anything, given that rows are being written.
@@ -40,7 +43,7 @@ func TestADeadRowThatCannotBeCountedIsDoubtedOnce(t *testing.T) {
 	testkit.KnownBug(t, "promises-2", r.nothingFound())
 }
 
-// The login may not read pg_authid, and no role has changed.
+// The login may not read pg_authid, no role has changed, and the physical log is not searched.
 func TestAnOutageDisturbsNobodyWithoutTheRolesVersions(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, pgtest.Start(t, "autovacuum=off"), false)
@@ -88,6 +91,12 @@ func TestATableThatIsRewrittenWithTheColumnsCatalogNeedsNoCopy(t *testing.T) {
 	testkit.KnownBug(t, "operator-vacuum-full-copies-table", r.nothingFound())
 }
 
+func TestATableThatIsVacuumedAndGetsAColumnNeedsNoCopy(t *testing.T) {
+	r := parallelRig(t)
+	r.exec("VACUUM FULL teams", "ALTER TABLE teams ADD n int")
+	testkit.KnownBug(t, "record-two-changes-copy-table", r.onlyFound("public.teams+n"))
+}
+
 func TestATableThatIsTruncatedAndRewrittenNeedsNoCopy(t *testing.T) {
 	r := parallelRig(t)
 	for _, c := range [][2]string{{"teams", "VACUUM FULL teams"}, {"teams +teams", "ALTER TABLE teams ALTER n TYPE int USING n + 1"}} {
@@ -133,4 +142,36 @@ func TestOtherHarmlessChangesDisturbNobody(t *testing.T) {
 		r.exec("CREATE TABLE a PARTITION OF visits FOR VALUES IN (1)", "CREATE TABLE b PARTITION OF visits FOR VALUES IN (2)",
 			"BEGIN; CREATE TABLE c PARTITION OF visits FOR VALUES IN (3)")
 	}))
+}
+
+func TestANamesakeThatIsDroppedDuringATakeoverDisturbsNobody(t *testing.T) {
+	r := parallelRig(t)
+	r.exec("CREATE SCHEMA tenant; CREATE TABLE tenant.teams (id int PRIMARY KEY)")
+	r.settle()
+	r.exec("DROP TABLE tenant.teams")
+	r.start(r.account.catalog)
+	var wrong error
+	if doubted := r.doubted("SELECT id FROM teams"); doubted != nil {
+		wrong = fmt.Errorf("%q is in doubt", doubted)
+	}
+	testkit.KnownBug(t, "catalog-dropped-tenant-resets-others", wrong)
+}
+
+// On PostgreSQL the index comes first on the path, and cannot be opened.
+func TestAnIndexHidesAMaterializedView(t *testing.T) {
+	r := parallelRig(t)
+	r.exec("CREATE MATERIALIZED VIEW totals AS SELECT 1 AS n; CREATE TABLE early.t (n int); CREATE INDEX totals ON early.t (n)",
+		"GRANT USAGE ON SCHEMA early TO PUBLIC",
+		`CREATE FUNCTION reads_totals() RETURNS int STABLE LANGUAGE plpgsql SET search_path = early, public AS 'BEGIN RETURN (SELECT n FROM totals); END'`)
+	r.settle()
+	q, err := planner.Live(r.account.catalog, "authenticated", "SELECT reads_totals()")
+	got := fmt.Sprint(err)
+	if err == nil {
+		got = plan.Explain(q)
+	}
+	var wrong error
+	if !strings.Contains(got, "cannot open the index") {
+		wrong = fmt.Errorf("the name gave %s", got)
+	}
+	testkit.KnownBug(t, "index-hides-materialized-view", wrong)
 }

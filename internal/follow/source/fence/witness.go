@@ -30,6 +30,10 @@ const interestSQL = `SELECT oid, ARRAY(SELECT file FROM pg_class, unnest(ARRAY[p
 	WHERE relnamespace = 11 AND relname = ANY ($1) AND file BETWEEN 1 AND 9999),
 	(SELECT json_object_agg(pg_relation_filenode(id), id::int8) FROM unnest($2::oid[]) id) FROM pg_database WHERE datname = current_database()`
 
+func askInterest(b *batch, interest *physical.Interest) {
+	b.Queue(interestSQL, namesOf(inertCatalogs), physical.TemporaryCatalogs).QueryRow(scan(&interest.Database, &interest.InertFiles, &interest.CatalogsByFile))
+}
+
 var (
 	errFewSenders    = errors.New("max_wal_senders leaves too few senders free")
 	errWitnessBehind = errors.New("it arrives more slowly than the commits")
@@ -61,8 +65,9 @@ func (f *Fence) followLog(ctx context.Context, w *physical.Witness, from lsn.Pos
 	}
 	var interest physical.Interest
 	err := WithSpare(ctx, f.pool, func(conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, interestSQL, namesOf(inertCatalogs), physical.TemporaryCatalogs).
-			Scan(&interest.Database, &interest.InertFiles, &interest.CatalogsByFile)
+		var b batch
+		askInterest(&b, &interest)
+		return b.send(ctx, conn)
 	})
 	if err != nil {
 		return err

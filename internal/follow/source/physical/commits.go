@@ -44,14 +44,44 @@ func Search(ctx context.Context, conn *pgconn.PgConn, from, to lsn.Position, ids
 		}
 		return nil
 	}
+	if err := s.scanUpTo(ctx, conn, to); err != nil {
+		return nil, 0, err
+	}
+	return signs, cmp.Or(s.from, to), nil
+}
+
+// LastChanges has the ends of the last commits in a stretch of the log that may have changed something. Each is where the stretch
+// begins if there is none.
+type LastChanges struct {
+	// Catalogs holds only if the stretch has the whole of each transaction that matters. Roles needs only their commits.
+	Catalogs, Roles lsn.Position
+}
+
+// FindLastChanges reads from the page of one position up to another. It uses the connection up.
+func FindLastChanges(ctx context.Context, conn *pgconn.PgConn, from, to lsn.Position, interest Interest) (LastChanges, error) {
+	finder := newChangeFinder(from-from%PageBytes, interest)
+	if err := cmp.Or(finder.scanUpTo(ctx, conn, to), finder.checkVersion()); err != nil {
+		return LastChanges{}, err
+	}
+	began := cmp.Or(finder.from, to)
+	last := LastChanges{began, max(began, finder.lastShared)}
+	for _, c := range finder.changes {
+		if !c.Inert {
+			last.Catalogs = c.End
+		}
+	}
+	return last, nil
+}
+
+func (s *scanner) scanUpTo(ctx context.Context, conn *pgconn.PgConn, to lsn.Position) error {
 	for log := open(ctx, conn, s.at, 0); s.at < to; {
 		data, err := log.take()
 		if err == nil {
 			err = s.scan(data[:min(lsn.Position(len(data)), to-s.at)])
 		}
 		if err != nil {
-			return nil, 0, err
+			return err
 		}
 	}
-	return signs, cmp.Or(s.from, to), nil
+	return nil
 }

@@ -20,6 +20,7 @@ const (
 	// The flags say which parts follow the time.
 	hasDatabase, hasSubtransactions, hasFiles, hasInvalidations, hasPreparedID, hasOrigin, hasStatistics = 1 << 0, 1 << 1, 1 << 2, 1 << 3, 1 << 4, 1 << 5, 1 << 8
 	// An invalidation starts with its kind. These are for a whole catalog, a relation, and how a relation is published.
+	// Those from zero on are for a cached row. A database follows the kind.
 	invalidationBytes, staleCatalog, staleRelation, stalePublishing = 16, -1, -2, -6
 
 	// wideStatisticsSince is the version of the log from which a dropped statistic takes 16 bytes, and not 12.
@@ -76,6 +77,16 @@ func (e *Ending) Stale() (relations []uint32) {
 		}
 	}
 	return relations
+}
+
+// staleShared reports whether sessions must forget a cached row of a catalog that all databases share. Each write to a role's does that.
+func (e *Ending) staleShared() bool {
+	for message := range slices.Chunk(e.invalidations, invalidationBytes) {
+		if int8(message[0]) >= staleCatalog && order.Uint32(message[4:]) == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // ending reads a record that ends a transaction, in a version of the log.

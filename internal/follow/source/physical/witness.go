@@ -106,8 +106,8 @@ func (w *Witness) Follow(ctx context.Context, conn *pgconn.PgConn, from lsn.Posi
 		if err == nil {
 			err = finder.scan(data)
 		}
-		if err == nil && finder.version != 0 && !slices.Contains(checkedVersions, finder.version) {
-			err = fmt.Errorf("%w: its version is %X", errMalformed, finder.version)
+		if err == nil {
+			err = finder.checkVersion()
 		}
 		if err == nil {
 			err = w.testify(finder)
@@ -143,6 +143,8 @@ type changeFinder struct {
 	// writers shows even a direct edit of a catalog that no session caches.
 	writers catalogWriters
 	changes []Change
+	// lastShared is the end of the last commit that may have changed a role.
+	lastShared lsn.Position
 	// write and ending are lent to the scribe.
 	write  Write
 	ending Ending
@@ -152,6 +154,13 @@ func newChangeFinder(page lsn.Position, interest Interest) *changeFinder {
 	f := &changeFinder{interest: interest, writers: newCatalogWriters(interest)}
 	f.scanner = scanner{at: page, visit: f.take, awaits: f.writers.awaits, keepsRows: interest.Scribe != nil}
 	return f
+}
+
+func (f *changeFinder) checkVersion() error {
+	if f.version != 0 && !slices.Contains(checkedVersions, f.version) {
+		return fmt.Errorf("%w: its version is %X", errMalformed, f.version)
+	}
+	return nil
 }
 
 func (f *changeFinder) take(r record, end lsn.Position) (err error) {
@@ -174,6 +183,9 @@ func (f *changeFinder) take(r record, end lsn.Position) (err error) {
 		}
 		if wrote, matters := f.writers.end(e); e.Committed && (e.invalidates || wrote) {
 			f.changes = append(f.changes, Change{end, e.Transaction, !matters && len(r) < floodBytes})
+		}
+		if e.Committed && e.staleShared() {
+			f.lastShared = end
 		}
 		if scribe != nil {
 			e.Start, e.End, e.Foreign = f.start, end, e.database != 0 && e.database != f.interest.Database

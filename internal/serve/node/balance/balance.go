@@ -2,14 +2,16 @@
 // its own it should advise to move. It is pure: readings go in, and a Verdict comes out.
 //
 // Nothing here can flap, for three reasons. Each state has a gap between where it starts and where it
-// ends. Clients move only to a node that is asking for them, and it stops asking below the mean. And a
-// node that was overloaded does not ask for a long time.
+// ends. Clients move only to a node that is asking for them, and it stops asking at its share. And a
+// node that was overloaded, or has cut its share, does not ask for a long time.
 package balance
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/cores"
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 	"github.com/fanlight/fanlight/internal/format/protocol"
 )
@@ -33,6 +35,9 @@ const (
 	// A node whose tables turn stale while it hears its peers asks its clients to stay for this long. It is
 	// usually only slow for a moment, and all its clients leaving at once would make the next nodes stale.
 	patience = 8 * time.Second
+	// A node is strained while it is pressed or has under strainedSpare of its cores to spare, and for strainFor after.
+	strainedSpare = 0.15
+	strainFor     = 2 * time.Second
 	// waryFor is how long it then asks for no clients.
 	waryFor = 5 * time.Minute
 	// It sheds its clients at the rate that would take shedTime for all, so that it stops at about as
@@ -41,13 +46,16 @@ const (
 	// trendTime is how long it watches its backlog to tell whether it is catching up.
 	trendTime = 3 * time.Second
 
-	// A node asks for clients once it has been short of the mean for shortAfter, by a part in startShort
+	// A node asks for clients once it has been short of its share for shortAfter, by a part in startShort
 	// and leastShort more. It stops within a part in stopShort.
 	shortAfter = 2 * time.Second
 	startShort = 10
 	leastShort = 50
 	stopShort  = 50
-	// It gets them at the rate that would fill it in fillTime, and near the mean, that of a fillEnd.
+	// One that has cut its share sheds clients while it is over by a part in shedShare, and leastShort more.
+	// It does so lateHaste times as fast while it is pressed.
+	shedShare, lateHaste = 30, 2
+	// A node gets them at the rate that would fill it in fillTime, and near its share, that of a fillEnd.
 	fillTime = 30 * time.Second
 	fillEnd  = 2 * time.Second
 )
@@ -63,7 +71,10 @@ type Reading struct {
 	Lag, TailLag, MeanLag time.Duration
 	// Advisable counts those of Connections that take advice.
 	Connections, Advisable int
-	Stopping               bool
+	// Full says that it has hardly a file left for more, and Collecting that it is marking its heap.
+	Full, Collecting, Stopping bool
+	// Cores is set once in MeasureEvery.
+	Cores *cores.Use
 	// Keyless says that it can sign nobody in.
 	Keyless bool
 	// Peers are those that the node hears, and Majority says that with it they are most that it knows.
@@ -100,12 +111,13 @@ type Balancer struct {
 	DrainTime time.Duration
 
 	handOver           *handOver
+	weight             weight
 	last               time.Duration
 	overloaded, asking bool
 	// timelyAt and filledAt are when the node was last neither late, nor short of clients.
 	timelyAt, filledAt, waryUntil time.Duration
-	// patientUntil is patience after the tables were last fresh.
-	patientUntil time.Duration
+	// patientUntil is patience after the tables were last fresh, and strainedUntil is strainFor after it was last strained.
+	patientUntil, strainedUntil time.Duration
 	// owed is the clients that it should have advised, which is less than one.
 	owed float64
 	// backlogs has the readings of the last trendTime.
@@ -123,28 +135,23 @@ func (b *Balancer) Judge(r Reading) Verdict {
 	b.last = r.Now
 	b.judgeLateness(r)
 	v := Verdict{Pressed: r.Lag > pressedLag || r.Staleness > pressedStaleness, Overloaded: b.overloaded}
-	v.Load = member.Load{Known: true, Name: uint32(b.Name), Connections: r.Connections, Ready: r.Fresh && !b.overloaded && !r.Keyless, Stopping: r.Stopping}
+	v.Load = member.Load{Known: true, Name: uint32(b.Name), Connections: r.Connections, Ready: r.Fresh && !b.overloaded && !r.Keyless, Stopping: r.Stopping, Overloaded: b.overloaded}
 	v.Load.Calm = v.Load.Ready && !v.Pressed && r.TailLag < protocol.StaleAfter
 	v.Hold = b.catchesUp(r) || v.Load.Ready
 
 	// Only a calm node is worth leaving for. When the log itself is late, all hover around being ready.
 	var ready, calm []member.Load
-	allKnown, total := true, r.Connections
+	allKnown := true
 	for _, peer := range r.Peers {
 		allKnown = allKnown && peer.Known
 		if peer.Ready {
-			ready, total = append(ready, peer), total+peer.Connections
+			ready = append(ready, peer)
 		}
 		if peer.Calm {
 			calm = append(calm, peer)
 		}
 	}
-	mean := float64(total) / float64(1+len(ready))
-	b.judgeShortage(r, v.Load.Ready, mean)
-	v.Load.Room = b.asking && v.Load.Calm || v.Load.Ready && makesRoom(r)
-	if v.Load.Room {
-		v.Standing |= protocol.Room
-	}
+	all := b.judgeShare(r, ready, &v)
 	if r.Fresh {
 		b.patientUntil = r.Now + patience
 	}
@@ -167,7 +174,10 @@ func (b *Balancer) Judge(r Reading) Verdict {
 	if v.TurnAway {
 		targets, perSecond = calm, max(float64(r.Connections)/shedTime.Seconds(), 1)
 	} else if v.Load.Ready && spare && !anyStopping(r.Peers) {
-		targets, perSecond = share(r.Connections, ready, mean)
+		targets, perSecond = give(v.Load, ready, all)
+		if v.Pressed && all.isShedding(v.Load) {
+			perSecond *= lateHaste
+		}
 	}
 	if b.owed += perSecond * elapsed.Seconds(); b.owed >= 1 && len(targets) > 0 {
 		v.Advised = int(b.owed)
@@ -176,6 +186,25 @@ func (b *Balancer) Judge(r Reading) Verdict {
 		v.Advice = protocol.Advice{From: b.Name, To: protocol.Name(to.Name), Looks: 1 + len(r.Peers)/len(targets)}
 	}
 	return v
+}
+
+// judgeShare says in a verdict how the node stands for cores, and whether it has room. It gives the shares of the ready nodes.
+func (b *Balancer) judgeShare(r Reading, ready []member.Load, v *Verdict) shares {
+	own := member.Load{Ready: true, Connections: r.Connections, Cut: b.weight.cut}
+	all := sharesOf(append(slices.Clip(ready), own))
+	b.judgeWeight(r, v.Pressed, ready, all.of(own))
+	measured := b.weight.last
+	if v.Pressed || measured.Known && measured.Spare < strainedSpare {
+		b.strainedUntil = r.Now + strainFor
+	}
+	v.Load.Cut, v.Load.KnowsSpare, v.Load.Spare, v.Load.Strained = b.weight.cut, measured.Known, measured.Spare, r.Now < b.strainedUntil
+	b.judgeShortage(r, v.Load.Ready, all.of(v.Load))
+	relieves := r.Now >= b.waryUntil && all.relieves(v.Load, r.Peers)
+	v.Load.Room = (b.asking || relieves) && v.Load.Calm && mayGrow(r, v.Load, ready) || v.Load.Ready && makesRoom(r, own)
+	if v.Load.Room {
+		v.Standing |= protocol.Room
+	}
+	return all
 }
 
 func (b *Balancer) judgeLateness(r Reading) {
@@ -211,32 +240,45 @@ func (b *Balancer) catchesUp(r Reading) bool {
 	return (then.behind-now.behind).Seconds()*b.History.Seconds() > now.behind.Seconds()*trendTime.Seconds()
 }
 
-func (b *Balancer) judgeShortage(r Reading, ready bool, mean float64) {
-	short := mean - float64(r.Connections)
-	enough := mean/startShort + leastShort
+func (b *Balancer) judgeShortage(r Reading, ready bool, share float64) {
+	enough := shortOf(share)
 	if b.asking {
-		enough = mean/stopShort + 1
+		enough = share/stopShort + 1
 	}
-	if !ready || r.Now < b.waryUntil || short <= enough {
+	if !ready || r.Now < b.waryUntil || share-float64(r.Connections) <= enough {
 		b.filledAt = r.Now
 	}
 	b.asking = r.Now-b.filledAt >= shortAfter
 }
 
-// share gives the peers that ask for clients, and this node's part of the rate at which they get them.
-// Nodes give in proportion to what they have beyond the mean.
-func share(own int, ready []member.Load, mean float64) (targets []member.Load, perSecond float64) {
-	excess := float64(own) - mean
+// judgeWeight takes the node's share at its present weight.
+func (b *Balancer) judgeWeight(r Reading, pressed bool, ready []member.Load, share float64) {
+	if r.Cores != nil {
+		b.weight.judge(r, pressed, ready, share)
+	}
+	switch {
+	case b.overloaded && r.Connections > leastShort:
+		b.weight.lower(r.Now, float64(r.Connections)/share)
+		b.weight.holdUntil = max(b.weight.holdUntil, b.waryUntil)
+	case !r.Fresh || b.asking && r.Now >= b.strainedUntil:
+		b.weight.forget() // Catching up and filling up take cores too, but only for a while.
+	}
+}
+
+// give finds the peers that ask for clients, and this node's part of the rate at which they get them.
+// Nodes give in proportion to what they have beyond their shares.
+func give(own member.Load, ready []member.Load, all shares) (targets []member.Load, perSecond float64) {
+	excess := -all.short(own)
 	if excess <= 0 {
 		return nil, 0
 	}
 	allExcess := excess
 	for _, peer := range ready {
-		short := mean - float64(peer.Connections)
+		short := all.short(peer)
 		allExcess += max(-short, 0)
 		if peer.Room && short > 0 {
 			targets = append(targets, peer)
-			perSecond += min(mean/fillTime.Seconds(), short/fillEnd.Seconds())
+			perSecond += min(all.of(peer)/fillTime.Seconds(), short/fillEnd.Seconds())
 		}
 	}
 	return targets, perSecond * excess / allExcess

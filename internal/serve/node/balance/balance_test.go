@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/cores"
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 	"github.com/fanlight/fanlight/internal/format/protocol"
 )
@@ -16,6 +17,8 @@ type model struct {
 	lag                   time.Duration
 	keyless, stopping     bool
 	verdict               Verdict
+	// machine, if set, decides the lag in place of capacity.
+	machine *machine
 }
 
 // fleet has clients that follow advice half a second after they get it, if the other node still suits them.
@@ -46,9 +49,14 @@ func (f *fleet) run(length time.Duration) {
 			loads = append(loads, n.verdict.Load)
 		}
 		for i, n := range f.nodes {
-			n.lag = max(n.lag+Every*time.Duration(n.connections-n.capacity)/time.Duration(n.capacity), 0)
+			var measured *cores.Use
+			if n.machine != nil {
+				n.lag, measured = n.machine.work(f.now, n.connections)
+			} else {
+				n.lag = max(n.lag+Every*time.Duration(n.connections-n.capacity)/time.Duration(n.capacity), 0)
+			}
 			peers := slices.Delete(slices.Clone(loads), i, i+1)
-			n.verdict = n.Judge(Reading{Now: f.now, Fresh: !n.stopping, Stopping: n.stopping, Advisable: n.connections, Lag: n.lag, MeanLag: n.lag, Connections: n.connections, Keyless: n.keyless, Peers: peers, Majority: true})
+			n.verdict = n.Judge(Reading{Now: f.now, Fresh: !n.stopping, Stopping: n.stopping, Advisable: n.connections, Lag: n.lag, MeanLag: n.lag, Connections: n.connections, Keyless: n.keyless, Cores: measured, Full: n.connections >= nearlyFull, Peers: peers, Majority: true})
 			for range n.verdict.Advised {
 				if n.verdict.Hold && n.lag > n.History*3/4 {
 					break
@@ -61,6 +69,9 @@ func (f *fleet) run(length time.Duration) {
 				a.from.connections--
 				a.to.connections++
 				f.moves++
+				if a.to.machine != nil {
+					a.to.machine.backlog += moveCost
+				}
 			}
 		}
 	}
@@ -103,6 +114,9 @@ func TestAWeakNodeShedsSomeClientsAndDoesNotAskThemBack(t *testing.T) {
 	f.run(6 * time.Second)
 	if v := weak.verdict; !v.Overloaded || !v.TurnAway || v.Load.Ready || v.Standing != protocol.Stay|protocol.Busy {
 		t.Errorf("got %+v", v)
+	}
+	if !f.nodes[1].verdict.Load.Room {
+		t.Error("those of its clients that are still live have nowhere to go")
 	}
 	f.run(time.Minute)
 	if !weak.verdict.Load.Ready || weak.connections < 2000 {

@@ -34,26 +34,17 @@ func anyStopping(peers []member.Load) bool {
 }
 
 // makesRoom reports whether a ready node should take clients of a peer that is stopping.
-func makesRoom(r Reading) bool {
+func makesRoom(r Reading, own member.Load) bool {
 	if !anyStopping(r.Peers) {
 		return false
 	}
-	mean := meanAfterStops(append(slices.Clip(r.Peers), member.Load{Ready: true, Connections: r.Connections}))
-	return float64(r.Connections) < mean+mean/startShort+leastShort
+	share := sharesAfterStops(r.Peers, own).of(own)
+	return float64(r.Connections) < share+shortOf(share)
 }
 
-// meanAfterStops is what each ready node would have with equal shares of the stopping nodes' clients.
-func meanAfterStops(loads []member.Load) float64 {
-	total, ready := 0, 0
-	for _, load := range loads {
-		if load.Ready {
-			ready++
-		}
-		if load.Ready || load.Stopping {
-			total += load.Connections
-		}
-	}
-	return float64(total) / float64(max(ready, 1))
+// sharesAfterStops deals out the stopping nodes' clients too.
+func sharesAfterStops(peers []member.Load, own member.Load) shares {
+	return sharesOf(slices.DeleteFunc(append(slices.Clone(peers), own), func(load member.Load) bool { return !load.Ready && !load.Stopping }))
 }
 
 // judgeStop completes the verdict of a node that is stopping.
@@ -69,7 +60,7 @@ func (b *Balancer) judgeStop(r Reading, elapsed time.Duration, v *Verdict) {
 	// A node that has fallen behind is no place to wait.
 	v.HandedOver = r.Advisable == 0 || !anyStays || outOfTime || max(r.Staleness, r.Lag) > protocol.StaleAfter
 
-	to, found := drawTarget(r.Peers, meanAfterStops(append(slices.Clip(r.Peers), v.Load)))
+	to, found := drawTarget(r.Peers, sharesAfterStops(r.Peers, v.Load))
 	if v.HandedOver || !found {
 		return
 	}
@@ -83,18 +74,18 @@ func (b *Balancer) judgeStop(r Reading, elapsed time.Duration, v *Verdict) {
 	}
 }
 
-// drawTarget picks a peer that has room, by how far it is short of the mean. Always taking the emptiest would
+// drawTarget picks a peer that has room, by how far it is short of its share. Always taking the emptiest would
 // give one node all the handshakes at a time. One that is late is picked only if all are.
-func drawTarget(peers []member.Load, mean float64) (to member.Load, found bool) {
+func drawTarget(peers []member.Load, all shares) (to member.Load, found bool) {
 	anyCalm := slices.ContainsFunc(peers, func(peer member.Load) bool { return peer.Room && peer.Calm })
 	total := 0.0
 	for _, peer := range peers {
 		if !peer.Room || anyCalm && !peer.Calm {
 			continue
 		}
-		weight := max(mean-float64(peer.Connections), 1)
-		total += weight
-		if rand.Float64()*total <= weight {
+		odds := max(all.short(peer), 1)
+		total += odds
+		if rand.Float64()*total <= odds {
 			to = peer
 		}
 	}

@@ -136,6 +136,23 @@ func (s *selection) applyWindows() []logical.Sort {
 		w.AllPeers = w.Peers && len(w.Order) > 0
 		s.reuse(1, logical.Keys(w.Order)...)
 	}
+	if last != nil {
+		return slices.Concat(order, s.afterNumbering(logical.Descends(order)))
+	}
+	return slices.Concat(s.afterNumbering(false), order)
+}
+
+// afterNumbering gives the hashes that shuffle rows anew once windows have counted them. The rows would otherwise come in the order
+// of those numbers, however their ties are hashed.
+func (s *selection) afterNumbering(descending bool) (order []logical.Sort) {
+	for _, w := range s.calls.windows {
+		if len(w.Numbers) > 0 && s.encloses() {
+			row := slices.Concat(logical.Exprs(w.Numbers), s.keyOf(w.Input, nil))
+			s.reuse(1, row...)
+			w.NumbersVeil = s.places(numberedRows)
+			order = append(order, logical.Sort{Expr: w.NumbersVeil.Before(row)[0], Descending: descending, NullsFirst: descending})
+		}
+	}
 	return order
 }
 

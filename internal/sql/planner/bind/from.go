@@ -138,7 +138,10 @@ func (s *scope) rangeFunction(r *pg.RangeFunction) source {
 	}
 	if r.GetOrdinality() {
 		refuseIf(q.ordinality == nil, "WITH ORDINALITY on a user's function")
-		q.columns = append(q.columns, &column{name: "ordinality", operand: operand{expr: q.ordinality, typ: int8Type}})
+		if number, ok := q.ordinality.(*logical.Var); ok {
+			number.Name = ordinalityName
+		}
+		q.columns = append(q.columns, &column{name: ordinalityName, operand: operand{expr: q.ordinality, typ: int8Type}})
 	}
 	return derived(q, e, r.GetAlias())
 }

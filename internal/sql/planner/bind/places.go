@@ -4,20 +4,22 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
 // Besides keys and ORDER BY, two things order rows: their places in a list or a recursion, and a window's keys. Inside an enclosure
-// each gets a veil. Once the whole is bound, that is lifted unless the places would rank what the user cannot read.
+// each gets a veil. Once the whole is bound, that is lifted only on proof that the places rank nothing hidden. Whatever
+// this file does not know therefore stays hashed. journal/hidden-orders.md has the argument.
 
 // writtenList stands for all lists of VALUES and of UNION ALL.
 const writtenList = "VALUES"
+
+// numberedRows stands for all rows that a window has counted.
+const numberedRows = "OVER"
 
 type windowKey struct {
 	of    *pg.SelectStmt
@@ -58,221 +60,293 @@ func isList(r logical.Rel) bool {
 	return false
 }
 
-// list is a relation whose rows have places that nothing stored and no caller chose.
-type list struct {
-	veil *logical.Veil
-	// vars tell its rows apart, and madeFrom has the columns that it reads.
-	vars, madeFrom []*logical.Var
-}
+// ordinalityName is the name of a function's numbers, if the text can read them.
+const ordinalityName = "ordinality"
 
 // placing decides the veils of one enclosure.
 type placing struct {
-	*flow
-	shown []expr
-	// stored has what is computed from hidden tables, and chosen what is from the caller's values.
-	stored, chosen logical.Set
+	*showing
+	// hidden has all that depends on a hidden table, and plain the columns that are shown as they are.
+	hidden, plain logical.Set
+	// tainted has the lists that meet a hidden value, also through other lists.
+	tainted []*list
 }
 
 func (b *Binder) settlePlaces(e *enclosure, r logical.Rel, readable []expr) {
 	if len(e.places) == 0 {
 		return
 	}
-	f := traceFlow(b.budget, r, readable)
-	p := placing{flow: f, shown: f.shown(readable), stored: f.spread(slices.Concat(f.scans...)), chosen: f.chosen()}
+	p := newPlacing(traceFlow(b.budget, r, readable).show(readable))
 	mayRank, ranks := map[*logical.Veil]bool{}, map[any]bool{}
-	for _, block := range f.blocks {
-		note := func(veil *logical.Veil, hides func() bool) {
-			if alike, isOwn := e.places[veil]; isOwn {
-				mayRank[veil], ranks[alike] = true, ranks[alike] || hides() && f.givesRows(block)
-			}
+	note := func(veil *logical.Veil, hides func() bool) {
+		if alike, isOwn := e.places[veil]; isOwn {
+			mayRank[veil], ranks[alike] = true, ranks[alike] || hides()
 		}
-		for _, rel := range block.rels {
-			if l := p.listOf(rel); l != nil {
-				note(l.veil, func() bool { return f.compares(l.vars, l.madeFrom) && !p.showsPlaces(rel, l) })
-			} else if w, ok := rel.(*logical.Window); ok {
-				for i, veil := range w.Places {
-					note(veil, func() bool { return !p.knows(w.Order[i].Expr) && !p.showsRanks(w) && !p.isCallers(w.Order[i].Expr) })
-				}
+	}
+	var labelled []*list
+	for _, l := range p.lists {
+		note(l.veil, func() bool {
+			if !p.givesRows(l.block, l) || !p.ranks(l) {
+				return false
+			}
+			apart, decided := p.toldApart(l)
+			if !decided {
+				labelled = append(labelled, l)
+			}
+			return decided && !apart
+		})
+	}
+	for _, block := range p.blocks {
+		for _, w := range block.windows {
+			note(w.NumbersVeil, func() bool { return p.looksUpBy(w.Numbers) && p.givesRows(block, nil) })
+			for i, veil := range w.Places {
+				note(veil, func() bool {
+					key := w.Order[i].Expr
+					isTold := (p.knows(key) || p.showsRanks(w)) && !slices.ContainsFunc(p.carried, veil.Made)
+					return !isTold && !p.isStoredOrder(key) && p.givesRows(block, p.listOf(key))
+				})
 			}
 		}
 	}
+	later := p.labelsByVeil(labelled)
 	for veil, alike := range e.places {
-		if !mayRank[veil] || !ranks[alike] {
+		switch {
+		case mayRank[veil] && ranks[alike]:
+		case later[veil] != nil:
+			veil.LiftWhere(later[veil])
+		default:
 			veil.Lift()
 		}
 	}
 }
 
-// listOf leaves out a stored list, whose order is data, and the caller's, which tells them nothing that single calls would not.
-func (p placing) listOf(r logical.Rel) *list {
-	l, counts := &list{vars: r.Exposed()}, false
-	var sum logical.Summary
-	switch r := r.(type) {
-	case *logical.Expand:
-		l.veil, sum, counts = r.Places, logical.SummarizeRel(r), strings.Contains(r.Func.Name, "generate_series")
-	case *logical.Values:
-		l.veil, sum = r.Places, logical.SummarizeRel(r)
-	case *logical.Union:
-		if l.veil = r.Places; l.veil != nil {
-			sum = logical.SummarizeRel(r)
-		}
-	case *logical.Recursive:
-		l.veil, l.vars = r.Places, counters(r)
-	}
-	for v := range sum.Reads {
-		l.madeFrom = append(l.madeFrom, v)
-		if p.stored[v] && !counts {
-			return nil
+func newPlacing(s *showing) *placing {
+	p := &placing{showing: s, hidden: s.spread(slices.Concat(slices.Concat(s.scans...), s.counts)), plain: s.shownVars()}
+	for before := -1; len(s.scans) > 0 && before < len(p.tainted); {
+		before = len(p.tainted)
+		for _, l := range p.lists {
+			if !slices.Contains(p.tainted, l) && p.meetsHidden(l, l.vars(), nil) {
+				p.tainted = append(p.tainted, l)
+			}
 		}
 	}
-	if l.veil == nil || sum.Input && !counts || len(l.vars) == 0 || anyIn(l.vars, p.chosen) {
-		return nil
-	}
-	return l
+	return p
 }
 
-// counters lists the columns that a recursion computes from their last values, and from no other row.
-func counters(r *logical.Recursive) (vars []*logical.Var) {
-	for i, previous := range r.Previous {
-		if reads := logical.Summarize(r.Step.Exprs[i]).Reads; r.Step.Exprs[i] != expr(previous) && reads[previous] && reads.Within(logical.SetOf(r.Previous)) {
-			vars = append(vars, r.Vars[i])
+// otherLists gives the columns of the tainted lists but one.
+func (p *placing) otherLists(l *list) (vars []*logical.Var) {
+	for _, other := range p.tainted {
+		if l == nil || other.veil != l.veil || other.veil == nil && other != l {
+			vars = append(vars, other.vars()...)
 		}
 	}
 	return vars
 }
 
-// isCallers reports whether e reads only lists that keep their order whatever is looked up in them.
-func (p placing) isCallers(e expr) bool {
-	kept := logical.Set{}
-	for _, block := range p.blocks {
-		for _, rel := range block.rels {
-			if rows, ok := rel.(*logical.Expand); ok && p.listOf(rows) == nil {
-				kept[rows.Vars[len(rows.Vars)-1]] = true
+// givesRows reports whether a block gives anything but totals of hidden rows, and the values of one list, which may be nil.
+// If not, it is a histogram, whose order is its meaning and names no row.
+func (p *placing) givesRows(b *block, l *list) bool {
+	return anyIn(b.gives, p.spread(slices.Concat(slices.Concat(p.scans...), p.otherLists(l)), p.totals, b.around))
+}
+
+// listOf gives the list whose columns are all that e reads, or nil.
+func (p *placing) listOf(e expr) *list {
+	sum := logical.Summarize(e)
+	for _, l := range p.lists {
+		if _, isRecursion := l.rel.(*logical.Recursive); !isRecursion && !sum.Subquery && len(sum.Reads) > 0 && sum.Reads.Within(logical.SetOf(l.vars())) {
+			return l
+		}
+	}
+	return nil
+}
+
+// stops gives the columns by which a list may be looked up freely, since the user sees them beside each row.
+func (p *placing) stops(l *list) logical.Set {
+	if l.carriesOver {
+		return nil
+	}
+	return p.plain
+}
+
+// ranks reports whether something that is not shown could decide which hidden rows a place has.
+func (p *placing) ranks(l *list) bool {
+	stops, unsafe := p.stops(l), l.vars()
+	switch r := l.rel.(type) {
+	case *logical.Recursive:
+		return p.roundsRank(l, r)
+	case *logical.Expand:
+		switch {
+		case stops[l.place], isSeries(r) && (stops[r.Vars[0]] || all(r.Args[:2], p.isCallers)):
+			return false
+		case !counts(r) && p.sortsHiddenRows(l, r):
+			return true
+		}
+	}
+	// The order of a stored list is data, and the caller's tells them nothing that single calls would not. Their numbers still count.
+	unsafe = slices.DeleteFunc(slices.Clone(unsafe), func(v *logical.Var) bool { return v != l.place && p.sourceOf(v) == asStored })
+	return p.meetsHidden(l, unsafe, stops)
+}
+
+func isSeries(r *logical.Expand) bool { return strings.HasPrefix(r.Func.Name, "generate_series") }
+
+// isCallers reports whether e is a value that the caller passes, as it is.
+func (p *placing) isCallers(e expr) bool {
+	sum := logical.Summarize(e)
+	return p.sourceOf(e) == asStored && !sum.Subquery && all(varsOf(sum.Reads), func(v *logical.Var) bool { return p.origins[v] == nil })
+}
+
+// sortsHiddenRows reports whether a function may take apart a value of many hidden rows in an order of its own, by keys that are not shown.
+func (p *placing) sortsHiddenRows(l *list, r *logical.Expand) bool {
+	if !anyIn(l.args, p.hidden) {
+		return false
+	} else if givesElements(r) {
+		source := p.sourceOf(listArgs(r)...)
+		return (source == computed || source == byValue && !p.plain[r.Vars[0]]) && anyIn(l.args, p.spread(varsOf(p.gathered), p.totals, p.looped))
+	}
+	name := r.Func.Name
+	byFirst := !strings.Contains(name, " beside ") && (strings.Contains(name, "each") || strings.Contains(name, "keys") || strings.Contains(name, "unnest"))
+	return anyIn(l.args, p.spread(varsOf(p.merged), p.totals)) && (!byFirst || !p.plain[r.Vars[0]])
+}
+
+// meetsHidden reports whether some columns of a list go into one operation with a hidden value, other than through those that stop them.
+// The rows that the list is made for do not count, since they go before its places in every order.
+func (p *placing) meetsHidden(l *list, columns []*logical.Var, stops logical.Set) bool {
+	return len(p.meetingsWithHidden(l, columns, stops)) > 0
+}
+
+func (p *placing) meetingsWithHidden(l *list, columns []*logical.Var, stops logical.Set) (found []meeting) {
+	others := slices.Concat(p.counts, p.otherLists(l))
+	_, isRecursion := l.rel.(*logical.Recursive)
+	for _, scan := range p.scans {
+		if isRecursion || len(l.madeFrom) == 0 || !anyIn(l.madeFrom, p.spread(scan, p.totals, p.merged)) {
+			others = append(others, scan...)
+		}
+	}
+	own := logical.SetOf(l.vars())
+	if isRecursion {
+		own = logical.SetOf(columns)
+	}
+	listed, hidden := p.spread(columns, stops), p.spread(others, own)
+	p.budget.Spend(len(p.meetings) / 16)
+	for _, m := range p.meetings {
+		if anyIn(m.reads, listed) && anyIn(m.reads, hidden) && (!own[m.adds] || anyIn(m.reads, p.spread(columns, stops, logical.Set{m.adds: true}))) {
+			found = append(found, m)
+		}
+	}
+	return found
+}
+
+// looksUpBy reports whether a window's numbers, which are not shown, go into one operation with a hidden value.
+func (p *placing) looksUpBy(numbers []*logical.Var) bool {
+	listed, hidden := p.spread(numbers, p.plain), p.spread(slices.Concat(slices.Concat(p.scans...), p.counts, p.otherLists(nil)), logical.SetOf(numbers))
+	return slices.ContainsFunc(p.meetings, func(m meeting) bool { return anyIn(m.reads, listed) && anyIn(m.reads, hidden) })
+}
+
+// toldApart reports whether what is shown of a list differs in each of its rows. It is undecided for a series that must be computed first.
+func (p *placing) toldApart(l *list) (apart, decided bool) {
+	if _, isRecursion := l.rel.(*logical.Recursive); isRecursion || l.carriesOver {
+		return false, true
+	}
+	if r, ok := l.rel.(*logical.Expand); ok {
+		labels := p.labels(r.Vars)
+		if len(labels.Exprs) == 0 {
+			return false, true
+		}
+		args := logical.Each(r.Args, func(e expr) value.Value { v, isFixed := fixed(e); ok = ok && isFixed; return v })
+		if !ok || len(labels.Times) > 0 {
+			return false, !canBeLabelled(r)
+		}
+		return labels.TellApart(nil, func(yield func([]value.Value) error) error { return r.Func.Eval(args, yield) }), true
+	}
+	return p.writtenApart(l.rel), true
+}
+
+// writtenApart is toldApart for a list that is written out. Only the columns count that are fixed in every row.
+func (p *placing) writtenApart(r logical.Rel) bool {
+	rows, isWritten := writtenRows(r)
+	var columns []*logical.Var
+	values := make([][]value.Value, len(rows))
+	for i, v := range r.Exposed() {
+		if all(rows, func(row []expr) bool { _, ok := fixed(row[i]); return ok }) {
+			columns = append(columns, v)
+			for j, row := range rows {
+				cell, _ := fixed(row[i])
+				values[j] = append(values[j], cell)
 			}
+		}
+	}
+	labels := p.labels(columns)
+	return isWritten && len(labels.Times) == 0 && labels.TellApart(nil, func(yield func([]value.Value) error) error {
+		return errors.Join(logical.Each(values, yield)...)
+	})
+}
+
+func canBeLabelled(r *logical.Expand) bool {
+	return isSeries(r) && r.Vars[len(r.Vars)-1].Name != ordinalityName
+}
+
+// labelsByVeil gives the labels that decide while a query runs. They go for all copies of a series, so that a chart's lists pair.
+func (p *placing) labelsByVeil(labelled []*list) map[*logical.Veil][]logical.Labels {
+	later := map[*logical.Veil][]logical.Labels{}
+	for _, l := range labelled {
+		series, labels := l.rel.(*logical.Expand), p.labels(l.rel.Exposed())
+		for _, other := range p.lists {
+			r, ok := other.rel.(*logical.Expand)
+			if ok && canBeLabelled(r) && slices.Equal(r.Func.Args, series.Func.Args) &&
+				(other == l || len(l.madeFrom) > 0 && len(other.madeFrom) > 0 || slices.EqualFunc(r.Args, series.Args, p.budget.Equal)) {
+				later[other.veil] = append(later[other.veil], labels)
+			}
+		}
+	}
+	return later
+}
+
+// writtenRows gives the rows of VALUES, or of a UNION ALL of single rows.
+func writtenRows(r logical.Rel) (rows [][]expr, ok bool) {
+	switch r := r.(type) {
+	case *logical.Values:
+		return r.Rows, true
+	case *logical.Select:
+		return [][]expr{nil}, len(r.Items) == 0
+	case *logical.Union:
+		for _, b := range r.Branches {
+			inner, ok := writtenRows(b.Rel)
+			if !ok {
+				return nil, false
+			}
+			for _, row := range inner {
+				values := map[*logical.Var]expr{}
+				for i, e := range row {
+					values[b.Rel.Exposed()[i]] = e
+				}
+				rows = append(rows, logical.Each(b.Exprs, func(e expr) expr { return logical.Substitute(e, values) }))
+			}
+		}
+		return rows, true
+	}
+	return nil, false
+}
+
+// isStoredOrder reports whether e reads only the numbers of stored lists, or of the caller's, in which nothing hidden is looked up.
+// Those of a list that each hidden row has would order the rows by where an element stands in theirs.
+func (p *placing) isStoredOrder(e expr) bool {
+	kept := logical.Set{}
+	for _, l := range p.lists {
+		r, ok := l.rel.(*logical.Expand)
+		if ok && logical.Summarize(e).Reads[l.place] && !counts(r) && p.sourceOf(listArgs(r)...) >= inOrder &&
+			!anyIn(l.madeFrom, p.spread(p.ofManyRows(), p.totals, p.merged)) {
+			kept[l.place] = !p.ranks(&list{rel: r, veil: l.veil, place: l.place, madeFrom: l.madeFrom, args: l.args})
 		}
 	}
 	sum := logical.Summarize(e)
 	return !sum.Subquery && sum.Reads.Within(kept)
 }
 
-// knows reports whether the user can compute e from what is shown.
-func (p placing) knows(e expr) bool {
-	if slices.ContainsFunc(p.shown, func(shown expr) bool { return p.budget.Equal(e, shown) }) {
-		return true
-	}
-	switch e.(type) {
-	case *logical.Var, *logical.Subquery, *logical.Let:
-		return false
-	}
-	return !slices.ContainsFunc(logical.Operands(e), func(operand expr) bool { return !p.knows(operand) })
-}
-
-func (p placing) showsRanks(w *logical.Window) bool {
+func (p *placing) showsRanks(w *logical.Window) bool {
 	for i, call := range w.Calls {
-		if name, _, _ := strings.Cut(call.Name, " "); (name == "row_number" || name == "cume_dist" || strings.HasSuffix(name, "rank")) && p.knows(w.Vars[i]) {
+		if name, _, _ := strings.Cut(call.Name, " "); (name == "row_number" || name == "cume_dist" || strings.HasSuffix(name, "rank")) && p.plain[w.Vars[i]] {
 			return true
 		}
 	}
 	return false
-}
-
-// showsPlaces reports whether what is shown of a list tells its rows apart, as a calendar's dates do.
-func (p placing) showsPlaces(r logical.Rel, l *list) bool {
-	known := func(v *logical.Var) bool { return p.knows(v) }
-	columns := l.vars
-	switch r.(type) {
-	case *logical.Recursive:
-		return slices.ContainsFunc(columns, known)
-	case *logical.Expand:
-		if columns = columns[:len(columns)-1]; known(l.vars[len(columns)]) {
-			return true
-		}
-	}
-	if !slices.ContainsFunc(columns, func(v *logical.Var) bool { return !known(v) }) {
-		return true
-	}
-	own := logical.SetOf(l.vars)
-	labels := slices.DeleteFunc(slices.Clone(p.shown), func(e expr) bool {
-		reads := logical.Summarize(e).Reads
-		return len(reads) == 0 || !reads.Within(own)
-	})
-	seen := map[value.Row]bool{}
-	return len(labels) > 0 && sampleRows(r, func(row map[*logical.Var]expr) error {
-		label := value.NewRow(logical.Each(labels, func(e expr) value.Value { v, _ := sample(logical.Substitute(e, row)); return v })...)
-		if seen[label] || len(seen) == maxSampled {
-			return errNoSample
-		}
-		seen[label] = true
-		return nil
-	}) == nil && len(seen) > 0
-}
-
-// maxSampled is more than the days of ten years.
-const maxSampled = 4096
-
-var errNoSample = errors.New("the list cannot be computed ahead")
-
-// sampledMillis is the start of the year 2000.
-const sampledMillis = 946_684_800_000
-
-// sample computes e as of that moment.
-func sample(e expr) (value.Value, error) {
-	e = logical.Replace(e, func(e expr) expr {
-		switch e.(type) {
-		case *logical.Time, *plan.Now:
-			return &plan.Const{Value: value.TimestampTZ(time.UnixMilli(sampledMillis))}
-		}
-		return nil
-	})
-	if sum := logical.Summarize(e); !sum.Plain() || sum.Input || sum.Session || sum.Loop || len(sum.Reads) > 0 {
-		return value.Null, errNoSample
-	}
-	return e.Eval(&plan.Env{})
-}
-
-// sampleRows computes a list. A calendar whose ends are stored counts as one of a year.
-func sampleRows(r logical.Rel, yield func(map[*logical.Var]expr) error) error {
-	give := func(exprs []expr, from map[*logical.Var]expr) error {
-		row := map[*logical.Var]expr{}
-		for i, e := range exprs {
-			row[r.Exposed()[i]] = logical.Substitute(e, from)
-		}
-		return yield(row)
-	}
-	switch r := r.(type) {
-	case *logical.Values:
-		return errors.Join(logical.Each(r.Rows, func(row []expr) error { return give(row, nil) })...)
-	case *logical.Union:
-		return errors.Join(logical.Each(r.Branches, func(b logical.Branch) error {
-			return sampleRows(b.Rel, func(row map[*logical.Var]expr) error { return give(b.Exprs, row) })
-		})...)
-	case *logical.Select:
-		if len(r.Items) == 0 {
-			return yield(nil)
-		}
-	case *logical.Expand:
-		args, err := sampleArgs(r)
-		if err != nil {
-			return err
-		}
-		number := 0
-		return r.Func.Eval(args, func(values []value.Value) error {
-			number++
-			return give(logical.Each(append(slices.Clip(values), value.Int(int64(number))), func(v value.Value) expr { return &plan.Const{Value: v} }), nil)
-		})
-	}
-	return errNoSample
-}
-
-func sampleArgs(r *logical.Expand) (args []value.Value, err error) {
-	failures := make([]error, len(r.Args))
-	for i, arg := range r.Args {
-		args = append(args, value.Null)
-		args[i], failures[i] = sample(arg)
-	}
-	if strings.HasPrefix(r.Func.Name, "generate_series") && len(args) == 3 && r.Func.Args[2].Base == value.BaseInterval && errors.Join(failures[:2]...) != nil {
-		day := func(n int64) value.Value { return logical.Must(value.Timestamp(r.Func.Args[0].Kind(), n, 0)) }
-		return []value.Value{day(0), day(364), args[2]}, failures[2]
-	}
-	return args, errors.Join(failures...)
 }

@@ -37,6 +37,13 @@ func isRowCall(e expr) bool {
 	return ok && strings.HasPrefix(c.Func.Name, rowFuncPrefix)
 }
 
+// repeatsLabel reports whether two fields of a row have one name.
+func repeatsLabel(row *plan.Call) bool {
+	labels := strings.Split(strings.TrimSuffix(strings.TrimPrefix(row.Func.Name, rowFuncPrefix+`["`), `"]]`), `" "`)
+	slices.Sort(labels)
+	return len(slices.Compact(labels)) < len(labels)
+}
+
 // fields lists the values of a ROW, with each name.* expanded.
 func (s *scope) fields(row *pg.RowExpr) []operand {
 	var fields []operand

@@ -134,8 +134,9 @@ func (e *enclosure) settleKeys(r logical.Rel, readable []expr) {
 		return slices.ContainsFunc(key(), func(v *logical.Var) bool { return !v.Shown })
 	}
 	rest := &logical.Hidden{Veil: e.veil(computedRows).Veil}
+	gathered := gatheredVeils(r)
 	for _, v := range e.veils {
-		if !slices.ContainsFunc(v.keys, hasHidden) {
+		if !gathered[v.Veil] && !slices.ContainsFunc(v.keys, hasHidden) {
 			v.Lift()
 		}
 	}

@@ -76,6 +76,10 @@ func (s *scope) windowCall(c *pg.FuncCall) operand {
 	w.Peers = w.Peers || !slices.Contains([]string{"row_number", "lag", "lead", "ntile"}, name)
 	known := len(w.Calls)
 	v := s.standFor(s.addCall(w, bound), inputs...)
+	countsRows := name == "row_number" || name == "ntile" || (name == "count" || name == "sum") && def.GetFrameOptions()&frameRows != 0
+	if countsRows && len(w.Calls) > known {
+		w.Numbers = append(w.Numbers, v)
+	}
 	if total != nil && len(w.Calls) > known {
 		w.Totals = append(w.Totals, total)
 	}

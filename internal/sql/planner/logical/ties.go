@@ -17,7 +17,11 @@ import (
 // meet them in different orders, and their lists and limits would not pair.
 
 // Veil hashes the keys of one table, or of all groups, inside one view or function.
-type Veil struct{ liftable, lasting *builtin.Func }
+type Veil struct {
+	liftable, lasting *builtin.Func
+	// labels are those of LiftWhere.
+	labels []Labels
+}
 
 const liftedName = "no tie hash"
 
@@ -44,6 +48,12 @@ func (v *Veil) Lift() {
 
 // Hides reports whether there is a veil, and it has not been lifted.
 func (v *Veil) Hides() bool { return v != nil && v.liftable.Name != liftedName }
+
+// Made reports whether e is a hash that Over or Before gave.
+func (v *Veil) Made(e Expr) bool {
+	call, ok := e.(*plan.Call)
+	return ok && call.Func == v.liftable
+}
 
 // Over gives the ties for a key. The Veil may be nil.
 func (v *Veil) Over(key []Expr) []Expr {

@@ -60,7 +60,7 @@ func (s *scope) join(r *logical.Select, want request) stream {
 		}
 		identities[st.member] = rows.identity[known:]
 	}
-	rows.identity = slices.Concat(logical.Each(guess, func(st step) []expr { return identities[st.member] })...)
+	rows.identity = slices.Concat(logical.Each(listsLast(guess, identified), func(st step) []expr { return identities[st.member] })...)
 	applyPostponed(len(g.postponed))
 	late, last := partition(g.last, logical.IsLate)
 	return s.checkLast(s.filter(rows, last), late)

@@ -64,6 +64,20 @@ func (g *graph) identifying(guess []step, want request) (identified map[*member]
 	return identified, leader
 }
 
+// listsLast moves back the lateral items of a hidden table that adds no ties. Their places would otherwise go before the items that stand for it.
+func listsLast(guess []step, identified map[*member]bool) []step {
+	silent := logical.Set{}
+	lists, others := partition(guess, func(st step) bool {
+		scan, isScan := st.Rel.(*logical.Scan)
+		isList := !isScan && st.reads.Meets(silent)
+		if isList || isScan && !identified[st.member] && len(scan.Table.Key) > 0 && logical.Hashed(scan.Ties()[0]) != nil {
+			maps.Copy(silent, st.vars)
+		}
+		return isList
+	})
+	return append(others, lists...)
+}
+
 // startingFrom revises the guess for a page without an order, which can stop early only if the item that its ties come from drives.
 func (g *graph) startingFrom(leader *member, guess []step, want request) []step {
 	if leader == nil || leader == guess[0].member || !want.limited || len(want.order) > 0 {

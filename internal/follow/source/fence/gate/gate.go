@@ -171,10 +171,11 @@ func (g *Gate) censusClears(c *decode.Commit) bool {
 	return g.counting.census != nil && g.mayCount() && g.clears(&g.counting.census.counted, c)
 }
 
-// Release forgets the first n held commits.
+// Release recycles the first n held commits, so only their entries may be used afterwards.
 func (g *Gate) Release(n int) {
 	for _, c := range g.held[:n] {
 		g.heldBytes -= c.Bytes()
+		c.Recycle()
 	}
 	g.held, g.cleared = slices.Delete(g.held, 0, n), max(0, g.cleared-n)
 }

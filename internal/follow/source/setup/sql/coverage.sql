@@ -9,10 +9,12 @@ WHERE NOT pg_has_role(p.proowner, fanlight.publisher(), 'USAGE');
 
 -- The application's types in the text of a stored expression, and whether each is only a column's. pg_depend lacks many, such as those of
 -- a function's result and of an empty array. Any number counts that is a type's OID, so no kind of node is missed.
+-- A location does not: before version 17 it is an offset in the script that made the expression.
 CREATE OR REPLACE FUNCTION fanlight.types_in(tree text) RETURNS TABLE (id oid, of_column boolean) LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN QUERY SELECT DISTINCT t.oid, token[1] IS NOT NULL FROM regexp_matches(tree, '(:vartype)? ([0-9]{5,10})', 'g') token
-    JOIN pg_type t ON t.oid = CASE WHEN int8in(textout(token[2])) BETWEEN 16384 AND 4294967295 THEN oidin(textout(token[2])) END;
+  RETURN QUERY SELECT DISTINCT t.oid, token[1] IS NOT NULL FROM regexp_matches(tree, '(:vartype|:location)? ([0-9]{5,10})', 'g') token
+    JOIN pg_type t ON t.oid = CASE WHEN int8in(textout(token[2])) BETWEEN 16384 AND 4294967295 THEN oidin(textout(token[2])) END
+    WHERE token[1] IS DISTINCT FROM ':location';
 END $$;
 
 -- Whether the engine may query a table. Planning runs the constant parts of its index and statistics expressions.

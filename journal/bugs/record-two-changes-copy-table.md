@@ -1,0 +1,16 @@
+# Two harmless changes in one look have their table copied (open)
+
+**Found** by the recorder, as D7x, or as P8 with D7. Either change alone costs nothing. A reader sees both in one look if they come in quick succession, or while it is starved or absent.
+
+**Cause.** There are two, and each was reproduced alone.
+
+| the changes | why the table is copied |
+|---|---|
+| A column is dropped, and one of the same name is added, amid writes. | A row in between has the same fields whichever of the two it had, so `byNumber` cannot place it. |
+| A column is added or dropped, beside `VACUUM FULL` or `TRUNCATE`. | The table has a new file and a changed column, as after a rewrite that computes values. See `mayBeRecomputed`. |
+
+**Why it is open.** No fix was tried. A wrong guess in either would keep wrong values, and the catalogs at the two looks do not give the order of the changes. The physical log has it.
+
+**Cost.** The table's readers are stale during the copy, and then get the reset `copy`.
+
+**Tests.** `TestAColumnThatIsDroppedAndAddedAgainNeedsNoCopy` and `TestATableThatIsVacuumedAndGetsAColumnNeedsNoCopy` are expected to fail.
