@@ -158,7 +158,7 @@ func TestTwoIssuersKeepTheirUsersApart(t *testing.T) {
 		"jwt-role-claim": "none", "jwt-default-role": "authenticated", "sub-prefix": "private-b"}]`, keys.URL), 0o600))
 	cluster := startLetters(t, local.Config{Nodes: 3}, map[string]string{"FANLIGHT_ISSUERS": file, "FANLIGHT_JWKS_MAX_AGE": "2h"})
 	bySSO := func(key, sub string) string {
-		token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{"iss": "sso", "aud": "app", "sub": sub, "role": "user"})
+		token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{"iss": "sso", "aud": "app", "sub": sub, "role": "user", "exp": time.Now().Add(time.Hour).Unix()})
 		token.Header["kid"] = key
 		text, err := token.SignedString(private)
 		check(t, err)

@@ -144,7 +144,8 @@ func TestOneUsersTroubleShowsInInspectAndInSpans(t *testing.T) {
 	cluster := startLetters(t, local.Config{Nodes: 3}, map[string]string{"FANLIGHT_OTLP_ENDPOINT": server.URL})
 	first := cluster.Nodes[0]
 	subscribeOnTwoNodes(t, cluster)
-	ann := connect(t, client.Config{URLs: []string{cluster.Nodes[2].URL}, Token: userToken(t, cluster.JWTSecret, "private-ann")})
+	inMilliseconds := map[string]any{"sub": "private-ann", "role": "authenticated", "exp": int64(1_800_000_000_000)}
+	ann := connect(t, client.Config{URLs: []string{cluster.Nodes[2].URL}, Token: sign(t, cluster.JWTSecret, inMilliseconds)})
 	ann.Subscribe(client.Query{SQL: "SELECT count(*) FROM letters", After: 1 << 60})
 
 	var user status.User

@@ -164,7 +164,7 @@ func TestAnIdentityProviderChangesItsKeys(t *testing.T) {
 		check(t, err)
 		published.Store(map[string]any{"keys": []any{map[string]string{"kty": "OKP", "crv": "Ed25519", "kid": id, "x": base64.RawURLEncoding.EncodeToString(public)}}})
 		return func(issuer, audience string) string {
-			token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{"sub": "private-ann", "role": "authenticated", "iss": issuer, "aud": audience})
+			token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{"sub": "private-ann", "role": "authenticated", "exp": time.Now().Add(time.Hour).Unix(), "iss": issuer, "aud": audience})
 			token.Header["kid"] = id
 			signed, err := token.SignedString(private)
 			check(t, err)

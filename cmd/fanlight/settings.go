@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/fanlight/fanlight/internal/base/claimpath"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
@@ -18,6 +19,11 @@ type settingFlags struct {
 // options has nil for a flag that was not given.
 func (f *settingFlags) options() (setup.Options, error) {
 	claims, claimsErr := parseList(f.Setting, catalog.ParseSettingClaims)
+	for _, claim := range claims {
+		if _, err := claimpath.Parse(claim); err != nil {
+			claimsErr = err
+		}
+	}
 	fixed, fixedErr := parseList(f.FixedSetting, catalog.ParseFixedSettings)
 	accepted, acceptedErr := parseList(f.Accept, catalog.ParseLibraries)
 	return setup.Options{Claims: claims, Fixed: fixed, Accepted: accepted}, errors.Join(claimsErr, fixedErr, acceptedErr)

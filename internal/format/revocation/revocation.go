@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -153,6 +154,7 @@ func (l *List) Refuses(issuer string, issued time.Time, values func(claim string
 func Sift(entries []Entry) func(claims string) bool {
 	const worthSifting = 16
 	var endings []string
+	var numbers bool
 	for _, entry := range entries {
 		if entry.Undone {
 			continue
@@ -161,8 +163,13 @@ func Sift(entries []Entry) func(claims string) bool {
 			return func(string) bool { return true } // Escapes have several spellings.
 		}
 		endings = append(endings, entry.Value+`"`, entry.Value+`,`, entry.Value+`]`, entry.Value+`}`)
+		numbers = numbers || strings.Trim(entry.Value, "-.0123456789") == ""
 	}
 	return func(claims string) bool {
-		return slices.ContainsFunc(endings, func(ending string) bool { return strings.Contains(claims, ending) })
+		return slices.ContainsFunc(endings, func(ending string) bool { return strings.Contains(claims, ending) }) ||
+			numbers && fractionOrExponent.MatchString(claims)
 	}
 }
+
+// fractionOrExponent finds a number that has other spellings.
+var fractionOrExponent = regexp.MustCompile(`[:,\[]-?\d+[.eE]`)

@@ -81,6 +81,8 @@ type Grant struct {
 	User string
 	// Iss and Sub are those claims as text, or empty.
 	Iss, Sub string
+	// Mark is the claims by which revocations know the token: AllClaims, with any other role that its issuer wrote.
+	Mark string
 	// Expires is zero for a token that never does.
 	Expires time.Time
 }
@@ -112,7 +114,7 @@ func (v *Verifier) Verify(ctx context.Context, text string) (Grant, error) {
 		return Grant{}, refusal
 	}
 	switch {
-	case err == nil && v.Revoked(grant.AllClaims):
+	case err == nil && v.Revoked(grant.Mark):
 		return grant, ErrRevoked
 	case err == nil:
 		return grant, nil
@@ -140,6 +142,10 @@ func (v *Verifier) verify(ctx context.Context, text string) (grant Grant, err er
 	if err != nil {
 		return grant, err
 	}
+	if _, expires := claims["exp"]; !expires && !isHMAC(token) {
+		// A provider's keys also sign what is no sign-in, such as OpenID Connect's UserInfo, and that would work for good.
+		return grant, errors.New("it has no exp claim, which the token of a key set needs")
+	}
 	role := AnonymousRole // No party binds a visitor, so no other claim may give it a role.
 	if !isVisitor(token, claims) {
 		if err = signer.parties.check(claims); err == nil {
@@ -160,6 +166,7 @@ func (i *issuer) grant(role string, claims jwt.MapClaims) (Grant, error) {
 	if !slices.Contains(i.roles, role) {
 		return grant, fmt.Errorf("role %q may not be claimed: this node allows %s", role, strings.Join(i.roles, ", "))
 	}
+	writtenRole := claims["role"]
 	grant.Role, claims["role"] = role, role // PostgREST too shows policies the role that it chose.
 	expires, err := (&boundedClaims{claims}).GetExpirationTime()
 	if err != nil {
@@ -177,6 +184,13 @@ func (i *issuer) grant(role string, claims jwt.MapClaims) (Grant, error) {
 	if _, err := value.ParseJSONB(grant.AllClaims); err != nil {
 		return grant, fmt.Errorf("the claims are not valid jsonb: %w", err)
 	}
+	if grant.Mark = grant.AllClaims; writtenRole != nil && writtenRole != role {
+		both := maps.Clone(claims)
+		both["role"] = []any{writtenRole, role}
+		if grant.Mark, err = canonical(both); err != nil {
+			return grant, err
+		}
+	}
 	maps.DeleteFunc(claims, func(name string, _ any) bool { return slices.Contains(timeClaims, name) })
 	grant.Claims, err = canonical(claims)
 	if namesUser(claims) {
@@ -184,7 +198,7 @@ func (i *issuer) grant(role string, claims jwt.MapClaims) (Grant, error) {
 	}
 	grant.User = userOf(grant.Identity, claims)
 	grant.Iss, grant.Sub = namesIn(claims)
-	if tenant := claimAt(claims, i.tenantClaim); i.tenantClaim != "" && tenant != nil {
+	if tenant := claimAt(claims, i.tenantClaim); tenant != nil {
 		grant.Tenant = i.subPrefix + fmt.Sprint(tenant)
 	}
 	return grant, err

@@ -35,6 +35,12 @@ func signText(t *testing.T, method jwt.SigningMethod, key any, keyID, claims str
 	return signed + "." + encode(signature)
 }
 
+// signLasting signs with a key of a key set, and adds the expiry that such a token needs.
+func signLasting(t *testing.T, method jwt.SigningMethod, key any, keyID, claims string) string {
+	t.Helper()
+	return signText(t, method, key, keyID, strings.Replace(strings.Replace(claims, "{", `{"exp":9e9,`, 1), ",}", "}", 1))
+}
+
 func hs256(t *testing.T, secret, claims string) string {
 	return signText(t, jwt.SigningMethodHS256, []byte(secret), "", claims)
 }
@@ -136,7 +142,7 @@ func TestWhichTokensAreGood(t *testing.T) {
 func TestJWKSRotation(t *testing.T) {
 	key := func(id string) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32s", id)) }
 	public := func(id string) []byte { return key(id).Public().(ed25519.PublicKey) }
-	token := func(id string) string { return signText(t, jwt.SigningMethodEdDSA, key(id), id, `{"aud":"app"}`) }
+	token := func(id string) string { return signLasting(t, jwt.SigningMethodEdDSA, key(id), id, `{"aud":"app"}`) }
 	var current atomic.Value
 	current.Store("first")
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
@@ -147,7 +153,7 @@ func TestJWKSRotation(t *testing.T) {
 	defer server.Close()
 	v := verifier(t, Issuer{JWKSURL: server.URL, Name: AnyIssuer, Audiences: []string{"app"}})
 	for _, claims := range []string{`{}`, `{"aud":"another"}`} {
-		if _, err := v.Verify(t.Context(), signText(t, jwt.SigningMethodEdDSA, key("first"), "first", claims)); err == nil {
+		if _, err := v.Verify(t.Context(), signLasting(t, jwt.SigningMethodEdDSA, key("first"), "first", claims)); err == nil {
 			t.Errorf("a token with %s was accepted", claims)
 		}
 	}
@@ -205,7 +211,7 @@ func TestAKeyWithAThumbprintInHexadecimal(t *testing.T) {
 	}))
 	defer server.Close()
 	v := verifier(t, Issuer{JWKSURL: server.URL, Name: AnyIssuer, Audiences: []string{"app"}})
-	if _, err := v.Verify(t.Context(), signText(t, jwt.SigningMethodRS256, private, thumbprint, `{"aud":["app","userinfo"]}`)); err != nil {
+	if _, err := v.Verify(t.Context(), signLasting(t, jwt.SigningMethodRS256, private, thumbprint, `{"aud":["app","userinfo"]}`)); err != nil {
 		t.Error(err)
 	}
 }

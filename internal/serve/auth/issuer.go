@@ -10,10 +10,15 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/fanlight/fanlight/internal/base/claimpath"
 )
 
 // NoRoleClaim is the RoleClaim of an issuer whose tokens name no database role.
 const NoRoleClaim = "none"
+
+// unnamedIssuer is an operator's word for the issuer of the flags, if that has no name.
+const unnamedIssuer = "unnamed"
 
 // Issuer says which tokens of one provider are good. It needs Secrets, a JWKSURL, or both.
 type Issuer struct {
@@ -48,9 +53,14 @@ type issuer struct {
 	keys    *keys
 	parties parties
 	roles   []string
+	// takesAny is set if its Name is AnyIssuer.
+	takesAny bool
+	// roleClaim is zero if tokens name no role. It may be a list only if the operator chose it.
+	roleClaim   claimpath.Path
+	listsRoles  bool
+	tenantClaim claimpath.Path
 	// defaultRole is that of a token that names a user and no role.
-	roleClaim, defaultRole string
-	tenantClaim, subPrefix string
+	defaultRole, subPrefix string
 }
 
 func newIssuer(ctx context.Context, config Issuer, maxKeyAge time.Duration, outlastOutage bool) (*issuer, error) {
@@ -59,8 +69,18 @@ func newIssuer(ctx context.Context, config Issuer, maxKeyAge time.Duration, outl
 		return nil, err
 	}
 	i := &issuer{
-		parties: parties, roles: config.Roles, roleClaim: config.RoleClaim, defaultRole: cmp.Or(config.DefaultRole, AnonymousRole),
-		tenantClaim: config.TenantClaim, subPrefix: config.SubPrefix,
+		parties: parties, roles: config.Roles, takesAny: config.Name == AnyIssuer, listsRoles: config.RoleClaim != "",
+		defaultRole: cmp.Or(config.DefaultRole, AnonymousRole), subPrefix: config.SubPrefix,
+	}
+	if config.RoleClaim != NoRoleClaim {
+		if i.roleClaim, err = claimpath.Parse(cmp.Or(config.RoleClaim, "role")); err != nil {
+			return nil, fmt.Errorf("--jwt-role-claim: %w", err)
+		}
+	}
+	if config.TenantClaim != "" {
+		if i.tenantClaim, err = claimpath.Parse(config.TenantClaim); err != nil {
+			return nil, fmt.Errorf("--tenant-claim: %w", err)
+		}
 	}
 	if len(i.roles) == 0 {
 		i.roles = DefaultRoles
@@ -81,23 +101,19 @@ func (i *issuer) roleOf(claims jwt.MapClaims) (string, error) {
 	if namesUser(claims) {
 		role = i.defaultRole
 	}
-	if i.roleClaim == NoRoleClaim {
-		return role, nil
-	}
-	path := cmp.Or(i.roleClaim, "role")
-	switch claim := claimAt(claims, path).(type) {
+	switch claim := claimAt(claims, i.roleClaim).(type) {
 	case nil:
 	case string:
 		role = claim
 	case []any:
-		if i.roleClaim == "" {
+		if !i.listsRoles {
 			return "", errors.New("the role claim is not a string: with --jwt-role-claim role, a list would do")
 		}
 		if at := slices.IndexFunc(i.roles, func(own string) bool { return slices.Contains(claim, any(own)) }); at >= 0 {
 			role = i.roles[at]
 		}
 	default:
-		return "", fmt.Errorf("the %s claim is not a string", path)
+		return "", fmt.Errorf("the %s claim is not a string", i.roleClaim)
 	}
 	return role, nil
 }
@@ -144,20 +160,20 @@ func (v *Verifier) prefixSub(signer *issuer, claims jwt.MapClaims) error {
 }
 
 // CheckIssuer fails unless a name settles whose users an operator means. It may be AnyIssuer, or empty if there is only one.
+// A name that no issuer has could be a slip that matches no token, so only a lone issuer of AnyIssuer takes it.
 func (v *Verifier) CheckIssuer(name string) error {
 	var names []string
 	for _, i := range v.all {
-		if name != "" && (i.parties.issuer == "" || i.parties.issuer == name) {
-			return nil
-		} else if i.parties.issuer != "" {
-			names = append(names, i.parties.issuer)
-		}
+		names = append(names, i.name())
 	}
-	if name == AnyIssuer || name == "" && len(v.all) == 1 {
+	if name == AnyIssuer || slices.Contains(names, name) || len(v.all) == 1 && (name == "" || v.all[0].takesAny) {
 		return nil
 	}
 	return fmt.Errorf("say whose tokens are meant: --issuer may be %s or %s", strings.Join(names, ", "), AnyIssuer)
 }
+
+// name is how an operator names the issuer.
+func (i *issuer) name() string { return cmp.Or(i.parties.issuer, unnamedIssuer) }
 
 // KeyOutage is a key server whose last fetch failed.
 type KeyOutage struct {

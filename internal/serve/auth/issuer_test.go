@@ -90,6 +90,20 @@ func TestARevocationRefusesItsOlderTokensAndNoOthers(t *testing.T) {
 		{"sso", "sub", "42", `"sub":"42"`, false},
 		{"sso", "sub", "42", `"sub":"42","iss":"sso"`, true},
 		{"sso", "sub", "staff|42", `"sub":"42","iss":"sso"`, true},
+		{"", "/org/id", "7", `"org":{"id":7}`, true},
+		{"", "orgs.id", "7", `"orgs":[{"id":3},{"id":7}]`, true},
+		{"", "org", "7", `"org":7.0`, true},
+		{"", "org", "12345678", `"org":1.2345678E7`, true},
+		{"", "org", "7", `"org":7.5`, false},
+		{"", "org", "7", `"Org":7`, true},
+		{"", "role", "contractor", `"iss":"sso","role":["contractor","staff"]`, true},
+		{"", "role", "staff", `"iss":"sso","sub":"1","role":"other"`, true},
+		{"", "role.level", "2", `"iss":"sso","role":{"level":2}`, true},
+		{"sso", "/sub", "42", `"sub":"42","iss":"sso"`, true},
+		{"unnamed", "sub", "42", `"sub":"42"`, true},
+		{"unnamed", "sub", "42", `"sub":"42","iss":"app"`, true},
+		{"unnamed", "sub", "42", `"sub":"42","iss":"sso"`, false},
+		{"https://app", "sub", "42", `"sub":"42","iss":"https://app/"`, true},
 		{"other", "sub", "42", `"sub":"42","iss":"sso"`, false},
 	} {
 		var register revocation.Register
@@ -103,7 +117,7 @@ func TestARevocationRefusesItsOlderTokensAndNoOthers(t *testing.T) {
 		news := []revocation.Entry{{Target: revocation.Target{Issuer: test.issuer, Claim: test.claim, Value: test.value}, At: at}}
 		register.Merge(news)
 		_, err = v.Verify(t.Context(), token)
-		if closed := revocation.Sift(news)(grant.AllClaims) && v.Revoked(grant.AllClaims); errors.Is(err, ErrRevoked) != test.revoked || closed != test.revoked {
+		if closed := revocation.Sift(news)(grant.Mark) && v.Revoked(grant.Mark); errors.Is(err, ErrRevoked) != test.revoked || closed != test.revoked {
 			t.Errorf("%+v: signing in gives %v, and closing %v", test, err, closed)
 		}
 	}

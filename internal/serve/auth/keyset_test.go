@@ -63,7 +63,7 @@ func (p *provider) publish(entries ...string) { p.entries.Store(strings.Join(ent
 
 func (p *provider) expect(id, want string) {
 	p.t.Helper()
-	p.expectOf(id, signText(p.t, jwt.SigningMethodEdDSA, privateKey(id), id, `{"aud":"app"}`), want)
+	p.expectOf(id, signLasting(p.t, jwt.SigningMethodEdDSA, privateKey(id), id, `{"aud":"app"}`), want)
 }
 
 func (p *provider) expectOf(id, token, want string) {
@@ -108,7 +108,7 @@ func TestEachBearerOfAWithdrawnKeyHearsSoAtOnce(t *testing.T) {
 	p := provide(t, entry("new", ""))
 	p.verifier.first.keys.jwks.lookups = rate.NewLimiter(rate.Every(time.Hour), 1)
 	issued := func(id string, at time.Time) string {
-		return signText(t, jwt.SigningMethodEdDSA, privateKey(id), id, fmt.Sprintf(`{"aud":"app","iat":%d}`, at.Unix()))
+		return signLasting(t, jwt.SigningMethodEdDSA, privateKey(id), id, fmt.Sprintf(`{"aud":"app","iat":%d}`, at.Unix()))
 	}
 	for range 3 {
 		p.expect("old", "refused")
@@ -215,7 +215,7 @@ func underOneID(key, fields string) string {
 func (p *provider) expectUnderOneID(key string, issued time.Time, want string) {
 	p.t.Helper()
 	claims := fmt.Sprintf(`{"aud":"app","iat":%d}`, issued.Unix())
-	p.expectOf(key, signText(p.t, jwt.SigningMethodEdDSA, privateKey(key), "main", claims), want)
+	p.expectOf(key, signLasting(p.t, jwt.SigningMethodEdDSA, privateKey(key), "main", claims), want)
 }
 
 func TestAKeyMayBeReplacedUnderItsID(t *testing.T) {
@@ -231,7 +231,7 @@ func TestAKeyMayBeReplacedUnderItsID(t *testing.T) {
 
 	p := provide(t, entry("old", ""))
 	p.publish(entry("new", ""))
-	unnamed, _ := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{"aud": "app"}).SignedString(privateKey("new"))
+	unnamed, _ := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{"aud": "app", "exp": 9e9}).SignedString(privateKey("new"))
 	p.expectOf("without an id", unnamed, "accepted")
 }
 
@@ -310,7 +310,7 @@ func TestASlowFetchGoesOnWithoutItsToken(t *testing.T) {
 	p := provide(t, entry("old", ""))
 	p.delay.Store(int64(jwksTimeout + 500*time.Millisecond))
 	p.publish(entry("new", ""))
-	_, _ = p.verifier.Verify(t.Context(), signText(t, jwt.SigningMethodEdDSA, privateKey("new"), "new", `{"aud":"app"}`))
+	_, _ = p.verifier.Verify(t.Context(), signLasting(t, jwt.SigningMethodEdDSA, privateKey("new"), "new", `{"aud":"app"}`))
 	set := p.verifier.first.keys.jwks
 	set.mu.Lock()
 	fetch := set.latest

@@ -29,7 +29,7 @@ func TestIssuerAndAudienceBindAllButAVisitor(t *testing.T) {
 			base64.RawURLEncoding.EncodeToString(key.Public().(ed25519.PublicKey)))
 	}))
 	defer server.Close()
-	byKey := func(claims string) string { return signText(t, jwt.SigningMethodEdDSA, key, "k", claims) }
+	byKey := func(claims string) string { return signLasting(t, jwt.SigningMethodEdDSA, key, "k", claims) }
 	bySecret := func(claims string) string { return hs256(t, "s", claims) }
 	ours := verifier(t, Issuer{Secrets: []string{"s"}, JWKSURL: server.URL, Name: "us", Audiences: []string{"app"}})
 	anyones := verifier(t, Issuer{Secrets: []string{"s"}, JWKSURL: server.URL, Name: AnyIssuer, Audiences: []string{"app"}})

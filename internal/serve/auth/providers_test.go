@@ -62,7 +62,7 @@ func TestEd25519HasTwoNames(t *testing.T) {
 	p := provide(t, entry("old", `,"alg":"EdDSA"`), entry("new", `,"alg":"Ed25519"`))
 	for _, id := range []string{"old", "new"} {
 		for _, name := range []string{"EdDSA", "Ed25519"} {
-			token := signText(t, jwt.GetSigningMethod(name), privateKey(id), id, `{"aud":"app"}`)
+			token := signLasting(t, jwt.GetSigningMethod(name), privateKey(id), id, `{"aud":"app"}`)
 			if _, err := p.verifier.Verify(t.Context(), token); err != nil {
 				t.Errorf("%s by the key %s: %v", name, id, err)
 			}

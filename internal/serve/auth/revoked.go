@@ -7,47 +7,62 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"github.com/fanlight/fanlight/internal/base/claimpath"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 // ErrRevoked refuses a token that an operator has withdrawn.
 var ErrRevoked = sqlerr.New(sqlerr.InvalidAuthorization, "invalid JWT: the token was revoked")
 
-// Revoked reports whether a token that Verify took has been revoked since. It takes the grant's AllClaims.
-func (v *Verifier) Revoked(allClaims string) bool { return v.RevokedIfSeen(allClaims, time.Time{}) }
+// Revoked reports whether a token that Verify took has been revoked since. It takes the grant's Mark.
+func (v *Verifier) Revoked(mark string) bool { return v.RevokedIfSeen(mark, time.Time{}) }
 
 // RevokedIfSeen is Revoked for a token that was shown at a time, and so is no newer, whatever its issuer's clock said.
-func (v *Verifier) RevokedIfSeen(allClaims string, seen time.Time) bool {
+func (v *Verifier) RevokedIfSeen(mark string, seen time.Time) bool {
 	list := v.revocations.List()
-	if allClaims == "" || list.InForce() == 0 {
+	if mark == "" || list.InForce() == 0 {
 		return false
 	}
-	claims := readClaims(allClaims)
-	issuer, _ := claims.GetIssuer()
+	claims := readClaims(mark)
 	issued := issuedAt(claims)
 	if !seen.IsZero() && seen.Before(issued) {
 		issued = seen
 	}
-	return list.Refuses(issuer, issued, func(claim string) []string { return v.valuesOf(claims, claim) })
+	return slices.ContainsFunc(v.issuerNames(claims), func(issuer string) bool {
+		return list.Refuses(issuer, issued, func(claim string) []string { return v.valuesOf(claims, claim) })
+	})
 }
 
-// Has reports whether a claim among a grant's AllClaims has a value, or is a list that holds it. An empty issuer is any.
-func (v *Verifier) Has(allClaims, issuer, claim, value string) bool {
-	claims := readClaims(allClaims)
-	return (issuer == "" || claims["iss"] == issuer) && slices.Contains(v.valuesOf(claims, claim), value)
+// issuerNames gives the names under which an operator may mean a token's issuer. Those of a nameless one's tokens
+// cannot be checked beforehand, so a last slash does not count in them.
+func (v *Verifier) issuerNames(claims jwt.MapClaims) []string {
+	written, _ := claims.GetIssuer()
+	if signer := v.issuerOf(claims); signer == nil || signer.name() == written {
+		return []string{written}
+	}
+	bare := strings.TrimSuffix(written, "/")
+	return []string{bare, bare + "/", unnamedIssuer}
 }
 
-func readClaims(allClaims string) jwt.MapClaims {
+// Has reports whether a claim among a grant's Mark has a value, or is a list that holds it. An empty issuer is any.
+func (v *Verifier) Has(mark, issuer, claim, value string) bool {
+	claims := readClaims(mark)
+	return (issuer == "" || slices.Contains(v.issuerNames(claims), issuer)) && slices.Contains(v.valuesOf(claims, claim), value)
+}
+
+func readClaims(mark string) jwt.MapClaims {
 	var claims boundedClaims
-	_ = claims.UnmarshalJSON([]byte(allClaims)) // Verify wrote it.
+	_ = claims.UnmarshalJSON([]byte(mark)) // Verify wrote it.
 	return claims.MapClaims
 }
 
 // valuesOf gives a sub claim both as policies see it and as its issuer wrote it.
 func (v *Verifier) valuesOf(claims jwt.MapClaims, claim string) []string {
-	values := textsOf(claimAt(claims, claim))
-	if signer := v.issuerOf(claims); claim == "sub" && len(values) == 1 && signer != nil && signer.subPrefix != "" {
-		values = append(values, strings.TrimPrefix(values[0], signer.subPrefix))
+	values := spellingsOf(claimpath.Find(claimpath.Stored(claim), any(map[string]any(claims)), everyMember))
+	if sub, isText := claims["sub"].(string); isText && slices.Contains(values, sub) {
+		if signer := v.issuerOf(claims); signer != nil && signer.subPrefix != "" {
+			values = append(values, strings.TrimPrefix(sub, signer.subPrefix))
+		}
 	}
 	return values
 }

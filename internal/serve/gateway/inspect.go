@@ -13,6 +13,9 @@ import (
 	"github.com/fanlight/fanlight/internal/serve/node/status"
 )
 
+// lastYearInJSON bounds the times that can be encoded. A token that expires later is shown as one that never does.
+const lastYearInJSON = 9999
+
 // Inspect describes the connections whose token has a claim, at most so many. It waits for the engine until ctx ends.
 func (g *Gateway) Inspect(ctx context.Context, target revocation.Target, limit int) (found []status.Connection, more int) {
 	may := revocation.Sift([]revocation.Entry{{Target: target}})
@@ -53,7 +56,10 @@ func (c *connection) describe(ctx context.Context) status.Connection {
 	}
 
 	c.mu.Lock()
-	about.Role, about.Since, about.Expires = c.holder.role, time.Unix(c.caller.signedInAt, 0).UTC(), c.expires.UTC()
+	about.Role, about.Since = c.holder.role, time.Unix(c.caller.signedInAt, 0).UTC()
+	if c.expires.UTC().Year() <= lastYearInJSON {
+		about.Expires = c.expires.UTC()
+	}
 	about.Position, about.BacklogBytes = c.encoder.Position, c.Backlog()
 	if c.caller.party != nil {
 		about.ID = c.caller.party.Connection

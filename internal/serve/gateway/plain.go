@@ -111,7 +111,7 @@ func SignIn(ctx context.Context, grant auth.Grant) *Account {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.cutAt(grant.Expires)
-	if err := c.bear(grant.Identity, bearer{}); err != nil {
+	if err := c.bear(&grant, bearer{}); err != nil {
 		c.cutLocked(err)
 	}
 	return c.gateway.plainMemory.Open(c.payer)

@@ -18,7 +18,7 @@ const (
 
 var errManyIdentities = &delivery.Refusal{Message: "the token's claims changed too often while output waited"}
 
-// borne has the AllClaims of the tokens that a connection's output is for.
+// borne has the Mark of the tokens that a connection's output is for.
 type borne struct {
 	latest string
 	// seenAt is when that came, in Unix seconds.
@@ -32,7 +32,7 @@ func (c *connection) formerMatter() bool { return len(c.refreshes) > 0 || c.outp
 
 // bear notes a good token before it is added to refreshes, and then judges it again: a revocation may have passed
 // the connection by while the token was being checked. It needs mu.
-func (c *connection) bear(who delivery.Identity, next bearer) error {
+func (c *connection) bear(grant *auth.Grant, next bearer) error {
 	b, last := &c.borne, c.subscriptions.bearer
 	if len(c.refreshes) > 0 {
 		last = c.refreshes[len(c.refreshes)-1].bearer
@@ -46,7 +46,7 @@ func (c *connection) bear(who delivery.Identity, next bearer) error {
 		}
 		b.former = append(b.former, b.latest)
 	}
-	b.latest, b.seenAt = who.AllClaims, time.Now().Unix()
+	b.latest, b.seenAt = grant.Mark, time.Now().Unix()
 	if c.gateway.config.Verifier.Revoked(b.latest) {
 		return auth.ErrRevoked
 	}

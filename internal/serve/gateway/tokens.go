@@ -47,7 +47,7 @@ func (c *connection) checkToken(ctx context.Context, token string, resumes bool)
 	next := credential{bearerOf(grant.Identity), grant.Expires}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := c.bear(grant.Identity, next.bearer); err != nil {
+	if err := c.bear(&grant, next.bearer); err != nil {
 		return delivery.Identity{}, err
 	}
 	if holder := holderOf(grant.Identity); holder != c.holder {

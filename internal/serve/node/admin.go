@@ -131,9 +131,14 @@ func setJSONHeaders(w http.ResponseWriter) {
 }
 
 func writeJSON(w http.ResponseWriter, code int, body any) {
+	text, err := json.Marshal(body)
+	if err != nil {
+		writeFailure(w, err)
+		return
+	}
 	setJSONHeaders(w)
 	w.WriteHeader(code)
-	_ = json.NewEncoder(w).Encode(body) // It fails only if the caller has gone.
+	_, _ = w.Write(append(text, '\n')) // It fails only if the caller has gone.
 }
 
 // writeFailure answers with a SQLSTATE, and the HTTP status that comes closest to it.

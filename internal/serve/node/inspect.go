@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/claimpath"
 	"github.com/fanlight/fanlight/internal/format/revocation"
 	"github.com/fanlight/fanlight/internal/serve/auth"
 	"github.com/fanlight/fanlight/internal/serve/node/status"
@@ -28,8 +29,13 @@ type inspected struct {
 func (n *node) serveInspect(w http.ResponseWriter, r *http.Request) {
 	var target revocation.Target
 	err := decodeBody(w, r, "claim, value and perhaps issuer", &target)
-	if err == nil && (target.Claim == "" || target.Value == "") {
-		err = sqlerr.New(sqlerr.ProtocolViolation, "name a claim and its value, as in sub=42")
+	if err == nil {
+		err = checkClaim(target)
+	}
+	if err == nil && target.Issuer != "" {
+		if err = n.verifier.CheckIssuer(target.Issuer); err != nil {
+			err = sqlerr.New(codePrerequisiteUnmet, "%v", err)
+		}
 	}
 	if err != nil {
 		writeFailure(w, err)
@@ -57,6 +63,17 @@ func (n *node) serveInspect(w http.ResponseWriter, r *http.Request) {
 		return !e.Undone && e.Claim == target.Claim && e.Value == target.Value && (e.Issuer == "" || target.Issuer == "" || e.Issuer == target.Issuer)
 	})
 	writeJSON(w, http.StatusOK, user)
+}
+
+// checkClaim refuses a target that could match no token.
+func checkClaim(target revocation.Target) error {
+	if target.Claim == "" || target.Value == "" {
+		return sqlerr.New(sqlerr.ProtocolViolation, "name a claim and its value, as in sub=42")
+	}
+	if _, err := claimpath.Parse(target.Claim); err != nil {
+		return sqlerr.New(sqlerr.ProtocolViolation, "%v", err)
+	}
+	return nil
 }
 
 func (n *node) inspectHere(ctx context.Context, target revocation.Target) *status.User {

@@ -3,12 +3,14 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/url"
 	"strings"
 	"time"
 
+	"github.com/go-logr/logr"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"go.opentelemetry.io/otel"
@@ -63,6 +65,7 @@ func (n *node) openRecords(ctx context.Context, metrics prometheus.Registerer) (
 
 // newTracerProvider also follows OpenTelemetry's own variables, for headers, certificates and the resource.
 func newTracerProvider(ctx context.Context, config *Config) (*sdktrace.TracerProvider, error) {
+	otel.SetLogger(logr.FromSlogHandler(withoutValues{slog.Default().Handler()}))
 	exporter, err := otlptracehttp.New(ctx, otlptracehttp.WithEndpointURL(tracesURL(config.OTLPEndpoint)))
 	if err != nil {
 		return nil, err
@@ -71,7 +74,9 @@ func newTracerProvider(ctx context.Context, config *Config) (*sdktrace.TracerPro
 		attribute.String("service.name", "fanlight"), attribute.String("service.version", config.Version),
 		attribute.String("service.instance.id", cmp.Or(config.Cluster.Advertise, config.Cluster.PeerListen)),
 	), resource.WithFromEnv())
-	if err != nil {
+	if errors.Is(err, resource.ErrPartialResource) {
+		slog.Warn("spans lack a part of their resource", "error", err)
+	} else if err != nil {
 		return nil, err
 	}
 	warning := rate.Sometimes{Interval: time.Minute}
@@ -82,6 +87,15 @@ func newTracerProvider(ctx context.Context, config *Config) (*sdktrace.TracerPro
 		sdktrace.WithResource(own), sdktrace.WithSampler(sdktrace.TraceIDRatioBased(config.TraceRatio)),
 		sdktrace.WithBatcher(exporter, sdktrace.WithMaxQueueSize(waitingSpans), sdktrace.WithBatchTimeout(exportEvery)),
 	), nil
+}
+
+// withoutValues logs OpenTelemetry's complaints without what they quote, which may be a header's credential.
+type withoutValues struct{ slog.Handler }
+
+func (h withoutValues) Handle(ctx context.Context, complaint slog.Record) error {
+	record := slog.NewRecord(complaint.Time, complaint.Level, "OpenTelemetry failed at a step, so check the OTEL_ variables", complaint.PC)
+	record.AddAttrs(slog.String("step", complaint.Message))
+	return h.Handler.Handle(ctx, record)
 }
 
 // tracesURL takes a collector's base URL, or the whole one for traces.

@@ -73,15 +73,15 @@ func (n *node) checkRevocation(word *revocation.Entry) error {
 		word.Issuer = ""
 	}
 	last, found := list.Find(word.Target)
-	switch {
-	case word.Claim == "" || word.Value == "":
-		return sqlerr.New(sqlerr.ProtocolViolation, "name a claim and its value, as in sub=42")
+	switch unreadable := checkClaim(word.Target); {
 	case len(word.Issuer)+len(word.Claim)+len(word.Value) > maxTargetBytes:
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the limit is %d bytes for the issuer, the claim and its value", maxTargetBytes)
-	case word.Undone && !found:
-		return sqlerr.New(codePrerequisiteUnmet, "%s is not revoked: see fanlight revoke --list", word.Target)
-	case word.Undone:
+	case word.Undone && found:
 		return nil
+	case unreadable != nil:
+		return unreadable
+	case word.Undone:
+		return sqlerr.New(codePrerequisiteUnmet, "%s is not revoked: see fanlight revoke --list", word.Target)
 	case word.Claim == "role" && !slices.Contains(n.config.Auth.AllRoles(), word.Value):
 		return sqlerr.New(codePrerequisiteUnmet, "the claim role stands for the database role, which is one of %s", strings.Join(n.config.Auth.AllRoles(), ", "))
 	case (!found || last.Undone) && list.InForce() >= maxRevocations:

@@ -1,35 +1,44 @@
 package builtin
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/fanlight/fanlight/internal/base/claimpath"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// These take a token's claims as text and the keys of one of them, and give its text. The claim is
+// These take a token's claims as text and the name of one of them, and give its text. The claim is
 // NULL if it is missing or null.
 var (
-	// Claim follows a path of keys.
-	Claim = claimFunc("claim", func(a, b string) bool { return a == b })
+	// Claim follows a claimpath.Path.
+	Claim = claimFunc("claim", func(claims value.Document, path string) value.Document {
+		found := claimpath.Find(claimpath.Stored(path), claims, func(of value.Document, key string) []value.Document {
+			if found := member(of, key, func(string, string) bool { return false }); found != "" && found.Type() != value.JSONNull {
+				return []value.Document{found}
+			}
+			return nil
+		})
+		return cmp.Or(found...)
+	})
 	// ClaimInAnyCase is for a key that is part of a setting's name, in which case does not count.
-	ClaimInAnyCase = claimFunc("claim in any case", strings.EqualFold)
+	ClaimInAnyCase = claimFunc("claim in any case", func(claims value.Document, key string) value.Document {
+		return member(claims, key, strings.EqualFold)
+	})
 )
 
-func claimFunc(name string, matches func(a, b string) bool) *Func {
+func claimFunc(name string, find func(claims value.Document, name string) value.Document) *Func {
 	return &Func{Name: name, Result: value.Of(value.BaseText), Strict: true, Infallible: true, Eval: func(args []value.Value) (value.Value, error) {
 		claims, err := value.ParseJSONB(args[0].Str())
 		if err != nil {
 			return value.Null, nil //nolint:nilerr // What is not JSON has no claims.
 		}
-		found := claims.Document()
-		for _, key := range args[1:] {
-			if found = member(found, key.Str(), matches); found == "" {
-				return value.Null, nil
-			}
+		if found := find(claims.Document(), args[1].Str()); found != "" {
+			return finisher(value.BaseText)(found, nil)
 		}
-		return finisher(value.BaseText)(found, nil)
+		return value.Null, nil
 	}}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fanlight/fanlight/internal/base/claimpath"
 	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
@@ -86,9 +87,14 @@ func claimNames(f *builtin.Func, args []plan.Expr) (names []string, ok bool) {
 		var members map[string]json.RawMessage
 		err := json.Unmarshal([]byte(keys[0].String()), &members)
 		return slices.Collect(maps.Keys(members)), err == nil
+	case f == builtin.Claim:
+		for key := range claimpath.Stored(keys[0].Str()).Steps() {
+			names = append(names, key)
+		}
+		return names, true
 	case slices.Contains([]string{"?|", "?&", "jsonb_exists_any", "jsonb_exists_all"}, f.Name):
 	case slices.Contains([]string{"->", "->>", "#>", "#>>", "?", "jsonb_exists", "subscript"}, f.Name),
-		strings.Contains(f.Name, "_extract_path"), f == builtin.Claim, f == builtin.ClaimInAnyCase:
+		strings.Contains(f.Name, "_extract_path"), f == builtin.ClaimInAnyCase:
 		keys = keys[:1] // The rest of a path is inside that claim.
 	default:
 		return nil, false

@@ -119,9 +119,20 @@ func TestSupabaseHelpersCostNoMore(t *testing.T) {
 	}
 }
 
+func TestNoOtherSpellingStandsInForAClaimThatSignInVets(t *testing.T) {
+	const claims = `{"Sub": "a", "ſub": "a", "ISS": "a", "role": "authenticated", "Role": "a", "Aud": "a", "Org": "7"}`
+	for name, want := range map[string]string{"sub": "", "Sub": "", "iss": "", "Role": "authenticated", "aud": "", "org": "7"} {
+		q := live(t, sample(t), "SELECT id FROM users WHERE name = coalesce(current_setting('request.jwt.claim."+name+"', true), '')")
+		if args, err := q.Bind(nil, "authenticated", claims, nil); err != nil || len(args) != 1 || args[0].Str() != want {
+			t.Errorf("%s gives %v, %v, want %q", name, args, err, want)
+		}
+	}
+}
+
 func TestAMappingPointsIntoArrays(t *testing.T) {
 	for pointer, want := range map[string]string{
 		"/orgs/0/id": "a", "/orgs/1/id": "b", "/named/0": "c", "/orgs/2/id": "", "/orgs/-1/id": "", "/orgs/01/id": "", "/orgs/-": "", "/sub/0": "",
+		"named.0": "c", "orgs.1.id": "b",
 	} {
 		cat := sample(t).Clone()
 		cat.SettingClaims = map[string]string{"app.org": pointer}

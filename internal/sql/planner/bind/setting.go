@@ -134,21 +134,25 @@ func (s *scope) requireClaim(name string, claim expr, reason string) {
 	s.paramChecks = append(s.paramChecks, logical.If(&plan.IsNull{Value: claim}, logical.Raise(refusal), logical.Null))
 }
 
+// vettedClaims are checked or rewritten at sign-in, under these spellings alone. A claim such as Sub has passed no
+// check, so it never stands in for one.
+var vettedClaims = []string{"sub", "iss", "role", "aud"}
+
 // claimOf reads the claim that a setting stands for. It is nil if there is none.
 func (b *Binder) claimOf(written string) expr {
 	name := strings.ToLower(written)
 	claims := &plan.Setting{Name: textConstant(plan.ClaimsSetting), Optional: logical.True}
 	if claim, isMapped := b.catalog.ClaimOf(name); isMapped && claim != "*" {
-		keys := []string{claim}
-		if pointer, isPointer := strings.CutPrefix(claim, "/"); isPointer {
-			keys = logical.Each(strings.Split(pointer, "/"), strings.NewReplacer("~1", "/", "~0", "~").Replace)
-		}
-		return call(builtin.Claim, slices.Concat([]expr{claims}, logical.Each(keys, textConstant))...)
+		return call(builtin.Claim, claims, textConstant(claim))
 	}
 	for end := strings.LastIndexByte(written, '.'); end > 0; end = strings.LastIndexByte(written[:end], '.') {
 		prefix := strings.ToLower(written[:end])
 		if _, isMapped := b.catalog.ClaimOf(prefix + ".*"); isMapped || prefix == legacyClaims {
-			return call(builtin.ClaimInAnyCase, claims, textConstant(written[end+1:]))
+			key := written[end+1:]
+			if at := slices.IndexFunc(vettedClaims, func(vetted string) bool { return strings.EqualFold(key, vetted) }); at >= 0 {
+				return call(builtin.Claim, claims, textConstant(vettedClaims[at]))
+			}
+			return call(builtin.ClaimInAnyCase, claims, textConstant(key))
 		}
 	}
 	return nil
