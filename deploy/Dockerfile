@@ -11,6 +11,8 @@ RUN go run ./internal/lab/build -trimpath -o /usr/bin/fanlight ./cmd/fanlight
 
 # The SQL parser is C, so the image needs the C library.
 FROM debian:bookworm-slim
+# A node orders text by its own copy of the database's locale.
+RUN apt-get update && apt-get install --yes --no-install-recommends locales-all && rm -r /var/lib/apt/lists/*
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /usr/bin/fanlight /usr/bin/fanlight
 RUN install -d -o 65532 -g 65532 -m 0700 /var/lib/fanlight

@@ -37,7 +37,7 @@ Maintainer: The Fanlight project
 Section: database
 Priority: optional
 Depends: libc6 (>= $(getconf GNU_LIBC_VERSION | cut -d' ' -f2))
-Recommends: ca-certificates
+Recommends: ca-certificates, locales
 Description: live, per-user SQL results from PostgreSQL's log
  Fill in /etc/fanlight/env, then run: systemctl enable --now fanlight
 CONTROL

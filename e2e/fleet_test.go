@@ -234,7 +234,7 @@ var balancers = map[string]struct {
 	}},
 }
 
-func startBalancer(t *testing.T, name string, nodes []*local.Node) (address string) {
+func startBalancer(t *testing.T, name string, nodes []*local.Node) (address string, balancer *process) {
 	program, dir := testkit.Need(t, name), t.TempDir()
 	address = fmt.Sprint("127.0.0.1:", testkit.FreePort(t))
 	text, err := os.ReadFile(filepath.Join("../deploy", balancers[name].file))
@@ -249,8 +249,7 @@ func startBalancer(t *testing.T, name string, nodes []*local.Node) (address stri
 	}
 	path := filepath.Join(dir, balancers[name].file)
 	check(t, os.WriteFile(path, []byte(config), 0o600))
-	start(t, nil, append([]string{program}, balancers[name].command(t, dir, path)...)...)
-	return address
+	return address, start(t, nil, append([]string{program}, balancers[name].command(t, dir, path)...)...)
 }
 
 func TestAFleetBehindALoadBalancer(t *testing.T) {
@@ -259,7 +258,7 @@ func TestAFleetBehindALoadBalancer(t *testing.T) {
 			t.Parallel()
 			cluster := startDatabase(t, local.Config{Nodes: 3})
 			nodes := cluster.Nodes
-			address := startBalancer(t, name, nodes)
+			address, _ := startBalancer(t, name, nodes)
 			pgtest.Exec(t, cluster.DB, tallySchema)
 			check(t, cluster.PrepareNodes(bounded(t), nil))
 			for _, node := range nodes { // Nobody has heard of the third node.

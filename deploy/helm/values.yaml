@@ -4,14 +4,16 @@ imagePullSecrets: []
 
 # A Secret with FANLIGHT_DB, FANLIGHT_CLUSTER_SECRET, FANLIGHT_ADMIN_PASSWORD and the settings for tokens, such as FANLIGHT_JWT_SECRET.
 secretName: fanlight
-# More of a node's settings, as in {FANLIGHT_HISTORY: 2m}.
+# More of a node's settings, as in {FANLIGHT_HISTORY: 2m, FANLIGHT_ROLES: [anon, staff]}. An empty one leaves the Secret's value.
 env: {}
 # A Secret whose files appear in /etc/fanlight/files, as for FANLIGHT_ISSUERS.
 filesSecretName: ""
 # A Secret of the type kubernetes.io/tls. With it, clients must use wss://. A renewal needs no restart.
+# For TLS on the admin port too, put FANLIGHT_ADMIN_TLS in env, where the probes can see it.
 tlsSecretName: ""
 
 # Values of the label topology.kubernetes.io/zone. Each gets a StatefulSet whose nodes know their zone.
+# To give zones to a running release, list "" among them, which keeps its nodes. Take "" out once you have scaled that set down.
 zones: []
 # The nodes in each zone, or in all if there are no zones. The default makes three or more in all.
 replicas: null

@@ -19,3 +19,15 @@ securityContext:
   fsGroupChangePolicy: OnRootMismatch
   seccompProfile: {type: RuntimeDefault}
 {{- end }}
+
+{{- /* A value of env as a node reads it. An empty one gives nothing, so that the Secret's holds. */}}
+{{- define "fanlight.setting" -}}
+  {{- if kindIs "slice" . }}
+    {{- range $i, $item := . }}{{ if $i }},{{ end }}{{ include "fanlight.setting" $item }}{{ end }}
+  {{- else if kindIs "string" . }}
+    {{- . }}
+  {{- else if not (kindIs "invalid" .) }}
+    {{- /* Helm reads numbers as floats, and would print a large one with an exponent. */}}
+    {{- toJson . }}
+  {{- end }}
+{{- end }}

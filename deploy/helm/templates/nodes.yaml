@@ -1,6 +1,7 @@
 {{- $app := .Release.Name }}
-{{- $zones := .Values.zones | default (list "") }}
-{{- $replicas := .Values.replicas | default (div (add 2 (len $zones)) (len $zones)) | int }}
+{{- $zones := .Values.zones | default (list "") | toStrings }}
+{{- $usual := div (add 2 (len $zones)) (len $zones) }}
+{{- $replicas := kindIs "invalid" .Values.replicas | ternary $usual .Values.replicas | int }}
 {{- $names := dict }}
 {{- $join := list }}
 {{- range $zone := $zones }}
@@ -9,6 +10,18 @@
   {{- range until (min $replicas 3 | int) }}
     {{- $join = append $join (printf "%s-%d.%s-peers:7402" $name . $app) }}
   {{- end }}
+{{- end }}
+{{- /* The sets that run now, which only a live release can show. */}}
+{{- $running := dict }}
+{{- $leaving := 0 }}
+{{- range (lookup "apps/v1" "StatefulSet" .Release.Namespace "").items }}
+  {{- if eq (toString .spec.serviceName) (printf "%s-peers" $app) }}
+    {{- $_ := set $running .metadata.name .spec.replicas }}
+    {{- if not (has .metadata.name (values $names)) }}{{ $leaving = add $leaving .spec.replicas }}{{ end }}
+  {{- end }}
+{{- end }}
+{{- if gt (int $leaving) 1 }}
+  {{- fail (printf "these zones would delete %d nodes at once: list the new zones beside the old, where \"\" is the set without one, and scale the old sets down a node at a time first" $leaving) }}
 {{- end }}
 {{- range $zone, $name := $names }}
 {{- $labels := dict "app" $app }}
@@ -21,13 +34,13 @@ metadata:
   name: {{ $name }}
 spec:
   serviceName: {{ $app }}-peers
-  {{- if not .Values.autoscaling.enabled }}
-  replicas: {{ $replicas }}
-  {{- end }}
+  {{- /* An autoscaler's set keeps its number, and so does one that the operator is emptying into zones. Left out, it would be 1. */}}
+  {{- $keeps := or .Values.autoscaling.enabled (and (not $zone) (gt (len $zones) 1)) | and (gt $replicas 0) }}
+  replicas: {{ $keeps | ternary (max $replicas (get $running $name | default 0)) $replicas }}
   # After an outage the first node may need another's log before it is ready.
   podManagementPolicy: Parallel
   minReadySeconds: 10
-  {{- if gt (len $zones) 1 }}
+  {{- if and $zone (gt (len $zones) 1) }}
   # The sets would otherwise each restart a node at the same moment, which may be all of them.
   updateStrategy: {type: OnDelete}
   {{- end }}
@@ -69,24 +82,28 @@ spec:
             - {name: FANLIGHT_TLS_KEY, value: /etc/fanlight/tls/tls.key}
             {{- end }}
             {{- range $variable, $value := .Values.env }}
-            {{- /* Helm reads numbers as floats, and would print a large one with an exponent. */}}
-            - {name: {{ $variable }}, value: {{ kindIs "string" $value | ternary $value (toJson $value) | quote }}}
+            {{- with include "fanlight.setting" $value }}
+            - {name: {{ $variable }}, value: {{ quote . }}}
+            {{- end }}
             {{- end }}
           ports:
             - {name: clients, containerPort: 7400}
             - {name: admin, containerPort: 7401}
             - {name: peers, containerPort: 7402}
+          {{- /* On the clients' port, a storm could fail the probes and have the node killed. */}}
+          {{- $adminTLS := get (.Values.env | default dict) "FANLIGHT_ADMIN_TLS" | toString | lower }}
+          {{- $scheme := has $adminTLS (list "true" "1" "yes") | ternary "HTTPS" "HTTP" }}
           readinessProbe:
-            httpGet: {path: /readyz, port: admin}
+            httpGet: {path: /readyz, port: admin, scheme: {{ $scheme }}}
             periodSeconds: 2
             failureThreshold: 2
           # A node answers once it has read its disk, which takes longer with more rows.
           startupProbe:
-            httpGet: {path: /healthz, port: admin}
+            httpGet: {path: /healthz, port: admin, scheme: {{ $scheme }}}
             periodSeconds: 2
             failureThreshold: 300
           livenessProbe:
-            httpGet: {path: /healthz, port: admin}
+            httpGet: {path: /healthz, port: admin, scheme: {{ $scheme }}}
             timeoutSeconds: 5
             failureThreshold: 6
           resources:
@@ -112,7 +129,7 @@ spec:
         {{- end }}
         resources:
           requests: {storage: {{ .Values.storage }}}
-{{- if .Values.autoscaling.enabled }}
+{{- if and .Values.autoscaling.enabled (gt $replicas 0) }}
 ---
 apiVersion: autoscaling/v2
 kind: HorizontalPodAutoscaler
