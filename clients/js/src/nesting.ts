@@ -1,36 +1,61 @@
 // Keeps all that the application sends inside the transaction of `applyOnce`. A COMMIT would save the key with half a
 // write, and a statement that comes after the end would commit by itself.
 
+import { rewriteStatements } from "./statements.js";
+
 const control =
-  /^\s*(?:(begin|start)|(commit|end)|rollback|abort)\b(?:\s+(?:work|transaction))?\s*(?:((?:isolation|read|not|deferrable)\b.*)|and\s+(?:no\s+chain|(chain)))?\s*$/is;
+  /^(?:(begin|start)|(commit|end)|rollback|abort)(?: work| transaction)?(?: ((?:isolation|read|not|deferrable)\b.*)| and (?:no chain|(chain)))?$/;
 
-/** Comments, which are the first group, and then each kind of quoted text. */
-const opaque =
-  /(--[^\n\r]*|\/\*[\s\S]*?\*\/)|\be'(?:[^'\\]|\\[\s\S]|'')*'|'[^']*'|"[^"]*"|\$([a-z_]\w*)?\$[\s\S]*?\$\2\$/gi;
+/** Turns the application's transactions into savepoints. The database pairs them up, as it alone knows which ran. */
+class Nesting {
+  /** No savepoint of the application's may have this name, or a ROLLBACK would stop at that one. */
+  readonly #name = `write_${Math.random().toString(36).slice(2)}`;
+  open = 0;
 
-function onSavepoint(statement: string): string | undefined {
-  const [found, begins, commits, modes, chains] = control.exec(statement) ?? [];
-  if (!found) return undefined;
-  // The database refuses another isolation level than the outer one.
-  if (begins) return `SAVEPOINT nested${modes ? `; SET TRANSACTION ${modes}` : ""}`;
-  return `${commits ? "" : "ROLLBACK TO nested; "}RELEASE nested${chains ? "; SAVEPOINT nested" : ""}`;
+  rewrite = (statement: string): string | undefined => {
+    if (/^prepare transaction ['e$]/.test(statement)) throw new Error("a write's transaction cannot be prepared");
+    const [found, begins, commits, modes, chains] = control.exec(statement) ?? [];
+    if (!found) return undefined;
+    const name = this.#name;
+    if (!chains) this.open = Math.max(this.open + (begins ? 1 : -1), 0);
+    // The database refuses another isolation level than the outer one.
+    if (begins) return `SAVEPOINT ${name}${modes ? `; SET TRANSACTION ${modes}` : ""}`;
+    return `${commits ? "" : `ROLLBACK TO ${name}; `}RELEASE ${name}${chains ? `; SAVEPOINT ${name}` : ""}`;
+  };
 }
 
-/** Has each statement that begins or ends a transaction work on a savepoint. */
-export function nest(text: string): string {
-  const bare = text.replace(opaque, (found, comment) => (comment ? " " : "?").repeat(found.length));
-  return bare.replace(/[^;]+/g, (statement, at) => onSavepoint(statement) ?? text.slice(at, at + statement.length));
+type Callback = (error: Error) => void;
+type Statement = string | { text?: unknown; callback?: Callback; submit?: unknown; handleError?: Callback } | undefined;
+
+/** Fails a call in the way that `pg` would: through its cursor or stream, its callback, or its promise. */
+function refuse(error: Error, first: Statement, rest: unknown[]): unknown {
+  const config = typeof first === "object" ? first : undefined;
+  const callback = [...rest, config?.callback].find((argument) => typeof argument === "function") as Callback;
+  if (!config?.submit && !callback) return Promise.reject(error);
+  queueMicrotask(() => (callback ? callback(error) : config?.handleError?.(error)));
+  return config?.submit ? config : undefined;
 }
 
 /** Lends a connection to `work`, until that ends. Only its lender may release it. */
 export async function lend<Db extends { query(text: string): unknown }>(db: Db, work: (db: Db) => unknown) {
+  const nesting = new Nesting();
   let ended = false;
-  const query = (first: string | { text?: unknown } | undefined, ...rest: unknown[]): unknown => {
-    if (ended) return Promise.reject(new Error("the write's transaction has ended: want each statement awaited"));
+  const query = (first: Statement, ...rest: unknown[]): unknown => {
     const text = typeof first === "string" ? first : first?.text;
-    const sent = typeof text === "string" ? nest(text) : text;
-    const changed = typeof first === "string" ? sent : { ...first, text: sent, name: undefined };
-    return Reflect.apply(db.query, db, [sent === text ? first : changed, ...rest]);
+    let sent = text;
+    try {
+      if (ended) throw new Error("the write's transaction has ended: want each statement awaited");
+      if (typeof text === "string") sent = rewriteStatements(text, nesting.rewrite);
+    } catch (error) {
+      return refuse(error as Error, first, rest);
+    }
+    if (sent === text) return Reflect.apply(db.query, db, [first, ...rest]);
+    // A cursor or a stream must stay the object that its caller listens to.
+    const config = typeof first === "object" && (first.submit ? first : { ...first });
+    return Reflect.apply(db.query, db, [
+      config ? Object.assign(config, { text: sent, name: undefined }) : sent,
+      ...rest,
+    ]);
   };
   const release = () => {};
   const get = (_: Db, name: string | symbol) =>
@@ -40,4 +65,5 @@ export async function lend<Db extends { query(text: string): unknown }>(db: Db, 
   } finally {
     ended = true;
   }
+  if (nesting.open) throw new Error("the write has left a transaction open: want a COMMIT or ROLLBACK for each BEGIN");
 }

@@ -79,6 +79,9 @@ export async function applyOnce<Db extends PoolConnection>(
   }
 }
 
+/** Tells a connection's transactions apart, whatever its settings. */
+const began = "CAST(extract(epoch FROM now()) AS text) AS began";
+
 /** Records an outcome in one transaction, unless the key has one. Gives the outcome that holds. */
 async function decide<Db extends PoolConnection>(
   pool: Pool<Db>,
@@ -95,13 +98,17 @@ async function decide<Db extends PoolConnection>(
     await db.query("BEGIN");
     // This waits for a copy of the request that is still under way.
     const added = await db.query(
-      "INSERT INTO applied_writes (key, refusal) VALUES ($1, $2) ON CONFLICT DO NOTHING RETURNING refusal",
+      `INSERT INTO applied_writes (key, refusal) VALUES ($1, $2) ON CONFLICT DO NOTHING RETURNING refusal, ${began}`,
       [key, refusal ? JSON.stringify(refusal) : null],
     );
     if (added.rows[0]) await lend(db, apply);
     const outcome =
       added.rows[0] ?? (await db.query("SELECT refusal FROM applied_writes WHERE key = $1", [key])).rows[0]!;
-    const receipt = (await db.query(receiptSql)).rows[0]!.receipt as Receipt;
+    const last = (await db.query(`SELECT receipt, ${began} FROM (${receiptSql}) made`)).rows[0]!;
+    if (added.rows[0] && last.began !== added.rows[0].began) {
+      throw new Error("the write has ended its own transaction, so a part of it may have been committed");
+    }
+    const receipt = last.receipt as Receipt;
     await db.query("COMMIT");
     clean = true;
     return outcome.refusal ? { receipt, refusal: JSON.parse(outcome.refusal as string) as Refusal } : { receipt };

@@ -25,6 +25,31 @@ function decodeUTF8(text: string): string {
   }
 }
 
+const membersOf = (claims: unknown) =>
+  Object.entries(claims && typeof claims === "object" ? claims : {}).map(
+    ([key, value]) => [Array.isArray(claims) ? key : decodeUTF8(key.slice(1)), key, value] as const,
+  );
+
+/** Follows a name as a node does: a JSON pointer, or keys between dots or slashes, which may also be part of a key. */
+function claimsAt(claims: unknown, path: string): unknown[] {
+  const pointer = path[0] === "/";
+  return membersOf(claims).flatMap(([name, , value]) => {
+    const step = pointer ? `/${name.replace(/~/g, "~0").replace(/\//g, "~1")}` : name;
+    if (path === step) return [value];
+    const goesOn = path.startsWith(`${step}/`) || (!pointer && path.startsWith(`${step}.`));
+    return goesOn ? claimsAt(value, path.slice(step.length + (pointer ? 0 : 1))) : [];
+  });
+}
+
+/** A name that finds nothing may be a slip, and the claim that it meant must still count. So then all do. */
+function countedClaims(all: Record<string, unknown>, counted: readonly string[] | undefined): unknown[] {
+  const members = membersOf(all);
+  const listed = counted?.every((path) => claimsAt(all, path).length) ? counted : undefined;
+  const whole = members.filter(([name]) => listed?.includes(name) ?? !sessionClaims.includes(name));
+  const nested = (listed ?? []).filter((path) => !members.some(([name]) => name === path)).sort();
+  return [...whole.map(([, key, value]) => [key, value]), ...nested.map((path) => claimsAt(all, path))];
+}
+
 /** As whom writes are made. */
 export class Writer {
   /** Names the person, whose writes all lie together. It is empty for a token with no `sub`, which cannot write. */
@@ -42,8 +67,7 @@ export class Writer {
   ) {
     const all = parseClaims(claims) ?? {};
     const sub = all["'sub"];
-    const counts = (name: string) => counted?.includes(name) ?? !sessionClaims.includes(name);
-    const kept = Object.entries(all).filter(([name]) => counts(decodeUTF8(name.slice(1))));
+    const kept = countedClaims(all, counted);
     this.#sub = typeof sub === "string" ? decodeUTF8(sub.slice(1)) : "";
     this.user = this.#sub && userOf(claims);
     this.owner = this.#sub && digest(JSON.stringify([cluster, this.user, kept]));

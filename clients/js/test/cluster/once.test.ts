@@ -2,9 +2,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { drizzle } from "drizzle-orm/node-postgres";
 import { Kysely, PostgresDialect, sql } from "kysely";
-import type { PoolClient } from "pg";
+import pg, { type PoolClient } from "pg";
 import { randomID } from "../../src/outbox/writer.js";
 import { appliedWritesSql, applyOnce, RefusedWrite } from "../../src/server.js";
+import { rewriteStatements } from "../../src/statements.js";
 import { keyPrefix } from "../../src/writekey.js";
 import { client, pool, write } from "./cluster.js";
 
@@ -79,12 +80,19 @@ test("a transaction that the write opens itself does not commit the key, or take
 test("a statement that comes after the write has failed is not sent", async () => {
   const request = newWrite();
   let late!: () => Promise<unknown>;
+  let lent!: PoolClient;
   const failing = applyOnce(pool, request, (db) => {
+    lent = db;
     late = () => db.query(insert(7)); // As another branch of a Promise.all does.
     throw new Error("the price server is down");
   });
   await assert.rejects(failing, /price server/);
   await assert.rejects(late, /has ended/);
+  assert.match(`${await new Promise((called) => lent.query(insert(7), called))}`, /has ended/);
+  assert.match(
+    `${await new Promise((called) => lent.query(new pg.Query(insert(7))).on("error", called))}`,
+    /has ended/,
+  );
   await applyOnce(pool, request, (db) => db.query(insert(7)));
   assert.equal(await arrivals(7), 1);
 });
@@ -93,6 +101,11 @@ test("a COMMIT with a comment, or among other statements, saves no half of a ref
   for (const statements of [
     ["/* route='a;b' */ BEGIN", insert(8), "COMMIT -- done"],
     [`BEGIN; ${insert(8)}; COMMIT;`],
+    [`BEGIN; ${insert(8)}; /* a /* b */ it's c */ COMMIT`],
+    [`BEGIN; ${insert(8)}; SELECT 1 AS a$b$; COMMIT; SELECT 2 AS c$b$`],
+    [`BEGIN; ${insert(8)}; SELECT $a$ $A$ ' $a$; COMMIT; SELECT ''`],
+    [`BEGIN; ${insert(8)}; SELECT $é$'$é$; COMMIT; SELECT ''`],
+    [`BEGIN; ${insert(8)}; SELECT E'a'\n '\\''; COMMIT; SELECT ''`],
     ["BEGIN", insert(8), "COMMIT AND CHAIN", insert(8), "END AND NO CHAIN"],
   ]) {
     const { refusal } = await applyOnce(pool, newWrite(), async (db) => {
@@ -101,6 +114,36 @@ test("a COMMIT with a comment, or among other statements, saves no half of a ref
     });
     assert.deepEqual([refusal?.message, await arrivals(8)], ["too late", 0]);
   }
+});
+
+test("a ROLLBACK undoes its whole transaction, whatever the write calls its savepoints", async () => {
+  await applyOnce(pool, newWrite(), async (db) => {
+    for (const text of ["BEGIN", insert(10), "SAVEPOINT nested", "ROLLBACK"]) await db.query(text);
+  });
+  assert.equal(await arrivals(10), 0);
+});
+
+test("a transaction that the write leaves open or prepares commits nothing", async () => {
+  for (const text of [`BEGIN; ${insert(11)}; BEGIN; ROLLBACK`, `${insert(11)}; PREPARE TRANSACTION 'a'`]) {
+    await assert.rejects(
+      applyOnce(pool, newWrite(), (db) => db.query(text)),
+      /left a transaction open|cannot be prepared/,
+    );
+  }
+  assert.equal(await arrivals(11), 0);
+});
+
+test("a write that gets around the lent connection and ends the transaction gets no receipt", async () => {
+  const escaping = applyOnce(pool, newWrite(), (db) => Reflect.apply(pg.Client.prototype.query, db, ["ROLLBACK"]));
+  await assert.rejects(escaping, /ended its own transaction/);
+});
+
+test("a function's body is sent as it is", () => {
+  const body = "CREATE FUNCTION f() RETURNS int BEGIN ATOMIC SELECT CASE WHEN true THEN 1 END; END";
+  assert.equal(
+    rewriteStatements(`${body}; END`, (statement) => (statement === "end" ? "RELEASE" : undefined)),
+    `${body};RELEASE`,
+  );
 });
 
 test("quoted text is sent as it is", async () => {
