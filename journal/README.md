@@ -7,6 +7,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 
 ## Clients and sign-in
 
+- [claim-paths](claim-paths.md): One way to name a claim
 - [client-staleness](client-staleness.md): How a client knows that it is stale
 - [demo-and-example](demo-and-example.md): The demo's pages, and an example that is installed
 - [framework-bindings](framework-bindings.md): Bindings for other frameworks, and a fake client

@@ -5,6 +5,10 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 
 - [activity](activity.md): A hook in an `Activity` that was shown again had old rows as `live`
 - [address-moves-between-full-servers](address-moves-between-full-servers.md): An address that moves from a nearly full server to a full one goes unseen
+- [admin-autoscaling-stops-most-nodes](admin-autoscaling-stops-most-nodes.md): Turning on autoscaling left one node
+- [admin-far-expiry-hides-from-inspect](admin-far-expiry-hides-from-inspect.md): A far expiry hid a node's connections from `inspect`
+- [admin-haproxy-refuses-large-token](admin-haproxy-refuses-large-token.md): HAProxy's file refused a large token
+- [admin-nginx-logs-parameters](admin-nginx-logs-parameters.md): nginx logged a query's parameters while a node was down
 - [all-fetch](all-fetch.md): One lost disk starts a new history, just after the other nodes have fetched (open)
 - [app-database-vacuum-full-resets](app-database-vacuum-full-resets.md): VACUUM FULL of the database reset readers
 - [app-owner-search-path-refuses-all](app-owner-search-path-refuses-all.md): `setup` and `check` pass, and nodes refuse every query
@@ -191,6 +195,8 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [fence-search-skips-split-commit](fence-search-skips-split-commit.md): A search of the log missed a commit that began on an earlier page
 - [fence-stale-function-body](fence-stale-function-body.md): A replaced function kept its old body
 - [fence-write-passes-ending-policy](fence-write-passes-ending-policy.md): A write passed a migration that was logged and had not ended
+- [field-inner-rollback-keeps-half](field-inner-rollback-keeps-half.md): A savepoint called `nested` kept half of a transaction under `applyOnce`
+- [field-late-callback-ends-server](field-late-callback-ends-server.md): A late statement with a callback ended the application's server
 - [final-sigma](final-sigma.md): A sigma was taken for final where PostgreSQL does not
 - [flaky-1](flaky-1.md): flaky-1: an old first result was handed over as live
 - [flaky-10](flaky-10.md): flaky-10: smaller faults of the suite
@@ -438,6 +444,10 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [promises-9](promises-9.md): Lost nodes made the database keep log for 30 s
 - [promoted-mid-query](promoted-mid-query.md): A node panicked in a failover
 - [provider-tokens](provider-tokens.md): Common providers' tokens did not work as issued
+- [public-capital-sub-passes-prefix](public-capital-sub-passes-prefix.md): A claim called `Sub` let one issuer sign for another's users
+- [public-nested-comment-lets-commit-through](public-nested-comment-lets-commit-through.md): A comment within a comment let a `COMMIT` through `applyOnce`
+- [public-nested-writer-claim-counts-nothing](public-nested-writer-claim-counts-nothing.md): A path in `writerClaims` counted no claim
+- [public-revocation-misses-listed-role](public-revocation-misses-listed-role.md): A revocation missed a role in a token's list
 - [purge-starves-fetch](purge-starves-fetch.md): Regular truncations kept a new node from joining
 - [query-aggregates-pair-wrong-rows](query-aggregates-pair-wrong-rows.md): Two aggregates paired wrong rows
 - [query-climb-runs-past-its-end](query-climb-runs-past-its-end.md): A bounded climb failed on a cycle
@@ -591,6 +601,8 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [slow-recovery](slow-recovery.md): Clients stayed stale for minutes on saturated cores
 - [sort-holds-all-rows](sort-holds-all-rows.md): The first three rows of a large table were refused
 - [sorted-rows](sorted-rows.md): Sorting a result's rows in place spoilt later results
+- [spec-key-set-token-never-expires](spec-key-set-token-never-expires.md): A key set's token without `exp` never expired
+- [spec-otlp-header-is-logged](spec-otlp-header-is-logged.md): A malformed OTLP header was logged with its credential
 - [sql-1](sql-1.md): A deep chain of operators killed the node
 - [sql-10](sql-10.md): A public table gave 42501 for a policy that PostgreSQL drops
 - [sql-11](sql-11.md): `CASE` and other fences did not guard
@@ -662,6 +674,12 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [totals-by-catalog](totals-by-catalog.md): Resuming users added up a whole table at each catalog
 - [traceless-left-out](traceless-left-out.md): A left-out table that leaves no trace gets published
 - [transcript-not-compared](transcript-not-compared.md): A transcribed commit may never be compared
+- [trial-chart-admin-tls-fails-probes](trial-chart-admin-tls-fails-probes.md): With TLS on the admin port, the chart's probes failed
+- [trial-chart-misreads-values](trial-chart-misreads-values.md): The chart misread an empty value, a list and zero
+- [trial-claim-path-ignored](trial-claim-path-ignored.md): A claim's path in another spelling found nothing, in silence
+- [trial-image-lacks-locale](trial-image-lacks-locale.md): The image had no locales
+- [trial-revoke-takes-unknown-issuer](trial-revoke-takes-unknown-issuer.md): `revoke` took a misspelt issuer
+- [trial-zones-replace-all-nodes](trial-zones-replace-all-nodes.md): Giving zones to a release replaced all its nodes at once
 - [two-readers-of-one-socket](two-readers-of-one-socket.md): A node could crash when its connection for the log failed early
 - [two-servers](two-servers.md): Nodes mixed up two servers that take writes
 - [type-names](type-names.md): Types that a node holds as text reached clients under internal names

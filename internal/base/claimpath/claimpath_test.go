@@ -20,7 +20,7 @@ func TestAPathIsFollowedOrRefused(t *testing.T) {
 	for text, want := range map[string]string{
 		"a.b.c": "[1]", "/a/b/c": "[1]", "a/b/c": "[1]", "https://x.example/app.org": "[2]", "/https:~1~1x.example~1app/org": "[2]",
 		"/$odd/~0~1": "[3]", "cognito:groups": "[4]", "p.q": "[5 6]", "/p.q": "[5]", "a.c": "[]",
-		"": "", "/": "", ".a.b": "", "$.a.b": "", "a..b": "", "a.": "", "/a/": "", "/a~b": "", "a[b]": "", `a."b"`: "", "a->b": "", "{a,b}": "", " a": "", `p\.q`: "",
+		"": "", "/": "", ".a.b": "", "$.a.b": "", "a..b": "", "a.": "", "/a/": "", "/a~b": "", "a[b]": "", `a."b"`: "", "a->b": "", "{a,b}": "", "'a'": "", `p\.q`: "",
 	} {
 		var got string
 		if path, err := Parse(text); err == nil {

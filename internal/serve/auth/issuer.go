@@ -166,7 +166,7 @@ func (v *Verifier) CheckIssuer(name string) error {
 	for _, i := range v.all {
 		names = append(names, i.name())
 	}
-	if name == AnyIssuer || slices.Contains(names, name) || len(v.all) == 1 && (name == "" || v.all[0].takesAny) {
+	if slices.Sort(names); name == AnyIssuer || slices.Contains(names, name) || len(v.all) == 1 && (name == "" || v.all[0].takesAny) {
 		return nil
 	}
 	return fmt.Errorf("say whose tokens are meant: --issuer may be %s or %s", strings.Join(names, ", "), AnyIssuer)
