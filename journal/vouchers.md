@@ -21,7 +21,7 @@ What it proves goes ahead of the policy in an `OR`: `true`, or a plain rest such
 | Also through a `SECURITY DEFINER` function | Not possible. It reads with other rights, so a visible row proves nothing of it. `issue_board` has that form. |
 
 One case is new. If one commit hides a parent and writes a child, the voucher no longer holds, and its cell must not be refreshed.
-A join did that at first, and we took it for harmless, since no result had the child. [It was not](bugs/vouched-child-computed-on.md).
+A join did that at first, and we took it for harmless, since no result had the child. [It was not](bugs/vouched-child-computed-on.md). Nor may [a trace](bugs/share-voucher-outlives-its-parent.md) leave such a cell behind.
 
 ## A cell for each row that might be shared
 

@@ -12,7 +12,7 @@ func NewSubplan(node Node, width int) *Subplan {
 	p := printer{exact: true}
 	p.node(node, 0)
 	sum := sha256.Sum256(p.text)
-	return &Subplan{Node: node, Width: width, Fingerprint: [16]byte(sum[:]), Volatile: p.volatile}
+	return &Subplan{Node: node, Width: width, Fingerprint: [16]byte(sum[:]), Volatile: p.volatile, Vouched: p.vouched}
 }
 
 // Explain describes a plan for people. #n is a column of the input, and @n an argument.
@@ -136,6 +136,7 @@ func (p *printer) group(n *Group, depth int) {
 }
 
 func (p *printer) scan(n *Scan, depth int) {
+	p.vouched = p.vouched || n.Vouched
 	if p.exact {
 		p.print("scan ", int(n.Table.ID), " ", len(n.Table.Columns), " ")
 		p.value(value.Text(n.As))

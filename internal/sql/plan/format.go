@@ -30,8 +30,8 @@ type printer struct {
 	text  []byte
 	args  []value.Value
 	exact bool
-	// volatile is set once a volatile call has been printed.
-	volatile bool
+	// volatile is set once a volatile call has been printed, and vouched once such a scan has.
+	volatile, vouched bool
 	// These serve people only.
 	within   *Scan      // names the columns
 	scans    []*Scan    // in the order in which they were printed
@@ -209,7 +209,7 @@ func (p *printer) types(types []value.Type) {
 }
 
 func (p *printer) apply(a Apply) {
-	p.volatile = p.volatile || a.Plan.Volatile
+	p.volatile, p.vouched = p.volatile || a.Plan.Volatile, p.vouched || a.Plan.Vouched
 	if p.exact {
 		p.text = fmt.Appendf(p.text, "plan %x", a.Plan.Fingerprint)
 	} else {

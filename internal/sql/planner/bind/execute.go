@@ -30,7 +30,7 @@ func (in *interpreter) queryOf(st parse.Parts) *query {
 	apart.parameters, apart.aliases = len(apart.variables), nil
 	defer func(own *routine, outer []expr) { in.routine, in.lateLiterals = own, outer }(in.routine, in.lateLiterals)
 	in.routine, in.lateLiterals = &apart, nil
-	q := in.bodyQuery(node)
+	q := in.markedQuery(node)
 	in.checks = append(in.checks, in.lateLiterals...)
 	return q
 }

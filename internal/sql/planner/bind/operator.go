@@ -33,6 +33,8 @@ func (s *scope) operation(e *pg.A_Expr) operand {
 	case pg.A_Expr_Kind_AEXPR_BETWEEN, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN, pg.A_Expr_Kind_AEXPR_BETWEEN_SYM, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM:
 		return s.between(kind, left, right)
 	}
+	refuseIf(name == "=" && (s.isMarker(left) || s.isMarker(right)) && s.settingIsOn("transform_null_equals"),
+		"EXECUTE of a text with = and a quoted value, under transform_null_equals,")
 	switch {
 	case left == nil:
 		return s.qualifiedBy(schema).operator(name, s.expr(right))

@@ -29,8 +29,19 @@ type markedText struct {
 	// joined computes the text with its markers.
 	joined expr
 	values map[string]operand
+	// quotings has what each marker of a quoted value stands for.
+	quotings []quoting
 	// mayVanish has the values that leave no text if they are NULL.
 	mayVanish []expr
+}
+
+// quoting is a value that a text quotes. Equal ones share a marker, as PostgreSQL would see equal literals.
+type quoting struct {
+	value expr
+	typ   value.Type
+	// cast is set if the value is cast to text, and not printed. The two differ for a boolean.
+	cast   bool
+	marker string
 }
 
 // withMarkers gives the statement and its values, or nil unless each stands as a literal of its own.
@@ -82,7 +93,7 @@ var (
 
 // text is empty if it is not known even with markers.
 func (m *markedText) text(computed expr) string {
-	m.values = map[string]operand{}
+	m.values, m.quotings = map[string]operand{}, nil
 	m.joined = m.mark(computed)
 	text, err := m.fold(m.joined)
 	if err != nil || runsOn.MatchString(text.Str()) {
@@ -110,7 +121,7 @@ func (m *markedText) mark(e expr) expr {
 	switch name := c.Func.Name; {
 	case name == "quote_literal" || name == "quote_nullable":
 		m.mayVanish = append(m.mayVanish, e)
-		return textConstant("'" + strings.ReplaceAll(m.quoted(e), "'", "''") + "'")
+		return textConstant("'" + strings.ReplaceAll(m.quoted(e, quoting{value: c.Args[0], typ: c.Func.Args[0], cast: c.Func.Args[0] != textType}), "'", "''") + "'")
 	case name == "cast" && isInteger(c.Func.Args[0]) && c.Func.Result == textType:
 		return m.integer(c.Args[0], c.Func.Args[0])
 	case name != "||" && name != "concat" && name != "concat_ws" && name != "format" || c.Func.Result != textType:
@@ -123,7 +134,7 @@ func (m *markedText) mark(e expr) expr {
 		case c.Func.Name == "format" && i > 0 && m.formatQuotes(c, i):
 			alone := slices.Repeat([]expr{logical.Null}, len(args))
 			alone[0], alone[i] = textConstant(fmt.Sprintf("%%%d$L", i)), arg
-			args[i] = textConstant(m.quoted(call(c.Func, alone...)))
+			args[i] = textConstant(m.quoted(call(c.Func, alone...), quoting{value: arg, typ: c.Func.Args[i]}))
 		case isInteger(c.Func.Args[i]):
 			args[i] = m.integer(arg, c.Func.Args[i])
 		case c.Func.Name != "format" || i > 0: // A value inside a template could hold a %.
@@ -148,10 +159,65 @@ func (m *markedText) formatQuotes(c *plan.Call, index int) bool {
 }
 
 // quoted gives the marker for an expression whose value is a literal in SQL.
-func (m *markedText) quoted(literal expr) string {
-	marker := fmt.Sprint(m.prefix, "'", len(m.values))
-	m.values[marker] = operand{expr: call(builtin.Unquote, literal), typ: unknownType}
-	return marker
+func (m *markedText) quoted(literal expr, q quoting) string {
+	for _, known := range m.quotings {
+		if known.typ == q.typ && known.cast == q.cast && m.budget.Equal(known.value, q.value) && !logical.Summarize(q.value).Volatile {
+			return known.marker
+		}
+	}
+	q.marker = fmt.Sprint(m.prefix, "'", len(m.values))
+	m.values[q.marker], m.quotings = operand{expr: call(builtin.Unquote, literal), typ: unknownType}, append(m.quotings, q)
+	return q.marker
+}
+
+// errMayBeEqual stands for what depends on whether a quoted value equals another literal.
+var errMayBeEqual = sqlerr.Unsupported("EXECUTE of a text whose GROUP BY, DISTINCT or ORDER BY depends on whether two of its values are equal,")
+
+// markedQuery binds a statement that may have markers. An error that equal values might spare it must reach no handler.
+func (in *interpreter) markedQuery(statement *pg.Node) *query {
+	if in.routine.quoted == nil {
+		return in.bodyQuery(statement)
+	}
+	walk(statement, func(node proto.Message) {
+		if s, ok := node.(*pg.SelectStmt); ok && in.routine.mayMatchGroupingSet(s) {
+			logical.Fail(errMayBeEqual)
+		}
+	})
+	q, err := logical.Catch(func() *query { return in.bodyQuery(statement) })
+	if err != nil && slices.Contains([]sqlerr.Code{groupingError, invalidColumnReference, ambiguousColumn}, sqlerr.From(err).Code) {
+		err = errMayBeEqual
+	}
+	return logical.Must(q, err)
+}
+
+// mayMatchGroupingSet reports whether a marker's value could decide if an expression is a key, and so NULL in a total.
+func (r *routine) mayMatchGroupingSet(s *pg.SelectStmt) bool {
+	if !slices.ContainsFunc(s.GetGroupClause(), func(key *pg.Node) bool { return key.GetGroupingSet() != nil }) {
+		return false
+	}
+	others := stringsIn(slices.Concat(s.GetTargetList(), s.GetSortClause(), s.GetWindowClause(), s.GetGroupClause(), []*pg.Node{s.GetHavingClause()}))
+	for _, key := range stringsIn(s.GetGroupClause()) {
+		if slices.ContainsFunc(others, func(other string) bool {
+			return other != key && (r.quoted[key].expr != nil || r.quoted[other].expr != nil)
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+func stringsIn(nodes []*pg.Node) (found []string) {
+	walk(&pg.List{Items: slices.DeleteFunc(slices.Clone(nodes), func(n *pg.Node) bool { return n == nil })}, func(node proto.Message) {
+		if literal, ok := node.(*pg.A_Const); ok && literal.GetSval() != nil {
+			found = append(found, literal.GetSval().GetSval())
+		}
+	})
+	return found
+}
+
+// isMarker reports whether a node of the statement at hand stands for a quoted value.
+func (s *scope) isMarker(node *pg.Node) bool {
+	return s.routine != nil && s.routine.quoted[node.GetAConst().GetSval().GetSval()].expr != nil
 }
 
 func (m *markedText) integer(e expr, t value.Type) expr {

@@ -21,7 +21,7 @@ func (f *frame) attempt(e *plan.Caught) plan.Expr {
 		defer func() { f.asksUntil, f.subplans = asksUntil, subplans }()
 		inner := f.newScope()
 		node := &plan.Attempt{Caught: &plan.Caught{Value: inner.over(nil).expr(e.Value)}}
-		sub = subplan{plan: plan.NewSubplan(node, 1), args: inner.args}
+		sub = inner.subplanOf(node, 1)
 		subplans[own] = sub
 	}
 	return &plan.Subquery{Apply: f.pass(sub)}

@@ -15,7 +15,7 @@ func (s *scope) recursive(r *logical.Recursive, want request) stream {
 		seed := inner.relation(r.Seed.Rel, request{need: s.summarize(r.Seed.Exprs...).Reads})
 		node := &plan.Recurse{Seed: inner.project(seed, r.Seed.Exprs).node, Distinct: r.Distinct}
 		node.Step = inner.over(logical.Exprs(r.Previous)).pass(s.yield(r.Step.Rel, r.Step.Exprs...))
-		sub = subplan{plan: plan.NewSubplan(node, len(r.Vars)), args: inner.args}
+		sub = inner.subplanOf(node, len(r.Vars))
 		s.subplans[own] = sub
 	}
 	rows := stream{node: &plan.Join{Left: unit().node, Right: s.over(nil).pass(sub)}, layout: logical.Exprs(r.Vars)}

@@ -64,9 +64,9 @@ func (s *scope) scan(r *logical.Scan, want request) stream {
 			node.Where = append(node.Where, f.exprs(patterns)...)
 		}
 		defer s.enterPolicy(true)()
-		policy, rest := d.vouched(policy, where)
+		policy, rest, vouched := d.vouched(policy, where)
 		s.offerVoucher(r)
-		node.Policy = f.expr(policy)
+		node.Policy, node.Vouched = f.expr(policy), vouched
 		if !single {
 			node.Gate = s.over(nil).expr(d.gate(rest, where))
 		}

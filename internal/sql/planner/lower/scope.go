@@ -219,14 +219,14 @@ func (f *frame) lower(e expr) plan.Expr {
 func (f *frame) apply(build func(inner *scope) stream) (plan.Apply, stream) {
 	inner := f.newScope()
 	rows := build(inner)
-	return f.pass(subplan{plan: plan.NewSubplan(rows.node, len(rows.layout)), args: inner.args}), rows
+	return f.pass(inner.subplanOf(rows.node, len(rows.layout))), rows
 }
 
 // yield builds a Subplan with exactly the given columns.
 func (l *Lowerer) yield(r logical.Rel, columns ...expr) subplan {
 	inner := l.newScope()
 	rows := inner.project(inner.relation(r, request{need: l.summarize(columns...).Reads}), columns)
-	return subplan{plan: plan.NewSubplan(rows.node, len(columns)), args: inner.args}
+	return inner.subplanOf(rows.node, len(columns))
 }
 
 // query applies the Subplan that yields a query's result, or tells if it has rows if that is nil.

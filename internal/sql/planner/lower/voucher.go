@@ -59,12 +59,12 @@ func (p prober) vouchers(where []expr) (found []voucher) {
 	return found
 }
 
-// vouched gives a policy that is equal to the one given on all rows that pass some conditions, and
-// the part of it that no voucher bears on.
-func (p prober) vouched(policy expr, where []expr) (whole, rest expr) {
+// vouched gives a policy that is equal to the one given on all rows that pass some conditions,
+// the part of it that no voucher bears on, and whether any does.
+func (p prober) vouched(policy expr, where []expr) (whole, rest expr, used bool) {
 	vouchers := p.vouchers(where)
 	if len(vouchers) == 0 || p.mayGuard(policy) || p.summarize(policy).Raises {
-		return policy, policy
+		return policy, policy, false
 	}
 	var all, others []expr
 	for _, condition := range logical.Conjuncts(policy) {
@@ -74,7 +74,19 @@ func (p prober) vouched(policy expr, where []expr) (whole, rest expr) {
 			all, others = append(all, condition), append(others, condition)
 		}
 	}
-	return logical.And(all...), logical.And(others...)
+	return logical.And(all...), logical.And(others...), len(others) < len(all)
+}
+
+// subplanOf closes the scope around a node. One that takes no column of a voucher has all of its own inside.
+func (s *scope) subplanOf(node plan.Node, width int) subplan {
+	sub := plan.NewSubplan(node, width)
+	if sub.Vouched {
+		sub.Vouched = false
+		for v := range s.summarize(s.args...).Reads {
+			sub.Vouched = sub.Vouched || s.secured[v] != nil
+		}
+	}
+	return subplan{plan: sub, args: s.args}
 }
 
 // proof gives a condition without subqueries that implies a policy's, and whether any voucher has gone into it.

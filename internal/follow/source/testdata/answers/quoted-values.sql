@@ -14,6 +14,21 @@ CREATE FUNCTION dropped(t text) RETURNS text LANGUAGE plpgsql STABLE AS $$ DECLA
 ! type's name ? SELECT run('SELECT count(*) FROM notes WHERE day >= date %L', day) FROM notes
 ? SELECT run('SELECT interval %L day', nullif(id, 3)) FROM notes
 ? SELECT id, run('SELECT CAST(%L AS date)', day) FROM notes
+CREATE FUNCTION twice(template text, a text, b text) RETURNS text LANGUAGE plpgsql STABLE AS $$ DECLARE r text; BEGIN EXECUTE format('SELECT string_agg(q::text, '','') FROM (' || template || ') q', a, b) INTO r; RETURN r; EXCEPTION WHEN others THEN RETURN 'failed'; END $$
+CREATE FUNCTION mixed(unit text) RETURNS SETOF timestamp LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN QUERY EXECUTE format('SELECT date_trunc(%L, day::timestamp) FROM notes GROUP BY date_trunc(', unit) || quote_literal(unit) || ', day::timestamp) ORDER BY 1'; END $$
+CREATE TABLE units (id int PRIMARY KEY, a text, b text); INSERT INTO units VALUES (1, 'month', 'month'), (2, 'year', 'year')
+? SELECT id, twice('SELECT date_trunc(%L, day), count(*) FROM notes GROUP BY date_trunc(%L, day) ORDER BY 1', a, a) FROM units
+? SELECT id, twice('SELECT DISTINCT date_trunc(%L, day) FROM notes ORDER BY date_trunc(%L, day)', a, a) FROM units
+? SELECT id, twice('SELECT date_trunc(%L, day), count(*) FROM notes GROUP BY ROLLUP (date_trunc(%L, day), day) ORDER BY 1, 2', a, a) FROM units
+? SELECT id, m FROM units, mixed(a) m
+! are equal ? SELECT id, twice('SELECT date_trunc(%L, day), count(*) FROM notes GROUP BY date_trunc(%L, day) ORDER BY 1', a, b) FROM units
+! are equal ? SELECT id, twice('SELECT DISTINCT date_trunc(%L, day) FROM notes ORDER BY date_trunc(''month'', day)', a, '') FROM units
+! are equal ? SELECT id, twice('SELECT date_trunc(%L, day) FROM notes GROUP BY ROLLUP (day, date_trunc(%L, day)) ORDER BY 1', a, b) FROM units
+CREATE FUNCTION equals(t text) RETURNS bigint LANGUAGE plpgsql STABLE SET transform_null_equals = on AS $$ DECLARE n bigint; BEGIN EXECUTE format('SELECT count(*) FROM notes WHERE title = %L', t) INTO n; RETURN n; END $$
+! transform_null_equals ? SELECT equals(title) FROM notes
+CREATE FUNCTION plus(n int) RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN n + 1; END $$
+CREATE FUNCTION counted() RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN plus(count(*)::int); EXCEPTION WHEN others THEN RETURN 0; END $$
+? SELECT counted()
 ! NULL ? SELECT dropped(title) FROM notes
 ! EXECUTE ? SELECT run('SELECT ''%s''', title) FROM notes
 ! EXECUTE ? SELECT run('SELECT id FROM notes ORDER BY %s', id) FROM notes
