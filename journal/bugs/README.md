@@ -592,6 +592,10 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [setting-after-schema](setting-after-schema.md): The setup committed the schema before `--setting`
 - [setting-comment](setting-comment.md): Other line ends or a note undid `--setting`
 - [setting-without-comments](setting-without-comments.md): A restore without comments lost `--setting`
+- [share-cramped-sort-keeps-revoked-row](share-cramped-sort-keeps-revoked-row.md): A sort that kept only its first rows sent a row whose share was deleted
+- [share-execute-quotes-value-twice](share-execute-quotes-value-twice.md): EXECUTE took a value that was quoted twice for two values
+- [share-voucher-limit-tells-value](share-voucher-limit-tells-value.md): A stale vouched cell was charged to its user
+- [share-voucher-outlives-its-parent](share-voucher-outlives-its-parent.md): A vouched cell outlived its parent
 - [silent-first-host](silent-first-host.md): Nodes never followed a promoted standby if the first host died silently
 - [silent-seize](silent-seize.md): Nodes on an earlier release's setup waited in silence
 - [slot-after-takeover](slot-after-takeover.md): The slot stood still for seconds after a takeover

@@ -44,7 +44,7 @@ func (s *spy) tap(v reflect.Value, visited map[any]bool) {
 		if v.Kind() == reflect.Pointer {
 			visited[v.Interface()] = true
 		}
-		if f, ok := v.Interface().(*builtin.Func); ok && f.Name == "repeat" && !s.tapped[f] {
+		if f, ok := reflect.TypeAssert[*builtin.Func](v); ok && f.Name == "repeat" && !s.tapped[f] {
 			eval := f.Eval
 			s.tapped[f], f.Eval = true, func(args []value.Value) (value.Value, error) {
 				s.seen[strings.Clone(args[0].Str())] = true
@@ -53,8 +53,8 @@ func (s *spy) tap(v reflect.Value, visited map[any]bool) {
 		}
 		s.tap(v.Elem(), visited)
 	case reflect.Struct:
-		for i := range v.NumField() {
-			s.tap(v.Field(i), visited)
+		for _, field := range v.Fields() {
+			s.tap(field, visited)
 		}
 	case reflect.Slice:
 		for i := range v.Len() {
