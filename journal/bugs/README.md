@@ -322,6 +322,10 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [leave-out-on-stand-in](leave-out-on-stand-in.md): The stand-in ignored `--leave-out`
 - [libpq-options](libpq-options.md): URLs that psql takes were refused
 - [lingering-limit](lingering-limit.md): Unmounted hooks took the subscriptions of those on show
+- [link-svelte-async-render-connects](link-svelte-async-render-connects.md): A server's render of Svelte that awaits opens a connection (open)
+- [link-svelte-derived-sees-half-transaction](link-svelte-derived-sees-half-transaction.md): Svelte's `derived` saw half of a transaction
+- [link-svelte-pages-start-again](link-svelte-pages-start-again.md): An endless list in Svelte dropped back to its first page
+- [link-vue-failed-query-keeps-last-user](link-vue-failed-query-keeps-last-user.md): In Vue, a query's function that threw left the last user's rows live
 - [list-places-rank](list-places-rank.md): Some lists ranked a hidden column
 - [listed-name-moves](listed-name-moves.md): A listed standby's name moves to a promoted server
 - [live-refused](live-refused.md): `/live` never answered a query that its node refused

@@ -79,6 +79,12 @@ export function querySource(
   return shown(views, compiled, { key, read: views.reader(key), watch });
 }
 
+/** @internal Stands in for a source that could not be made or watched. It keeps the other fields of a result. */
+export function failedSource<R extends Result<unknown>>(like: R, error: unknown): Source<R> {
+  const result = { ...like, ...loading, state: "error", error: asError(error) };
+  return { key: "", read: () => result, watch: () => () => {} };
+}
+
 /** @internal It takes one watcher at a time. */
 export function pagesSource<Row>(
   client: Client,

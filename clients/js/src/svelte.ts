@@ -4,39 +4,85 @@ import type { Client, SubscribeOptions } from "./client.js";
 import { Listeners } from "./listeners.js";
 import type { Page, PagesOptions, PagesResult } from "./pages.js";
 import type { Query, RowOf } from "./query.js";
-import { pagesSource, querySource, type Source } from "./sources.js";
+import { failedSource, pagesSource, querySource, type Source } from "./sources.js";
 import type { Result } from "./subscription.js";
 
 export type { Page, PagesResult };
 
 /** A readable store of Svelte. */
 export interface Store<R> {
-  subscribe(this: void, run: (result: R) => void): () => void;
+  subscribe(this: void, run: (result: R) => void, invalidate?: () => void): () => void;
 }
 
-function storeOf<R>(source: Source<R>): Store<R> {
-  const listeners = new Listeners<void>();
+interface Subscriber {
+  isBehind(): boolean;
+  invalidate: (() => void) | undefined;
+  catchUp(): void;
+}
+
+/** What a client's stores have in common. */
+class Stores {
+  readonly subscribers = new Set<Subscriber>();
+  /** The endless lists that have subscribers. */
+  readonly lists = new Map<string, Store<unknown>>();
+
+  /** `derived` waits for each input that has been invalidated, and so never sees one a transaction ahead of another. */
+  publish(): void {
+    const runs = new Listeners<void>();
+    for (const one of this.subscribers) {
+      if (!one.isBehind()) continue;
+      one.invalidate?.();
+      runs.add(() => this.subscribers.has(one) && one.catchUp());
+    }
+    runs.emit();
+  }
+}
+
+const storesByClient = new WeakMap<Client, Stores>();
+
+function storesOf(client: Client): Stores {
+  const stores = storesByClient.get(client) ?? new Stores();
+  storesByClient.set(client, stores);
+  return stores;
+}
+
+/** With a `listKey`, it is among the client's lists while it is watched. */
+function storeOf<R extends Result<unknown>>(stores: Stores, source: Source<R>, listKey?: string): Store<R> {
+  const own = new Set<Subscriber>();
   let stop: (() => void) | undefined;
-  const subscribe = (run: (result: R) => void) => {
-    let told = source.read();
-    run(told);
-    const leave = listeners.add(() => {
-      if (told === source.read()) return;
+  const changed = () => [...own].some((one) => one.isBehind()) && stores.publish();
+  const start = () => {
+    if (own.size === 0 || stop) return;
+    try {
+      stop = source.watch(changed);
+      if (listKey) stores.lists.set(listKey, store);
+    } catch (error) {
+      source = failedSource(source.read(), error);
+      changed();
+    }
+  };
+  const subscribe = (run: (result: R) => void, invalidate?: () => void) => {
+    let told: R;
+    const catchUp = () => {
       told = source.read();
       run(told);
-    });
+    };
+    const subscriber = { isBehind: () => told !== source.read(), invalidate, catchUp };
+    catchUp();
+    own.add(subscriber);
+    stores.subscribers.add(subscriber);
     // A server's render has left again by then, so it opens no connection.
-    void Promise.resolve().then(() => {
-      if (listeners.size > 0) stop ??= source.watch(() => listeners.emit());
-    });
+    void Promise.resolve().then(start);
     return () => {
-      leave();
-      if (listeners.size > 0) return;
+      stores.subscribers.delete(subscriber);
+      if (!own.delete(subscriber) || own.size > 0) return;
       stop?.();
       stop = undefined;
+      if (listKey && stores.lists.get(listKey) === store) stores.lists.delete(listKey);
     };
   };
-  return { subscribe };
+  const store = { subscribe };
+  return store;
 }
 
 /**
@@ -51,14 +97,17 @@ export function liveQuery<Q extends Query>(
   query: Q | null | undefined | false,
   options?: SubscribeOptions,
 ): Store<Result<RowOf<Q>>> {
-  return storeOf(querySource(client, query, options)) as Store<Result<RowOf<Q>>>;
+  return storeOf(storesOf(client), querySource(client, query, options)) as Store<Result<RowOf<Q>>>;
 }
 
-/** Keeps an endless list current, as React's `useLivePages` does. */
+/** Keeps an endless list current, as React's `useLivePages` does. Calls with the same code and first page share one list. */
 export function livePages<Row>(
   client: Client,
   query: (page: Page<Row>) => Query,
   options?: PagesOptions,
 ): Store<PagesResult<Row>> {
-  return storeOf(pagesSource(client, query, options)) as Store<PagesResult<Row>>;
+  const [stores, source] = [storesOf(client), pagesSource(client, query, options)];
+  // `$derived` calls this again, with a new closure, whenever anything that it has read changes.
+  const key = `${query} ${source.key}`;
+  return (stores.lists.get(key) ?? storeOf(stores, source, key)) as Store<PagesResult<Row>>;
 }

@@ -18,8 +18,8 @@ import {
 import type { Client, SubscribeOptions } from "./client.js";
 import type { Page, PagesOptions, PagesResult } from "./pages.js";
 import type { Query, RowOf } from "./query.js";
-import { pagesSource, querySource, type Source } from "./sources.js";
-import type { Result } from "./subscription.js";
+import { failedSource, pagesSource, querySource, type Source } from "./sources.js";
+import { loading, type Result } from "./subscription.js";
 
 export type { Page };
 
@@ -59,6 +59,17 @@ function refs<R>(read: () => R, names: readonly (keyof R)[]): ResultRefs<R> {
   return Object.fromEntries(names.map((name) => [name, toRef(() => read()[name])])) as unknown as ResultRefs<R>;
 }
 
+const noPages = { ...loading, hasMore: false, loadingMore: false, loadMore() {} };
+
+/** A `computed` that throws keeps its last value, which may be the last user's rows. So the throw is the result. */
+function orFailed<R extends Result<unknown>>(like: R, make: () => Source<R>): Source<R> {
+  try {
+    return make();
+  } catch (error) {
+    return failedSource(like, error);
+  }
+}
+
 const resultNames = ["rows", "columns", "state", "error"] as const;
 
 /**
@@ -73,7 +84,9 @@ export function useLiveQuery<Q extends Query>(
   options: MaybeRefOrGetter<SubscribeOptions> = {},
 ): ResultRefs<Flat<Result<RowOf<Q>>>> {
   const client = useClient();
-  const source = computed(() => querySource(client.value, toRaw(toValue(query)), toValue(options)));
+  const source = computed(() =>
+    orFailed<Result<unknown>>(loading, () => querySource(client.value, toRaw(toValue(query)), toValue(options))),
+  );
   return refs(follow(source) as () => Result<RowOf<Q>>, resultNames);
 }
 
@@ -83,9 +96,13 @@ export function useLivePages<Row>(
   options: PagesOptions = {},
 ): ResultRefs<Omit<PagesResult<Row>, "loadMore">> & { readonly loadMore: () => void } {
   const client = useClient();
-  const current = computed<[Client, Source<PagesResult<unknown>>]>((last) => {
-    const source = pagesSource(client.value, query, options);
-    return last?.[0] === client.value && last[1].key === source.key ? last : [client.value, source];
+  const current = computed<[Client | undefined, Source<PagesResult<unknown>>]>((last) => {
+    let owner: Client | undefined;
+    const source = orFailed<PagesResult<unknown>>(noPages, () => {
+      owner = client.value;
+      return pagesSource(owner, query, options);
+    });
+    return source.key && last && last[0] === owner && last[1].key === source.key ? last : [owner, source];
   });
   const read = follow(computed(() => current.value[1])) as () => PagesResult<Row>;
   return { ...refs(read, [...resultNames, "hasMore", "loadingMore"]), loadMore: () => read().loadMore() };

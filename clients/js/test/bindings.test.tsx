@@ -5,9 +5,10 @@ import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createCollection } from "@tanstack/db";
 import { integer, pgTable, QueryBuilder, text } from "drizzle-orm/pg-core";
+import { derived } from "svelte/store";
 import { createSSRApp, effectScope, shallowRef, watch } from "vue";
 import { renderToString } from "vue/server-renderer";
-import { type Client, sql } from "../src/index.js";
+import { type Client, createClient, sql } from "../src/index.js";
 import { useLiveQuery } from "../src/react.js";
 import { livePages, liveQuery, type Page } from "../src/svelte.js";
 import { fanlightCollectionOptions } from "../src/tanstack-db.js";
@@ -76,6 +77,60 @@ test("Vue never sees half a transaction, nor the last client's rows", async (t) 
 
 const pageOf = ({ after, through, limit }: Page<Item>) =>
   sql<Item>`SELECT ${after?.id ?? 0}, ${through?.id ?? 0}, ${limit}`;
+
+test("Vue shows an error, and not the last user's rows, if the query or the client fails for the next", async (t) => {
+  const [ann, bob] = [fake(t), fake(t)];
+  const session = shallowRef<{ client: Client; region?: number }>({ client: ann, region: 1 });
+  const jobs = () => sql<Item>`SELECT ${session.value.region!}`;
+  const results = inVue(
+    t,
+    () => session.value.client,
+    () => [vue.useLiveQuery(jobs), vue.useLivePages(jobs)],
+  );
+  const shown = () => results.map(({ state, rows }) => `${state.value} ${rows.value.length}`);
+  ann.set(jobs(), items(1));
+  for (const next of [{ client: bob }, { client: null!, region: 1 }]) {
+    session.value = { client: ann, region: 1 };
+    await until(shown, ["live 1", "live 1"]);
+    session.value = next;
+    assert.deepEqual(shown(), ["error 0", "error 0"]);
+  }
+});
+
+test("a store of Svelte that is derived from two queries never sees half a transaction", async (t) => {
+  const client = fake(t);
+  const seen: string[] = [];
+  const count = derived(
+    [liveQuery(client, open), liveQuery(client, done)],
+    ([a, b]) => `${a.rows.length}+${b.rows.length}`,
+  );
+  t.after(count.subscribe((both) => seen.push(both)));
+  for (const ids of [[1, 2], [2], []]) {
+    client.set(open, items(...ids));
+    client.set(done, items(1, 2).slice(ids.length));
+    await until(() => seen.at(-1), `${ids.length}+${2 - ids.length}`);
+  }
+  assert.deepEqual(seen, ["0+0", "2+0", "1+1", "0+2"]);
+});
+
+test("a store of Svelte whose client cannot start has that error", async (t) => {
+  const client = createClient({ url: "ws://127.0.0.1:0", token: "a" });
+  t.mock.method(client.connection, "start", () => assert.fail("no WebSocket"));
+  let last: unknown;
+  t.after(liveQuery(client, open).subscribe(({ error }) => (last = error?.message)));
+  await until(() => last, "no WebSocket");
+});
+
+test("a list of Svelte is kept while its code and first page are the same", async (t) => {
+  const client = fake(t);
+  const listOf = (region: number) => livePages<Item>(client, ({ limit }) => sql`SELECT ${region} LIMIT ${limit}`);
+  const list = listOf(1);
+  const leave = list.subscribe(() => {});
+  await sleep(0);
+  assert.deepEqual([listOf(1) === list, listOf(2) === list], [true, false]);
+  leave();
+  assert.notEqual(listOf(1), list);
+});
 
 for (const [name, follow] of Object.entries({
   Vue(t: TestContext, client: Client) {
