@@ -234,13 +234,9 @@ func TestEachOfflineWriteCommitsOnceInOrderAsItsOwnUser(t *testing.T) {
 	f.failOver("ann")
 	f.settle(1, "ann")
 
-	// Ann's other tab stays open, and sends with bob's cookie.
+	// Ann does not sign out, so her other tab stays open, and sends with bob's cookie.
 	f.proxy.closed.Store(true)
 	f.write(0, "ann")
-	var unsent int
-	if f.tabs[0].Eval("client.signOut().then(() => 0, (error) => error.count)", &unsent); unsent != 2 {
-		t.Errorf("the sign-out told of %d writes", unsent)
-	}
 	f.tabs[0].Navigate(f.pageOf("bob"))
 	f.proxy.closed.Store(false)
 	for range 3 {
@@ -253,5 +249,25 @@ func TestEachOfflineWriteCommitsOnceInOrderAsItsOwnUser(t *testing.T) {
 	f.settle(0, "bob")
 	f.tabs[0].Navigate(f.pageOf("ann"))
 	f.settle(0, "ann")
+
+	f.proxy.closed.Store(true)
+	f.write(0, "ann")
+	var unsent int
+	if f.tabs[0].Eval("client.signOut().then(() => 0, (error) => error.count)", &unsent); unsent != 2 {
+		t.Errorf("the sign-out told of %d writes", unsent)
+	}
+	f.tabs[1].WaitFor("list.result.error?.message === 'the user has signed out' && client.outbox.writes.length === 0")
+	f.proxy.closed.Store(false)
+	f.tabs[0].Navigate(f.pageOf("ann"))
+	f.settle(0, "ann")
+
+	// The browser freezes a tab while that is trying to send.
+	f.tabs[0].Eval("weakSignal.on = true", nil)
+	f.write(0, "ann")
+	f.tabs[0].WaitFor("weakSignal.hung >= 3")
+	f.tabs[0].Freeze()
+	f.tabs[1].Navigate(f.pageOf("ann"))
+	f.write(1, "ann")
+	f.settle(1, "ann")
 	t.Logf("%d requests", f.proxy.requests.Load())
 }

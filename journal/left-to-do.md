@@ -26,7 +26,6 @@ Topic: Testing and measuring
 - With many indexes wanted on the disk at once, on shared cores, first results took 15 to 43 s. `Tend` clears and folds before it builds, which may be the cause.
 - By reading, `indexAhead` can miss a table that is truncated and refilled between two looks, and a subscription that ends while it waits for an index leaves a goroutine until the build ends.
 - A pause of 0.5 s left a starved node with 4 of its 483 clients. Two minutes after its core was free again, it asked for only 0.26 of a share.
-- By reading, `keep()` in a tab from before a sign-out removes the next sign-in's kept entry for the same query.
 - By reading, `closeAtLastCommit` in `blind_test.go` can still miss a fence's commit that takes its id before the first probe and ends after the heartbeat.
 - One five-minute run at `slice` had 1,308 stale marks. Later runs had none, and the cause is unknown.
 - Two crash failovers under the recorder paused updates for 16 and 20 s. With 3,000 tables, three temporary views a second stop nearly all transcription.

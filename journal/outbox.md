@@ -16,7 +16,7 @@ Offline, `mutate` rejects and takes its patch back. An adopter's trial wrote an 
 
 Because only the first write ever goes, the lock between tabs saves requests and is not what makes the order. So a page without Web Locks is right too, and one seed in four of the random test runs without them.
 
-A write that has left is not sent again if a later failover loses it. That was considered: keep confirmed writes for a minute, and repeat them at a new history. By then later writes may be on the new primary, so the repeat would be out of order.
+At first, a write that had left was not sent again if a later failover lost it, since later writes might be on the new primary by then. [Holding those back](bugs/known-outbox-after-failover.md) while results are stale made the repeat possible.
 
 ## Keys, not sequence numbers
 
@@ -64,7 +64,7 @@ Each commit runs every waiting patch again, so the time grows with the queue. 2,
 
 ## Rare cases, as of 0.4.0
 
-- A patch that uses `before` does not start on rows that came after its write was first sent. After a crash, saved rows can lack a write that left in the last second.
+- A patch that uses `before` does not start on rows that came after its write was first sent.
 - One tab sends at a time where there are Web Locks. Elsewhere two may send the same key.
 - `writeTimeoutMs` is 15 s by default, and doubles at each miss, up to 16 times that.
 - `applyOnce` refuses for a `RefusedWrite`, and with the database's message for the SQLSTATEs 22…, 23…, 42501, 44000, 54000 and P0001.

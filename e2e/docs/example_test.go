@@ -36,7 +36,10 @@ func TestTheTechniciansAppWorksOffline(t *testing.T) {
 	}
 
 	page := browsertest.Open(t, site)
-	page.Type("input", "ann\r")
+	page.Type("input", "eve\r")
+	page.WaitText("[role=alert]", "no such user")
+	page.Type("input", "Ann \r")
+	page.WaitText("h1", "Jobs of ann")
 	page.WaitText("ul.live", "Cut fibre")
 	page.Eval("navigator.serviceWorker.ready.then(() => {})", nil)
 	testkit.Eventually(t, "every address is saved", func() (saved bool) {
@@ -53,8 +56,13 @@ func TestTheTechniciansAppWorksOffline(t *testing.T) {
 	page.Click("ul.stale li:last-child button")
 	page.WaitText("address", "9 Hill Road")
 	for _, title := range []string{"Burst pipe", "Vault alarm"} {
-		page.Click("button[name=finish]")
-		page.WaitNoText("ul", title)
+		// Each is a double tap, whose second half meets the next job.
+		page.WaitFor(`!!document.querySelector("[name=finish][aria-disabled=false]")`)
+		page.Eval(fmt.Sprintf(`new Promise((resolve) => {
+			const list = document.querySelector("ul"), tap = () => list.querySelector("[name=finish]").click();
+			new MutationObserver((_, observer) => list.innerText.includes(%q) || resolve(observer.disconnect(), tap())).observe(list, { childList: true });
+			tap();
+		})`, title), nil)
 	}
 	page.WaitText("p", "Waiting to be sent: 2.")
 
@@ -66,6 +74,9 @@ func TestTheTechniciansAppWorksOffline(t *testing.T) {
 	if !slices.Equal(done, []string{"Burst pipe"}) || len(page.Texts("li")) != 1 {
 		t.Errorf("%q are done, and the page has %q", done, page.Texts("li"))
 	}
-	page.Click("button[name=out]")
-	page.WaitText("button", "Sign in")
+	other := page.NewTab(site)
+	other.WaitText("ul", "Cut fibre")
+	other.Click("button[name=out]")
+	other.WaitText("button", "Sign in")
+	page.WaitText("[role=alert]", "the user has signed out")
 }

@@ -195,8 +195,19 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [fence-search-skips-split-commit](fence-search-skips-split-commit.md): A search of the log missed a commit that began on an earlier page
 - [fence-stale-function-body](fence-stale-function-body.md): A replaced function kept its old body
 - [fence-write-passes-ending-policy](fence-write-passes-ending-policy.md): A write passed a migration that was logged and had not ended
+- [field-adopted-write-shows-over-later-one](field-adopted-write-shows-over-later-one.md): An adopted write showed over a later one
+- [field-clock-step-calls-write-lost](field-clock-step-calls-write-lost.md): A committed write was called lost after the clock was put forward
+- [field-discard-erases-other-databases-writes](field-discard-erases-other-databases-writes.md): A sign-out erased another database's saved writes
+- [field-discarded-client-outlives-sign-out](field-discarded-client-outlives-sign-out.md): Clients that React threw away connected, and sent after a sign-out
+- [field-frozen-tab-stops-outbox](field-frozen-tab-stops-outbox.md): A tab that was frozen while it sent stopped the outbox
+- [field-idle-frozen-tab-hangs-write](field-idle-frozen-tab-hangs-write.md): An idle frozen tab hung the other tabs' writes
 - [field-inner-rollback-keeps-half](field-inner-rollback-keeps-half.md): A savepoint called `nested` kept half of a transaction under `applyOnce`
 - [field-late-callback-ends-server](field-late-callback-ends-server.md): A late statement with a callback ended the application's server
+- [field-patch-with-parameters-does-not-show](field-patch-with-parameters-does-not-show.md): A waiting write was missing where its patch read the parameters
+- [field-photos-freeze-each-start](field-photos-freeze-each-start.md): Waiting photos froze a page at each start
+- [field-refusal-in-full-store-stops-outbox](field-refusal-in-full-store-stops-outbox.md): A refusal in a full store stopped the outbox
+- [field-refused-write-stays-in-total](field-refused-write-stays-in-total.md): A refused write stayed in a total
+- [field-zoned-date-is-written-hours-off](field-zoned-date-is-written-hours-off.md): An offline write stored a time that was hours off
 - [final-sigma](final-sigma.md): A sigma was taken for final where PostgreSQL does not
 - [flaky-1](flaky-1.md): flaky-1: an old first result was handed over as live
 - [flaky-10](flaky-10.md): flaky-10: smaller faults of the suite
@@ -308,6 +319,8 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [known-7](known-7.md): A table that had a left-out name between two looks is published
 - [known-8](known-8.md): A dump with grants fails on a server without the nodes' role
 - [known-9](known-9.md): A part of a dump takes one more option where Fanlight is not
+- [known-outbox-after-failover](known-outbox-after-failover.md): A confirmed write that a failover lost was gone with no word
+- [known-saved-rows-lack-write](known-saved-rows-lack-write.md): After a crash, saved rows lacked a write that had left the outbox
 - [kotlin-sign-out-misses-writes](kotlin-sign-out-misses-writes.md): A sign-out in Kotlin overlooked unsent writes
 - [kotlin-writes-lost-at-close](kotlin-writes-lost-at-close.md): Kotlin writes that were made just before a close were lost
 - [kysely-plugins](kysely-plugins.md): Keys inside JSON missed Kysely's CamelCasePlugin
@@ -381,6 +394,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [ops-restore-meets-publication](ops-restore-meets-publication.md): The reader fails a restore through psql
 - [ops-setup-fails-a-dump](ops-setup-fails-a-dump.md): Running the setup again fails a dump
 - [ops-upgrade-before-setup](ops-upgrade-before-setup.md): Nodes that are upgraded before the setup look well until none can read
+- [ops-upgrade-forgets-kept-queries](ops-upgrade-forgets-kept-queries.md): An upgrade of the client forgot its kept queries
 - [ops-upgrade-keeps-old-description](ops-upgrade-keeps-old-description.md): An upgrade kept the old release's description
 - [ops-upgrade-resets-everyone](ops-upgrade-resets-everyone.md): A rolling upgrade from 0.2.0 reset everyone
 - [origin-port](origin-port.md): An allowed origin with its default port matched no page
@@ -401,6 +415,8 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [pages-4](pages-4.md): pages-4: the dashboard showed false figures after all nodes restarted
 - [pages-5](pages-5.md): pages-5: a selected query was lost when its rank changed
 - [pages-bulk](pages-bulk.md): One large commit ended a list of pages
+- [pages-sign-out-leaves-other-tab](pages-sign-out-leaves-other-tab.md): After a sign-out, another tab stayed live as that user
+- [pages-technician-app](pages-technician-app.md): A double tap finished two jobs in the technician's app
 - [parallel-dump](parallel-dump.md): A parallel dump failed behind the reader
 - [partial-restore](partial-restore.md): A part of a dump does not restore where Fanlight is not
 - [passing-setting](passing-setting.md): A heartbeat inside a setting that came and went had the old answer
@@ -452,6 +468,8 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [public-nested-comment-lets-commit-through](public-nested-comment-lets-commit-through.md): A comment within a comment let a `COMMIT` through `applyOnce`
 - [public-nested-writer-claim-counts-nothing](public-nested-writer-claim-counts-nothing.md): A path in `writerClaims` counted no claim
 - [public-revocation-misses-listed-role](public-revocation-misses-listed-role.md): A revocation missed a role in a token's list
+- [public-revoked-device-keeps-rows](public-revoked-device-keeps-rows.md): A revoked device kept its rows
+- [public-unreadable-write-stops-outbox](public-unreadable-write-stops-outbox.md): One write that the store could not read stopped the outbox
 - [purge-starves-fetch](purge-starves-fetch.md): Regular truncations kept a new node from joining
 - [query-aggregates-pair-wrong-rows](query-aggregates-pair-wrong-rows.md): Two aggregates paired wrong rows
 - [query-climb-runs-past-its-end](query-climb-runs-past-its-end.md): A bounded climb failed on a cycle

@@ -14,13 +14,19 @@ import pg from "pg";
 const [line] = await once(createInterface({ input: process.stdin }), "line");
 const cluster: { db: string; jwt_secret: string; nodes: { url: string }[] } = JSON.parse(line);
 const pool = new pg.Pool({ connectionString: cluster.db }).on("error", console.error);
-await pool.query(`${await readFile("example/schema.sql")}; ${appliedWritesSql}`);
+await pool.query(`${await readFile("example/schema.sql")}; ${appliedWritesSql}`).catch((error) => {
+  if (error.code !== "42P07") throw error; // An earlier run has made the tables.
+});
 
 // These stand in for an identity provider, and ask for no password.
 const encode = (part: object) => Buffer.from(JSON.stringify(part)).toString("base64url");
 const signature = (signed: string) => createHmac("sha256", cluster.jwt_secret).update(signed).digest();
 
-function tokenOf(sub: string): string {
+class UnknownUser extends Error {}
+
+function tokenOf(name: string): string {
+  const sub = name.trim().toLowerCase();
+  if (!["ann", "bob"].includes(sub)) throw new UnknownUser("There is no such user. Try ann or bob.");
   const signed = `${encode({ alg: "HS256" })}.${encode({ role: "authenticated", sub })}`;
   return `${signed}.${signature(signed).toString("base64url")}`;
 }
@@ -60,7 +66,8 @@ const server = createServer(async (request, response) => {
     const body = await route?.[1](request);
     response.writeHead(route ? 200 : 404, { "Content-Type": route?.[0] ?? "text/plain" }).end(body);
   } catch (error) {
-    response.writeHead(500, { "Content-Type": "text/plain" }).end(`${error}`);
+    const status = error instanceof UnknownUser ? 403 : 500;
+    response.writeHead(status, { "Content-Type": "text/plain" }).end((error as Error).message);
   }
 });
 server.listen(0, "127.0.0.1", () => console.log(`Open http://127.0.0.1:${(server.address() as AddressInfo).port}`));

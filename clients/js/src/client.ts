@@ -1,5 +1,5 @@
 import { Connection, type ConnectionOptions } from "./connection.js";
-import { badToken, closedError, type FanlightError } from "./errors.js";
+import { badToken, closedError, FanlightError } from "./errors.js";
 import type { ClientEvent } from "./events.js";
 import { Listeners } from "./listeners.js";
 import { LiveQuery } from "./livequery.js";
@@ -40,7 +40,6 @@ export class Client {
   readonly results: Results;
   /** @internal */
   readonly connection: Connection;
-  private readonly storage: OfflineStorage | undefined;
   /** @internal */
   readonly listeners = new Listeners<ClientEvent>();
   private readonly waits: Waits;
@@ -84,8 +83,12 @@ export class Client {
       },
     });
     this.waits = new Waits(results, this.connection, () => emit({ kind: "reached", position: this.position }));
-    this.storage = options.storage;
-    results.keeper = this.storage?.attach(results, this.connection, emit);
+    results.keeper = options.storage?.attach(results, this.connection, emit, () => {
+      const url = this.url ?? "";
+      const error = new FanlightError(closedError().code, "the user has signed out");
+      this.end(error);
+      emit({ kind: "failed", url, error });
+    });
   }
 
   /** Where all of the client's results stand. It is `0/0` until a node has served the client. */
@@ -198,10 +201,10 @@ export class Client {
     this.end(closedError());
   }
 
-  /** Closes the client, and erases all that its `storage` has saved. */
+  /** Closes the client, erases all that its `storage` has saved, and ends the user's other clients of that, in any tab. */
   async signOut(): Promise<void> {
     this.close();
-    await this.storage?.clear();
+    await this.results.keeper?.signOut();
   }
 
   private readonly wake = (): void => {

@@ -8,7 +8,7 @@ import { refresh } from "./requests.js";
 import { type Ending, Session, type SessionOwner } from "./session.js";
 import { Lookout } from "./spare.js";
 import { clearTimer, setTimer, type Timer } from "./time.js";
-import { type TokenSource, Tokens } from "./token.js";
+import { isRevocation, type TokenSource, Tokens } from "./token.js";
 
 /** Where and as whom a client connects. */
 export interface ConnectionOptions {
@@ -207,6 +207,8 @@ export class Connection {
     if (this.session) this.silences = this.session.silences;
     this.session = undefined;
     this.tokens.stop();
+
+    if (ending.why === "refused" && isRevocation(ending.error)) this.owner.results.revoke(claimsOf(this.tokens.judged));
 
     const retryAfterMs = ending.why === "refused" ? ending.error.retryAfterMs : undefined;
     const final = ending.why === "refused" && !retryAfterMs;

@@ -26,5 +26,5 @@ export type ClientEvent =
   | { readonly kind: "disconnected"; readonly url: string; readonly error: Error }
   /** The `storage` could not be read or written. The client works on without it, and tries again. */
   | { readonly kind: "unsaved"; readonly error: Error }
-  /** The client has given up, as on a bad token, and every subscription has that error. */
+  /** The client has given up, as on a bad token or a sign-out in another tab, and every subscription has that error. */
   | { readonly kind: "failed"; readonly url: string; readonly error: FanlightError };

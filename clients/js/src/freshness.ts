@@ -80,10 +80,13 @@ export class Freshness {
     this.confirmed?.();
   }
 
-  /** Whether the client's position is known to hold every commit before a moment. */
+  /**
+   * Whether the client's position is known to hold every commit before a moment. The proof is taken to be as old as it
+   * may be, and the moment as young, since the wall clock may have been put forward.
+   */
   covers(moment: Moment): boolean {
     const at = now();
-    return since(this.asOf, at) <= since(moment, at);
+    return since(this.asOf, at) <= at.monotonic - moment.monotonic;
   }
 
   /** Announces a change between live and stale, and looks again when results would turn stale. */

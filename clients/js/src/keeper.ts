@@ -1,5 +1,6 @@
 // The client's side of `@fanlight/client/offline`. It is only types, so a program without that pays nothing for them.
 
+import type { Claims } from "./claims.js";
 import type { FanlightError } from "./errors.js";
 import type { LiveQuery, QueryKeeper } from "./livequery.js";
 import type { Progress, Step } from "./records.js";
@@ -17,6 +18,12 @@ export interface Keeper extends QueryKeeper {
   /** Closes a subscription once it has rows, and keeps its query until a time. */
   pin(subscription: LiveQuery, until: number): Promise<void>;
   advanced(record: Step | Progress): void;
+  /** A token with these claims was revoked, and the client goes on. */
+  revoked(claims: Claims): void;
+  /** Erases all, and ends the user's other clients. */
+  signOut(): Promise<void>;
+  /** Looks whether the user has signed out elsewhere. It never rejects. */
+  look(): Promise<void>;
   /** The client is about to drop its rows. */
   stop(error: FanlightError): void;
 }

@@ -36,8 +36,17 @@ export interface Patch {
   readonly params: string | undefined;
   readonly change: RowPatch<unknown>;
   /** The rows that it first met, by the key of their query, for a hook or subscription that comes later. */
-  readonly met: Map<string, Rows>;
-  readonly write: { origin: Origin; outcome?: "arrived" | "failed" };
+  readonly met: Map<string, Met>;
+  /** It starts on rows from up to `origin`. Only those from up to `countsFrom` are known to lack it, if that is earlier. */
+  readonly write: { origin: Origin; readonly countsFrom?: Origin; outcome?: "arrived" | "failed" };
+}
+
+/** What lay under a patch, for one query. */
+interface Met {
+  readonly rows: Rows;
+  readonly params: readonly Cell[];
+  /** Whether the rows lack its write and have all earlier ones, so that it can count from them. */
+  readonly exact: boolean;
 }
 
 /** @internal Gives the patches that a write names. */
@@ -70,6 +79,45 @@ export function unsettled(patches: readonly Patch[]): Patch[] {
 type Rows = readonly unknown[];
 type Step = (rows: Rows) => Rows;
 
+/** Takes failed writes out of what later patches met. It goes through one query's patches, oldest first. */
+function mend(chain: Iterable<[Patch, Met | undefined]>, replace: (patch: Patch, met: Met) => void): void {
+  let without: Rows | undefined;
+  for (const [patch, met] of chain) {
+    if (!met) continue;
+    if (patch.write.outcome === "failed") {
+      without ??= met.rows;
+    } else if (without) {
+      replace(patch, { ...met, rows: without });
+      try {
+        without = patch.change(without, without, met.params);
+      } catch {} // It is its result's error where it shows.
+    }
+  }
+}
+
+/** @internal Does that for queries that nobody shows just now too. */
+export function mendMet(patches: readonly Patch[]): void {
+  const keys = patches.flatMap(({ write, met }) => (write.outcome === "failed" ? [...met.keys()] : []));
+  for (const key of new Set(keys)) {
+    mend(
+      patches.map((patch) => [patch, patch.met.get(key)]),
+      (patch, met) => patch.met.set(key, met),
+    );
+  }
+}
+
+/** Applies a patch for which there is no `before`. It gives nothing if the patch looks at that. */
+function applyBlind({ change }: Patch, rows: Rows, params: readonly Cell[]): Rows | undefined {
+  let looked = false;
+  const get = (_: Rows, name: PropertyKey) => {
+    looked = true;
+    return rows[name as number];
+  };
+  const before = new Proxy(rows, { get });
+  const after = change(rows, before, params);
+  return looked || after === before ? undefined : after;
+}
+
 const sameRows = (rows: Rows, others: Rows): boolean =>
   rows.length === others.length && rows.every((row, i) => row === others[i] || alike(row, others[i]));
 
@@ -97,7 +145,7 @@ function relate(real: Rows, shown: Rows, guess: Step, arrived: Step): "apart" | 
 /** @internal What one subscription or hook shows of its query's patches. */
 export class Overlay {
   /** The rows that each patch first met, oldest first. */
-  readonly #before = new Map<Patch, readonly unknown[]>();
+  readonly #before = new Map<Patch, Met>();
   #last: [result: Result<unknown>, patches: Patch[], shown: Result<unknown>, arrived: number] | undefined;
 
   constructor(private readonly query: Compiled) {}
@@ -113,7 +161,7 @@ export class Overlay {
       patch.shape === shape &&
       (!patch.params || patch.params === printed) &&
       (this.#before.has(patch) ||
-        (!!origin && mayShow(patch.write.origin, origin.claims, patch.met.has(key) ? undefined : origin)));
+        (!!origin && mayShow(patch.write.origin, origin.claims, patch.met.get(key)?.exact ? undefined : origin)));
     const own = unsettled(all.filter(fits));
     const arrived = own.filter(({ write }) => write.outcome).length;
     if (own.length === 0 || result.state === "loading" || result.error) {
@@ -139,28 +187,31 @@ export class Overlay {
 
   #apply(real: readonly unknown[], patches: Patch[]): readonly unknown[] {
     const { params, key } = this.query;
-    // Later patches met rows with a failed write in them.
-    let without: readonly unknown[] | undefined;
+    mend(this.#before, (patch, met) => this.#before.set(patch, met));
     const stays = new Set(patches);
-    for (const [patch, before] of this.#before) {
-      if (patch.write.outcome === "failed") {
-        without ??= before;
-      } else if (without) {
-        this.#before.set(patch, without);
-        patch.met.set(key, without);
-        without = patch.change(without, without, params);
-      }
-      if (!stays.has(patch)) this.#before.delete(patch);
-    }
+    for (const patch of this.#before.keys()) if (!stays.has(patch)) this.#before.delete(patch);
+    /** Whether each patch so far has been applied. */
+    let whole = true;
     let waiting: Step[] = [];
     const guess: Step = (from) => waiting.reduce((rows, change) => change(rows), from);
     return patches.reduce((rows, patch) => {
-      if (!patch.met.has(key)) patch.met.set(key, rows);
-      if (!this.#before.has(patch)) {
-        const { origin } = patch.write;
-        this.#before.set(patch, mayShow(origin, origin.claims, origins.get(real)) ? rows : patch.met.get(key)!);
+      let met = this.#before.get(patch);
+      let before = met?.exact ? met.rows : undefined;
+      if (!before) {
+        const origin = patch.write.countsFrom ?? patch.write.origin;
+        const early = mayShow(origin, origin.claims, origins.get(real));
+        const shared = patch.met.get(key);
+        const here = { rows, params, exact: early && whole };
+        met = here.exact ? here : shared?.exact ? shared : (met ?? here);
+        if (!shared || here.exact) patch.met.set(key, met);
+        this.#before.set(patch, met);
+        before = met.exact ? met.rows : early ? rows : undefined;
       }
-      const change = (from: readonly unknown[]) => patch.change(from, this.#before.get(patch)!, params);
+      const change = (from: Rows) => {
+        const changed = before ? patch.change(from, before, params) : applyBlind(patch, from, params);
+        whole &&= !!changed;
+        return changed ?? from;
+      };
       if (!patch.write.outcome) waiting.push(change);
       const relation = patch.write.outcome && relate(real, rows, guess, change);
       if (relation !== "conflicts") return relation === "apart" ? rows : change(rows);

@@ -20,6 +20,8 @@ export const digest = (text: string) =>
 /** Names a security context, within a cluster if one is given. What is not a JWT has the empty name, which matches nothing. */
 export const ownerOf = (claims: Claims, cluster = ""): string => (parseClaims(claims) ? digest(cluster + claims) : "");
 
+export const hasUser = (claims: Claims): boolean => !!parseClaims(claims)?.["'sub"];
+
 /** Names all contexts of one user. */
 export function userOf(claims: Claims, cluster = ""): string {
   const all = parseClaims(claims);

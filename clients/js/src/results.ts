@@ -4,7 +4,7 @@ import type { ClientEvent } from "./events.js";
 import { Freshness } from "./freshness.js";
 import type { Keeper } from "./keeper.js";
 import type { LiveQuery, Registry } from "./livequery.js";
-import { type Patch, unsettled } from "./optimistic.js";
+import { mendMet, type Patch, unsettled } from "./optimistic.js";
 import { mayShow, type Origin } from "./origin.js";
 import { Pacer } from "./pacer.js";
 import { formatPosition } from "./position.js";
@@ -98,6 +98,14 @@ export class Results implements Registry {
     this.notifyAll();
   }
 
+  /** Hears that a token was revoked. The rows are nobody's then, since there may never be another token for a node to refuse. */
+  revoke(claims: Claims): void {
+    this.keeper?.revoked(claims);
+    this.owner = "";
+    for (const subscription of this.all) subscription.begun = undefined;
+    this.onOutdated?.();
+  }
+
   request(subscription: LiveQuery): void {
     if (!this.continues) subscription.begun = undefined;
     const summary = subscription.begun && summarize(subscription.known);
@@ -142,6 +150,7 @@ export class Results implements Registry {
     if (due.length === 0) return;
     if (outcome === "failed") this.onOutdated?.();
     for (const { write } of due) write.outcome = outcome;
+    if (outcome === "failed") mendMet(this.patches);
     this.setPatches(unsettled(this.patches));
   }
 

@@ -12,6 +12,6 @@ export interface OfflineStorage {
   readonly store: Store | undefined;
   /** @internal */
   readonly name: string | undefined;
-  /** @internal */
-  attach(results: Results, connection: Connection, emit: (event: ClientEvent) => void): Keeper;
+  /** @internal `signedOut` hears that another client has signed this one's user out. */
+  attach(results: Results, connection: Connection, emit: (event: ClientEvent) => void, signedOut: () => void): Keeper;
 }

@@ -29,14 +29,16 @@ function withMicroseconds(date: Date, text: string): Date {
   return end > point + 4 ? new PreciseDate(date, text.slice(point + 4, end)) : date;
 }
 
+/** The digits that a Date prints past its milliseconds. Nothing else of that text counts, since a subclass may print its own zone. */
+export const finerDigits = (date: Date): string => /\.\d{3}(\d*)/.exec(date.toISOString())?.[1] ?? "";
+
 /** The text that PostgreSQL reads as this time, in a zone that is some seconds east of UTC. It takes no sign before a year. */
 export function printTimestamp(date: Date, east = 0): string {
   if (Math.abs(date.getTime()) === endOfTime) return date.getTime() < 0 ? "-infinity" : "infinity";
   const shifted = new Date(date.getTime() + 1000 * east);
   const year = shifted.getUTCFullYear();
-  const fraction = date.toISOString().split(".")[1]!.slice(0, -1);
   const zone = east ? (east < 0 ? "-" : "+") + new Date(1000 * Math.abs(east)).toISOString().slice(11, 19) : "Z";
-  const rest = shifted.toISOString().slice(-20, -4) + fraction + zone;
+  const rest = shifted.toISOString().slice(-20, -1) + finerDigits(date) + zone;
   return year > 0 ? String(year).padStart(4, "0") + rest : `${String(1 - year).padStart(4, "0")}${rest} BC`;
 }
 

@@ -19,6 +19,9 @@ const acceptedGraceMs = 60_000;
 /** How a node ends its refusal of a token that is only too old. The device's own clock may be wrong. */
 const expiredEnding = "token is expired";
 
+/** Whether a node's refusal says that an operator has withdrawn the token. */
+export const isRevocation = ({ message }: Error): boolean => message.endsWith("token was revoked");
+
 /** Holds the token to sign in with, and replaces it before it expires. */
 export class Tokens {
   token = "";

@@ -5,7 +5,7 @@ import { absent, committed, type Finding, unknown } from "./records.js";
 import { awaitPosition, findReceipt } from "./requests.js";
 import type { Results } from "./results.js";
 import type { Session } from "./session.js";
-import { clearTimer, type Moment, now, plus, setTimer, since, type Timer } from "./time.js";
+import { clearTimer, type Moment, now, plus, setTimer, type Timer } from "./time.js";
 
 /** Half the usual time between a cluster's heartbeats. */
 const askAgainAfterMs = 50;
@@ -183,7 +183,8 @@ export class Waits {
       return new WriteError(outcome === absent ? "lost" : "unknown");
     }
     // A new primary may be the one that took a write, so only a heartbeat from after any failover shows a loss.
-    const failedOver = interrupted && since(called, interrupted) >= 0 ? interrupted : plus(called, formerPrimaryMs);
+    const failedOver =
+      interrupted && interrupted.monotonic >= called.monotonic ? interrupted : plus(called, formerPrimaryMs);
     const short = position > place.position && freshness.covers(called) && freshness.covers(failedOver);
     return short ? new WriteError("unknown") : undefined;
   }

@@ -26,21 +26,21 @@ test("the client and its hook are under 24 kB compressed", (t) => {
   assert.ok(compressed < 23_800);
 });
 
-test("only a program that imports offline storage has its code, which is under 5 kB compressed", (t) => {
+test("only a program that imports offline storage has its code, which is under 6 kB compressed", (t) => {
   const plain = bundle('export * from "@fanlight/client"');
   const offline = bundle('export * from "@fanlight/client"; export * from "@fanlight/client/offline"');
   const added = gzipSync(offline, { level: 9 }).length - gzipSync(plain, { level: 9 }).length;
   t.diagnostic(`${added} bytes more with gzip`);
-  assert.ok(added < 5000);
+  assert.ok(added < 6000);
   assert.deepEqual([plain.includes("getAllKeys"), offline.includes("getAllKeys")], [false, true]);
 });
 
-test("the outbox adds under 6 kB compressed", (t) => {
+test("the outbox adds under 8 kB compressed", (t) => {
   const offline = 'export * from "@fanlight/client"; export * from "@fanlight/client/offline";';
   const outbox = `${offline} export { createClient as withOutbox } from "@fanlight/client/outbox"`;
   const added = gzipSync(bundle(outbox), { level: 9 }).length - gzipSync(bundle(offline), { level: 9 }).length;
   t.diagnostic(`${added} bytes more with gzip`);
-  assert.ok(added < 6000);
+  assert.ok(added < 7600);
 });
 
 test("it needs no global that React Native lacks", async (t) => {

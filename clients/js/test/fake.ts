@@ -120,6 +120,8 @@ export class FakeSocket {
   history = 7n;
   /** The hello's. */
   greetedIn = 0n;
+  /** Where the client stands. */
+  private position = 0;
   private hasHistory = false;
   private restored = 0n;
 
@@ -156,6 +158,7 @@ export class FakeSocket {
       this.token = input.string();
       input.byte();
       this.greetedIn = input.fixed64();
+      this.position = input.uint();
       this.hasHistory = this.greetedIn !== 0n;
     }
   }
@@ -182,12 +185,22 @@ export class FakeSocket {
 
   /** Advances the position by one. With no items it is only progress. */
   step(...items: Item[]): void {
+    this.stepTo(undefined, ...items);
+  }
+
+  stepTo(position: number | undefined, ...items: Item[]): void {
+    const from = this.restored ? 0 : this.position;
+    this.position = position ?? from + 1;
     this.batch((out) => {
       if (!this.hasHistory) progress(out.byte(3).fixed64(this.history));
       if (this.restored) out.byte(3).fixed64(this.restored);
       this.hasHistory = true;
       this.restored = 0n;
-      out.byte(1).byte(0).uint(1).int(0);
+      out
+        .byte(1)
+        .byte(0)
+        .uint(this.position - from)
+        .int(0);
       for (const item of items) item(out);
       progress(out.byte(0), this.lagMs);
     });

@@ -31,6 +31,8 @@ interface Commit {
 
 export class Database {
   history = 7n;
+  /** It moves with each round of the nodes. */
+  position = 100;
   commits: Commit[] = [];
   /** So many are on the standby, and nodes have read them. */
   replicated = 0;
@@ -55,8 +57,9 @@ export class Database {
       .flatMap(({ note }) => (note && note.bearer === bearer ? note.text : []));
   }
 
-  /** Loses what the standby lacks, and gives how many notes that were. */
-  failOver(): number {
+  /** Loses what the standby lacks, and gives how many notes that were. Nodes may have been some commits `ahead` of that. */
+  failOver(ahead = 0): number {
+    this.replicated -= ahead;
     this.copied = this.replicated;
     this.history++;
     return this.commits.splice(this.replicated).filter(({ note }) => note).length;
@@ -96,7 +99,7 @@ class Served extends FakeSocket {
     const due = this.ids.filter((id) => this.#sent.get(id) !== texts.join());
     for (const id of due) this.#sent.set(id, texts.join());
     const rows = (id: number) => (this.#counts.has(id) ? [[`${texts.length}`, ""]] : texts.map((text) => ["1", text]));
-    this.step(...due.map((id) => reset(id, ...rows(id))));
+    this.stepTo(db.position, ...due.map((id) => reset(id, ...rows(id))));
     for (const { id, receipt } of this.inquiries.splice(0)) {
       const at = db.commits.slice(0, db.replicated).findIndex((commit) => commit.receipt === receipt);
       this.find(id, at < 0 ? absent : at < db.copied ? unknown : committed, 1);
@@ -107,25 +110,31 @@ class Served extends FakeSocket {
 /** Gives the tabs Web Locks, or none, and a `BroadcastChannel` that runs on the test's clock. */
 function shareBetweenTabs(t: TestContext, hasLocks: boolean): void {
   const queues = new Map<string, Promise<unknown>>();
-  const request = (name: string, { signal }: LockOptions, work: () => Promise<unknown>) =>
+  const holders = new Map<string, () => void>();
+  const request = (name: string, { signal, steal }: LockOptions, work: () => Promise<unknown>) =>
     new Promise((resolve, reject) => {
       let granted = false;
       signal?.addEventListener("abort", () => granted || reject(signal.reason));
-      const turn = () => {
-        granted = true;
-        return signal?.aborted ? undefined : work().then(resolve, reject);
-      };
+      const turn = () =>
+        new Promise<void>((release) => {
+          granted = true;
+          if (signal?.aborted) return release();
+          holders.set(name, () => release(reject(new Error("stolen"))));
+          void work().then(resolve, reject).then(release);
+        });
+      if (steal) holders.get(name)?.();
       queues.set(name, (queues.get(name) ?? Promise.resolve()).then(turn));
     });
   const channels = new Set<Channel>();
   class Channel {
     onmessage = (_: { data: unknown }) => {};
-    constructor() {
+    constructor(readonly name: string) {
       channels.add(this);
     }
     postMessage(data: unknown) {
       for (const other of channels)
-        if (other !== this) setTimeout(() => channels.has(other) && other.onmessage({ data }), 0);
+        if (other !== this && other.name === this.name)
+          setTimeout(() => channels.has(other) && other.onmessage({ data }), 0);
     }
     close() {
       channels.delete(this);
@@ -162,11 +171,17 @@ export function office(t: TestContext, hasLocks = true) {
     /** Stands between a tab and the server. */
     proxy: (apply: () => WriteAnswer, _text: string, _attempt: Attempt): WriteAnswer | Promise<WriteAnswer> => apply(),
     /** Comes before each call of a store. It may wait or throw. */
-    beforeStore: (_method: string): unknown => undefined,
-    saved: () => [...disk.keys()].filter((key) => key.startsWith("fanlight-outbox/")),
+    beforeStore: (_method: string, _key?: string): unknown => undefined,
+    /** The keys of the writes that have not been confirmed. */
+    saved: () =>
+      [...disk.keys()].filter((key) => {
+        const marks = [...disk].filter(([other]) => other.startsWith(key.replace("/", "-marks/")));
+        return key.startsWith("fanlight-outbox/") && !marks.some(([, mark]) => mark.includes('"confirmed"'));
+      }),
 
     async pass(ms: number) {
       for (let left = ms; left > 0; left -= 50) {
+        db.position++;
         if (own.replicates) db.replicated = db.commits.length;
         for (const socket of sockets.splice(0).filter(({ closed }) => !closed)) {
           sockets.push(socket);
@@ -177,12 +192,12 @@ export function office(t: TestContext, hasLocks = true) {
       }
     },
 
-    tab(bearer: string, options: Partial<OutboxOptions<{ add: string }>> = {}) {
+    tab(bearer: string, { name, ...options }: Partial<OutboxOptions<{ add: string }>> & { name?: string } = {}) {
       let dead = false;
       const guarded =
         <Args extends unknown[], Value>(method: string, act: (...args: Args) => Value) =>
         async (...args: Args) => {
-          await own.beforeStore(method);
+          await own.beforeStore(method, args[0] as string);
           if (dead) throw new Error("the tab is dead");
           return act(...args);
         };
@@ -196,7 +211,7 @@ export function office(t: TestContext, hasLocks = true) {
         url: "ws://a",
         token: tokenFor(bearer),
         WebSocket,
-        storage: offlineStorage({ store }),
+        storage: offlineStorage({ store, ...(name && { name }) }),
         writeTimeoutMs: 1000,
         writes: {
           add: {

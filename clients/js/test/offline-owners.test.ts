@@ -193,8 +193,8 @@ test("signing out erases all, another tab saves no more, and the next user's cli
   assert.deepEqual(["boiler", "gate", "roof", "bob's"].filter(has), ["bob's"]);
 });
 
-test("a tab that was still waiting for its token at a sign-out saves nothing", async (t) => {
-  const { launch, connect, pass, has } = await device(t);
+test("a tab that was still waiting for its token at a sign-out ends when that comes, and saves nothing", async (t) => {
+  const { launch, sockets, pass, has } = await device(t);
   let arrive = (_: string) => {};
   const token = new Promise<string>((resolve) => {
     arrive = resolve;
@@ -202,10 +202,8 @@ test("a tab that was still waiting for its token at a sign-out saves nothing", a
   const { list } = await launch(() => token);
   await (await launch()).client.signOut();
   arrive(ann);
-  const node = await connect();
-  node.step(reset(node.ids[0]!, ["1", "boiler"]));
   await pass(1100);
-  assert.deepEqual([shown(list), has("boiler")], ["live boiler", false]);
+  assert.deepEqual([shown(list), has("boiler"), sockets.filter(({ closed }) => !closed)], ["error", false, []]);
 });
 
 test("a token that is set amid a resume gets none of its rows, on the screen or in the store", async (t) => {
@@ -227,7 +225,7 @@ test("a wiped store does not undo a sign-out", async (t) => {
   const { launch, connect, pass, has, disk } = await device(t);
   const { events } = await launch();
   const node = await connect();
-  await (await launch()).client.signOut();
+  await (await launch(tokenOf("bob"))).client.signOut();
   disk.clear();
   node.step(insert(node.ids[0]!, 0, ["2", "roof"]));
   await pass(100);
@@ -237,7 +235,7 @@ test("a wiped store does not undo a sign-out", async (t) => {
 test("a tab that had no query at a sign-out saves nothing", async (t) => {
   const world = await device(t);
   const idle = world.client({ token: ann, storage: offlineStorage({ store: world.tab() }) });
-  await (await world.launch()).client.signOut();
+  await (await world.launch(tokenOf("bob"))).client.signOut();
   idle.subscribe(jobs);
   const node = await world.connect();
   node.step(reset(node.ids[0]!, ["1", "boiler"]));

@@ -65,6 +65,7 @@ for (const seed of seeds) {
 
     for (let tick = 0; tick < 1500; tick++) {
       const at = random(2);
+      if (tabs[at]!.client.error) tabs[at] = open(); // The other tab has signed its user out.
       const tab = tabs[at]!;
       for (let writes = random(25) ? 0 : 1 + random(3); writes > 0; writes--) {
         const text = `${tab.bearer} ${made.size}${random(10) ? "" : "!"}`;

@@ -203,3 +203,31 @@ test("what is neither a receipt nor a position is refused at once", async (t) =>
   await world.pass(10);
   assert.equal(world.sockets.length, 0);
 });
+
+test("a clock that is put forward during a wait does not make a write lost", async (t) => {
+  const world = fakeWorld(t);
+  const client = world.client();
+  await world.pass(3000);
+  client.subscribe(jobs);
+  await world.pass(10);
+  const node = Object.assign(world.sockets[0]!, { standing: readyFlag | receiptsFlag }).accept();
+  node.step(reset(node.ids[0]!));
+  await world.pass(100);
+  let outcome = "waiting";
+  client.waitFor(`0/1.1.${"0".repeat(36)}`).then(
+    () => (outcome = "done"),
+    (error) => (outcome = error.outcome),
+  );
+  world.sleep(5000);
+  for (node.lagMs = 100; node.lagMs < 3000; node.lagMs += 100) {
+    node.pong();
+    node.step();
+    for (const { id } of node.inquiries.splice(0)) node.find(id, absent);
+    await world.pass(100);
+  }
+  node.lagMs = 0;
+  node.step();
+  for (const { id } of node.inquiries.splice(0)) node.find(id, committed, 2);
+  await world.pass(10);
+  assert.equal(outcome, "done");
+});

@@ -167,6 +167,13 @@ func (p *Page) Dark() {
 	testkit.Check(p.t, err)
 }
 
+// Freeze stops the page's timers, as a phone does to a tab in the background.
+func (p *Page) Freeze() {
+	p.t.Helper()
+	_, err := chromedp.Call(p.ctx, page.SetWebLifecycleState, page.SetWebLifecycleStateParams{State: "frozen"})
+	testkit.Check(p.t, err)
+}
+
 // Eval evaluates JavaScript, awaits a promise, and decodes the value into result unless that is nil.
 func (p *Page) Eval(expression string, result any) {
 	p.t.Helper()

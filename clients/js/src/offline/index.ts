@@ -2,6 +2,7 @@ import type { OfflineStorage } from "../storage.js";
 import { indexedDBStore } from "./indexeddb.js";
 import { ResultKeeper } from "./keep.js";
 import { Shelf, type Store } from "./shelf.js";
+import { nobody } from "./signout.js";
 
 export type { OfflineStorage, Store };
 
@@ -31,12 +32,12 @@ export function offlineStorage(options: OfflineOptions = {}): OfflineStorage {
   return {
     store: options.store,
     name,
-    clear: () => new Shelf(store, name ?? "").clear(),
-    attach(results, connection, emit) {
+    clear: () => new Shelf(store, name ?? "").clear(nobody),
+    attach(results, connection, emit, signedOut) {
       // A proxy may choose the cluster by any part of a URL.
       const urls = connection.nodes.all.map(({ url }) => url);
       const shelf = name === undefined ? new Shelf(store, "", urls) : new Shelf(store, name);
-      return new ResultKeeper(results, connection, emit, shelf, keep);
+      return new ResultKeeper(results, connection, emit, shelf, keep, signedOut);
     },
   };
 }

@@ -12,6 +12,14 @@ const open = (): Promise<IDBDatabase> =>
   });
 
 let opened: Promise<IDBDatabase> | undefined;
+/** Set while the page is frozen. It still gets messages then, but a transaction would hang, and hold up other tabs' for a minute. */
+let thawed: Promise<unknown> | undefined;
+
+function freeze(): void {
+  thawed ??= new Promise((resolve) => document.addEventListener("resume", resolve, { once: true })).then(() => {
+    thawed = undefined;
+  });
+}
 
 /** Resolves once the transaction has committed. After any failure the next call opens the database again. */
 async function transact<T>(
@@ -19,6 +27,8 @@ async function transact<T>(
   act: (table: IDBObjectStore) => IDBRequest,
   options?: IDBTransactionOptions,
 ): Promise<T> {
+  globalThis.document?.addEventListener("freeze", freeze);
+  if (thawed) await thawed;
   opened ??= open();
   let database: IDBDatabase | undefined;
   const forget = () => {

@@ -1,9 +1,11 @@
+import type { Claims } from "../claims.js";
 import type { Connection } from "../connection.js";
 import { asError, closedError, type FanlightError, nodeFull, overLimit } from "../errors.js";
 import type { ClientEvent } from "../events.js";
 import type { Keeper } from "../keeper.js";
 import { LiveQuery } from "../livequery.js";
 import { mayShow } from "../origin.js";
+import { hasUser, userOf } from "../owner.js";
 import type { Item, Progress, Step } from "../records.js";
 import type { Statement } from "../requests.js";
 import type { Results } from "../results.js";
@@ -11,6 +13,7 @@ import { clearTimer, setTimer, type Timer } from "../time.js";
 import { Pins } from "./pins.js";
 import { isCurrent, keyOf, resultOf, Saver, statementKey } from "./saver.js";
 import type { Pin, SavedResult, Shelf, Snapshot } from "./shelf.js";
+import { anybody } from "./signout.js";
 
 /** How long a connection waits for a store. */
 const restoreLimitMs = 3000;
@@ -69,6 +72,12 @@ export class ResultKeeper implements Keeper {
   #stopped = false;
   #timer: Timer | undefined;
   #restoredCount = 0;
+  #revocations = 0;
+  /** The last claims that named a user. A provider may give a visitor's token before the application signs out. */
+  #lastUser: Claims = "";
+  /** Those who signed out while the client was waiting for its first token. */
+  readonly #left = new Set<string>();
+  #signedOutElsewhere = false;
   #servedAt = Infinity;
 
   constructor(
@@ -77,10 +86,11 @@ export class ResultKeeper implements Keeper {
     private readonly emit: (event: ClientEvent) => void,
     private readonly shelf: Shelf,
     private readonly maxKept: number,
+    private readonly signedOut: () => void,
   ) {
     const current = () => [...this.#kept.values(), ...results.all.filter((one) => one.watched)];
     this.#saver = new Saver(results, shelf, current, this.#report);
-    shelf.open();
+    shelf.open((user) => this.#hearSignOut(user));
   }
 
   /** A `waitFor` may connect before any subscription. */
@@ -153,6 +163,7 @@ export class ResultKeeper implements Keeper {
   }
 
   leaveClaims(): void {
+    if (hasUser(this.results.claims)) this.#lastUser = this.results.claims;
     this.#saver.flush();
     this.#pins.clear();
     for (const key of this.#kept.keys()) this.#discard(key);
@@ -189,7 +200,36 @@ export class ResultKeeper implements Keeper {
     void Promise.resolve().then(this.#saver.flush);
   }
 
+  revoked(claims: Claims): void {
+    this.#revocations++;
+    this.#erase(false, claims);
+  }
+
+  /** What the store has after another client's sign-out is the next sign-in's. */
+  async signOut(): Promise<void> {
+    const { claims } = this.results;
+    const leaving = hasUser(claims) ? claims : this.#lastUser || claims;
+    if (!this.#signedOutElsewhere) await this.shelf.clear(leaving ? userOf(leaving) : anybody);
+  }
+
+  look(): Promise<void> {
+    return this.shelf.look();
+  }
+
+  #hearSignOut(user: string): void {
+    const { claims } = this.results;
+    if (!claims) {
+      // A token that has yet to be asked for is the next sign-in's.
+      if (this.#started || this.connection.running) this.#left.add(user);
+    } else if (user === userOf(claims) || user === anybody) {
+      this.#signedOutElsewhere = true;
+      this.#saver.end();
+      this.signedOut();
+    }
+  }
+
   stop(error: FanlightError): void {
+    if (error.code === closedError().code) this.shelf.close();
     if (this.#stopped) return;
     this.#stopped = true;
     if (error.code === closedError().code) this.#saver.flush();
@@ -203,9 +243,9 @@ export class ResultKeeper implements Keeper {
   readonly #report = (error: unknown): void => this.emit({ kind: "unsaved", error: asError(error) });
 
   /** Erases what the user has saved under any claims, or under all but the present ones. */
-  #erase(sparePresent: boolean): void {
+  #erase(sparePresent: boolean, claims = this.results.claims): void {
     if (!sparePresent) this.#saver.forget();
-    this.shelf.erase(this.results.claims, sparePresent).catch(this.#report);
+    this.shelf.erase(claims, sparePresent).catch(this.#report);
   }
 
   #start(): void {
@@ -218,12 +258,21 @@ export class ResultKeeper implements Keeper {
 
   restore(): void {
     const { claims } = this.results;
-    if (!this.#started || !claims) return;
+    const left = claims ? [...this.#left] : [];
+    if (claims) this.#left.clear();
+    for (const user of left) if (!this.#signedOutElsewhere) this.#hearSignOut(user);
+    if (!this.#started || !claims || this.#signedOutElsewhere) return;
     for (const resume of this.#pinning.splice(0)) resume();
+    const revocations = this.#revocations;
     this.#restored = new Promise((resolve) => {
       const limit = setTimer(resolve, restoreLimitMs);
       void Promise.all([this.shelf.loadPins(claims), this.shelf.load(claims)])
-        .then(([pins, snapshot]) => this.#takeUp(claims === this.results.claims ? pins : [], snapshot))
+        .then(([pins, snapshot]) =>
+          this.#takeUp(
+            claims === this.results.claims ? pins : [],
+            revocations === this.#revocations ? snapshot : undefined,
+          ),
+        )
         .catch(this.#report)
         .finally(() => {
           clearTimer(limit);
@@ -235,6 +284,7 @@ export class ResultKeeper implements Keeper {
   #takeUp(pins: Pin[], snapshot: Snapshot | undefined): void {
     if (this.#stopped) return;
     for (const pin of pins) this.#pins.restore(pin);
+    if (snapshot?.claims === this.results.claims) for (const result of snapshot.results) this.#pins.migrate(result);
     if (snapshot) this.#show(snapshot);
     const asked = new Set(this.results.all.map(statementKey));
     for (const pin of this.#pins.all) if (!asked.has(keyOf(pin))) this.#ask(pin);

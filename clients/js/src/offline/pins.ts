@@ -1,6 +1,6 @@
 import type { Statement } from "../requests.js";
 import { keyOf } from "./saver.js";
-import type { Pin } from "./shelf.js";
+import type { Pin, SavedResult } from "./shelf.js";
 
 /** The queries that `client.keep` holds for the present claims. */
 export class Pins {
@@ -26,6 +26,11 @@ export class Pins {
   /** What this run has said is later. */
   restore(pin: Pin): void {
     if (!this.#byKey.has(keyOf(pin))) this.#byKey.set(keyOf(pin), pin);
+  }
+
+  /** Gives a pin that was saved with its rows an entry of its own. */
+  migrate({ keptUntil = 0, ...statement }: SavedResult): void {
+    if (keptUntil > Date.now() && !this.#byKey.has(keyOf(statement))) void this.set(statement, keptUntil);
   }
 
   clear(): void {

@@ -5,6 +5,7 @@ import { mayShow } from "../origin.js";
 import { digest, ownerOf, userOf } from "../owner.js";
 import type { Column, Place } from "../records.js";
 import type { Statement } from "../requests.js";
+import { announceEra, anybody, eraAfter, follows, listenForEras, nobody, whoLeft } from "./signout.js";
 
 type Entry = [key: string, value: string];
 
@@ -26,6 +27,8 @@ export interface SavedResult extends Statement {
   cursor: Uint8Array;
   columns: readonly Column[];
   rows: Cell[][];
+  /** Its pin, in a snapshot from before pins had entries of their own. */
+  keptUntil?: number;
 }
 
 /** A query that `client.keep` holds until a time, in milliseconds since 1970. */
@@ -88,7 +91,7 @@ const isAsLate = (claims: Claims, place: Place, other: Place) =>
  *   Any snapshot from before its `since` is outdated.
  * - `pin/OWNER/QUERY` is a pin. It is apart from the rows, which may not have come yet, and which any tab replaces.
  * - `era` changes when all is erased. Snapshots of another era do not count, and a shelf of another writes no more.
- *   It is never empty, so a store that the browser has wiped is of no shelf's era. It begins with its sign-out's time, or 0.
+ *   It is never empty, so a store that the browser has wiped is of no shelf's era.
  *
  * An owner is a hash of the `cluster` and the claims. So clusters share an era, and one sign-out erases the rows of all.
  */
@@ -97,6 +100,11 @@ export class Shelf {
   private readonly cluster: string;
   readonly #urls: string[];
   #era: string | undefined;
+  /** The last era that it has heard of, and the last that it has read. A notice comes before the store has its era. */
+  #heard = "";
+  #read = "";
+  #signedOut: ((user: string) => void) | undefined;
+  #stopListening: (() => void) | undefined;
   /** When the client was made, if the store failed then. */
   #missedAt = Infinity;
   /** The owners whose rows it has loaded or saved. */
@@ -116,13 +124,30 @@ export class Shelf {
   }
 
   /** Notes the era, so that a sign-out counts even before the client knows its user. A load reports a store that fails. */
-  open(): void {
+  open(signedOut: (user: string) => void): void {
     const at = Date.now();
+    this.#signedOut = signedOut;
     void this.#inTurn(() =>
       this.#inEra().catch(() => {
         this.#missedAt = at;
       }),
     );
+  }
+
+  /** Tells of no more sign-outs. */
+  close(): void {
+    this.#signedOut = undefined;
+    this.#stopListening?.();
+  }
+
+  /** Looks for a sign-out of which no notice came. It never rejects. */
+  async look(): Promise<void> {
+    if (this.#heard) await this.#inEra().catch(() => {});
+  }
+
+  hear(era?: string): void {
+    if (!era) void this.look();
+    else if (follows(era, this.#heard)) this.#enter(era);
   }
 
   /** What is damaged, or of another format, counts as nothing. */
@@ -209,7 +234,8 @@ export class Shelf {
     const owner = this.#ownerOf(claims);
     const key = `pin/${owner}/${digest(JSON.stringify([pin.sql, pin.params]))}`;
     return this.#inTurn(async () => {
-      const holds = !!owner && pin.until > Date.now() && (await this.#inEra());
+      if (!owner || !(await this.#inEra())) return; // The entry may be the next sign-in's.
+      const holds = pin.until > Date.now();
       if (holds) await this.#set(key, JSON.stringify({ ...pin, era: this.#era }));
       if (!holds || !(await this.#inEra())) await this.store.removeItem(this.#prefix + key);
     });
@@ -227,11 +253,14 @@ export class Shelf {
     });
   }
 
-  clear(): Promise<void> {
+  /** Erases all, and signs a user out. */
+  clear(user: string): Promise<void> {
     return this.#inTurn(async () => {
+      const era = eraAfter(await this.#get("era").catch(() => ""), user);
+      announceEra(era);
       // The first makes room in a full store. The second removes what another tab wrote meanwhile.
       await this.#eraseAll();
-      await this.#set("era", `${Date.now()} ${Math.random()}`);
+      await this.#set("era", era);
       await this.#eraseAll();
     });
   }
@@ -277,8 +306,24 @@ export class Shelf {
       );
       era = await this.#get("era");
     }
-    this.#era ??= Number.parseInt(era.slice(0, 13), 10) > this.#missedAt ? "" : era;
+    const isLater = Number.parseInt(era.slice(0, 13), 10) > this.#missedAt;
+    this.#era ??= isLater ? "" : era;
+    if (!this.#heard) {
+      this.#heard = era;
+      // A server has no store, and so never listens.
+      if (this.#signedOut) this.#stopListening ??= listenForEras(this);
+      if (isLater) this.#signedOut?.(era.split(" ")[3] ?? anybody);
+    } else if (era && era !== this.#read && !follows(this.#heard, era)) {
+      this.#enter(era);
+    }
+    this.#read = era;
     return !!era && era === this.#era;
+  }
+
+  #enter(era: string): void {
+    const user = whoLeft(this.#heard, era);
+    this.#heard = era;
+    if (user !== nobody) this.#signedOut?.(user);
   }
 
   async #eraseAll(): Promise<void> {

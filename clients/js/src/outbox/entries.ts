@@ -1,49 +1,55 @@
 import type { Store } from "../offline/shelf.js";
-import type { Refusal } from "../writekey.js";
-import { parseArgs } from "./args.js";
+import {
+  bodies,
+  type Entry,
+  type Head,
+  keptAtMostMs,
+  type Mark,
+  marks,
+  parseBody,
+  parseJSON,
+  parts,
+  printBody,
+  printMark,
+  withMark,
+} from "./entry.js";
 import { inTurn, type Notice, type Tabs } from "./tabs.js";
 import type { Writer } from "./writer.js";
 
-const format = 1;
-const folder = "fanlight-outbox/";
+/** How often a write is asked for, of a store that gives other values, before it counts as unreadable. */
+const readTries = 5;
 
-/** A saved write. Each is one value of the store, so no crash and no other tab can leave half of a change. */
-export interface Entry {
-  readonly id: string;
-  /** That of its `Writer`. */
-  readonly owner: string;
-  readonly order: number;
-  readonly key: string;
-  readonly name: string;
-  readonly args: string;
-  readonly madeAt: number;
-  /** Where the sender's results stood before its first attempt. Later rows may have the write. */
-  readonly sent?: readonly [history: string, position: string] | undefined;
-  readonly refusal?: Refusal | undefined;
+/** The users of whom a store has writes. */
+export const usersIn = async (store: Store): Promise<string[]> => [
+  ...new Set((await store.getAllKeys()).filter((key) => key.startsWith(bodies)).map((key) => key.split("/")[1]!)),
+];
+
+/** What a tab has read of one write. */
+interface Copy {
+  readonly text: string;
+  /** It is known even if the rest is not. */
+  readonly storage: string | undefined;
+  body?: Entry | undefined;
+  /** The key of the mark that was read. */
+  markKey?: string | undefined;
+  /** A mark for which the store had no room. */
+  unsaved?: Entry | undefined;
 }
 
-function parse(text: string): Entry | undefined {
-  try {
-    const entry = JSON.parse(text);
-    parseArgs(entry.args);
-    entry.sent?.map(BigInt);
-    const named = [entry.id, entry.owner, entry.key, entry.name].every((part) => typeof part === "string");
-    return entry.format === format && named && Number.isFinite(entry.order) ? entry : undefined;
-  } catch {
-    return undefined;
-  }
-}
-
-/** How many writes a store has, of any user. */
-export const countAll = async (store: Store): Promise<number> =>
-  new Set((await store.getAllKeys()).filter((key) => key.startsWith(folder))).size;
-
-/** One user's saved writes, and this tab's copy of them. Nothing erases one but a receipt or the application. */
+/**
+ * One user's saved writes, and this tab's copy of them. Nothing erases one but a receipt or the application. Tabs take
+ * no lock for this, since a browser may freeze its holder.
+ */
 export class Entries {
-  /** By id. One that is damaged, or of a later format, has no value and is left as it is. */
+  /** By id. One that is damaged, unreadable or of a later format has no value, and is left as it is. */
   readonly byID = new Map<string, Entry | undefined>();
   /** The ids of those that were discarded, until the owner has taken note. */
   readonly discarded = new Set<string>();
+  /** The `name` of each storage that has used the store. */
+  names: string[] = [];
+  readonly #copies = new Map<string, Copy>();
+  /** The keys of each write's marks and parts, at the last reading. */
+  #keys = new Map<string, string[]>();
   /** Those that another tab may have changed. */
   readonly #doubted = new Set<string>();
   readonly #prefix: string;
@@ -51,20 +57,29 @@ export class Entries {
   constructor(
     private readonly store: Store,
     private readonly tabs: Tabs,
-    readonly user: string,
+    private readonly user: string,
     private readonly changed: () => void,
   ) {
-    this.#prefix = `${folder}${user}/`;
+    this.#prefix = `${bodies}${user}/`;
   }
 
-  /** A writer's, in the order of sending. */
+  /** All that can be read, in the order of sending. */
+  get all(): Entry[] {
+    const all = [...this.byID.values()].filter((entry) => !!entry);
+    return all.sort((a, b) => a.order - b.order || (a.id < b.id ? -1 : 1));
+  }
+
   of(writer: Writer): Entry[] {
-    const own = [...this.byID.values()].filter((entry): entry is Entry => !!entry && writer.owns(entry.owner));
-    return own.sort((a, b) => a.order - b.order || (a.id < b.id ? -1 : 1));
+    return this.all.filter(({ owner }) => writer.owns(owner));
   }
 
+  storageOf(id: string): string | undefined {
+    return (this.byID.get(id) ?? this.#copies.get(id))?.storage;
+  }
+
+  /** The clock puts it after those that cannot be read just now. */
   get nextOrder(): number {
-    return [...this.byID.values()].reduce((last, entry) => Math.max(last, entry?.order ?? 0), 0) + 1;
+    return [...this.byID.values()].reduce((last, entry) => Math.max(last, entry?.order ?? 0), Date.now()) + 1;
   }
 
   /** Returns whether the notice is about this user. */
@@ -76,7 +91,7 @@ export class Entries {
     return true;
   }
 
-  /** Brings the copy up to date, and makes a change while no other tab does. Only that may call the methods below. */
+  /** Brings the copy up to date, and makes a change while no other client of this tab does. Only that may call the methods below. */
   edit<T>(change: () => T | Promise<T>): Promise<T> {
     return inTurn(this.store, this.#prefix, async () => {
       try {
@@ -88,44 +103,139 @@ export class Entries {
     });
   }
 
-  /** Gives an entry as the store has it. A notice of its change may still be on its way. */
+  /** Gives an entry as the store has it. A notice of its change may still be on its way. It throws if the whole store fails. */
   async get(id: string): Promise<Entry | undefined> {
-    const text = await this.store.getItem(this.#prefix + id);
-    if (text) this.byID.set(id, parse(text));
-    else this.byID.delete(id);
-    return this.byID.get(id);
+    for (let left = this.byID.has(id) && !this.byID.get(id) ? 1 : readTries; left > 0; left--) {
+      try {
+        await this.#load(id);
+        return this.byID.get(id);
+      } catch {
+        this.#doubted.add(id);
+        await this.store.getItem(this.#prefix);
+      }
+    }
+    this.byID.set(id, undefined);
+    return undefined;
   }
 
-  async put(entry: Entry): Promise<void> {
-    const text = JSON.stringify({ ...entry, format });
-    await this.#announce(entry.id, false, (place) => this.store.setItem(place, text));
+  async add(entry: Entry): Promise<void> {
+    const [text, pieces] = printBody(entry);
+    const keys = pieces.map((_, i) => this.#partKey(entry, i));
+    try {
+      for (const [i, key] of keys.entries()) await this.store.setItem(key, pieces[i]!);
+      await this.#announce(entry.id, false, () => this.store.setItem(this.#prefix + entry.id, text));
+    } catch (error) {
+      await this.#sweep(keys);
+      throw error;
+    }
+    this.#copies.set(entry.id, { text, storage: entry.storage, body: entry });
     this.byID.set(entry.id, entry);
   }
 
-  async remove(id: string, why: "confirmed" | "discarded"): Promise<void> {
-    await this.#announce(id, why === "discarded", (place) => this.store.removeItem(place));
-    if (why === "discarded") this.discarded.add(id);
-    this.byID.delete(id);
+  async mark(entry: Entry, change: Partial<Mark>): Promise<void> {
+    const { id } = entry;
+    const copy = this.#copies.get(id)!;
+    const marked = { ...entry, ...change };
+    const key = `${marks}${this.user}/${id}/${marked.retries}`;
+    await this.#announce(id, false, () => this.store.setItem(key, printMark(copy.body!, marked)));
+    this.#keys.set(id, [...new Set(this.#keys.get(id)).add(key)]);
+    copy.markKey = key;
+    copy.unsaved = undefined;
+    this.byID.set(id, marked);
   }
 
-  /** The first notice is for a tab that dies in between, and the second for tabs that have no lock to wait for. */
-  async #announce(id: string, discarded: boolean, change: (place: string) => unknown): Promise<void> {
+  /** Marks an entry at least for this tab. Only sending makes room in a full store, so that must go on. */
+  async markAnyway(entry: Entry, change: Partial<Mark>): Promise<void> {
+    await this.mark(entry, change).catch(() => {
+      const unsaved = { ...entry, ...change };
+      this.#copies.get(entry.id)!.unsaved = unsaved;
+      this.byID.set(entry.id, unsaved);
+    });
+  }
+
+  async remove(id: string, why: "confirmed" | "discarded"): Promise<void> {
+    await this.#announce(id, why === "discarded", () => this.store.removeItem(this.#prefix + id));
+    if (why === "discarded") this.discarded.add(id);
+    this.#forget(id);
+    await this.#sweep(this.#keys.get(id) ?? []);
+  }
+
+  #forget(id: string): void {
+    this.byID.delete(id);
+    this.#copies.delete(id);
+  }
+
+  /** What stays goes at a later reading. */
+  async #sweep(keys: readonly string[]): Promise<void> {
+    await Promise.allSettled(keys.map(async (key) => this.store.removeItem(key)));
+  }
+
+  /** The first notice is for a tab that dies in between. */
+  async #announce(id: string, discarded: boolean, change: () => unknown): Promise<void> {
     const notice = { place: this.#prefix + id, discarded };
+    this.tabs.tell({ ...notice, ahead: true });
+    await change();
     this.tabs.tell(notice);
-    await change(notice.place);
-    this.tabs.tell(notice);
+  }
+
+  #partKey({ id, madeAt }: Pick<Entry, "id" | "madeAt">, i: number): string {
+    return `${parts}${this.user}/${id}/${madeAt}/${i}`;
+  }
+
+  #lastMarkKey(id: string): string | undefined {
+    const retries = (key: string) => Number(key.split("/")[3]);
+    const keys = this.#keys.get(id)?.filter((key) => key.startsWith(marks));
+    return keys?.sort((a, b) => retries(b) - retries(a))[0];
+  }
+
+  async #load(id: string): Promise<void> {
+    const { store } = this;
+    this.#doubted.delete(id);
+    // A mark goes after its body, so one that is missing here was never there, if the body still is.
+    const markKey = this.#lastMarkKey(id);
+    const markText = markKey && (await store.getItem(markKey));
+    const text = await store.getItem(this.#prefix + id);
+    if (!text) return this.#forget(id);
+    let copy = this.#copies.get(id);
+    if (copy?.text !== text || !copy.body) {
+      const head = parseJSON<Head>(text);
+      copy = { text, storage: head?.storage };
+      this.#copies.set(id, copy);
+      const count = Math.min(head?.parts ?? 0, (this.#keys.get(id)?.length ?? 0) + 1);
+      const pieces = Array.from({ length: count }, async (_, i) => store.getItem(this.#partKey(head!, i)));
+      copy.body = head && parseBody(head, await Promise.all(pieces));
+    }
+    copy.markKey = markKey;
+    const saved = copy.body && withMark(copy.body, markText);
+    const stands = saved?.key === copy.unsaved?.key && saved?.owner === copy.unsaved?.owner;
+    if (!stands || saved?.refusal || (saved?.confirmed && !copy.unsaved?.refusal)) copy.unsaved = undefined;
+    this.byID.set(id, copy.unsaved ?? saved);
   }
 
   async #read(): Promise<void> {
-    const keys = (await this.store.getAllKeys()).filter((key) => key.startsWith(this.#prefix));
+    const keys = await this.store.getAllKeys();
     // A server has no store, and so never listens.
     this.tabs.listen();
-    const ids = new Set(keys.map((key) => key.slice(this.#prefix.length)));
+    const ids = new Set<string>();
+    this.#keys = new Map();
+    this.names = [];
+    for (const key of keys) {
+      if (!key.startsWith("fanlight")) continue;
+      const [folder, user, id] = key.split("/") as [string, string, string];
+      if (folder === "fanlight" && id === "era") this.names.push(decodeURIComponent(user));
+      else if (key.startsWith(this.#prefix)) ids.add(id);
+      else if (user === this.user && !this.#keys.get(id)?.push(key)) this.#keys.set(id, [key]);
+    }
     for (const id of this.#doubted) if (!ids.has(id)) this.#doubted.delete(id);
-    for (const id of this.byID.keys()) if (!ids.has(id)) this.byID.delete(id);
-    const due = [...ids].filter((id) => this.#doubted.delete(id) || !this.byID.get(id));
-    const readings = await Promise.allSettled(due.map((id) => this.get(id)));
-    for (const [i, reading] of readings.entries()) if (reading.status === "rejected") this.#doubted.add(due[i]!);
+    for (const id of this.byID.keys()) if (!ids.has(id)) this.#forget(id);
+    const isKnown = (id: string) =>
+      this.byID.get(id) && !this.#doubted.has(id) && this.#copies.get(id)!.markKey === this.#lastMarkKey(id);
+    const readings = await Promise.allSettled([...ids].filter((id) => !isKnown(id)).map((id) => this.get(id)));
     for (const reading of readings) if (reading.status === "rejected") throw reading.reason;
+
+    // Another tab may be about to save the body of recent parts.
+    const isLeft = (key: string) => key.startsWith(marks) || Date.now() - Number(key.split("/")[3]) > keptAtMostMs;
+    await this.#sweep([...this.#keys].flatMap(([id, its]) => (ids.has(id) ? [] : its.filter(isLeft))));
+    for (const { unsaved } of [...this.#copies.values()]) if (unsaved?.refusal) await this.markAnyway(unsaved, {});
   }
 }

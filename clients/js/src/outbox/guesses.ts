@@ -1,33 +1,49 @@
 import type { Client } from "../client.js";
 import { type Patch, patchesOf } from "../optimistic.js";
 import type { Origin } from "../origin.js";
+import { formatPosition } from "../position.js";
 import { parseArgs } from "./args.js";
-import type { Entry } from "./entries.js";
+import type { Entry, Stand } from "./entry.js";
 import type { Writes } from "./write.js";
 import type { Writer } from "./writer.js";
 
 interface Guess {
   entry: Entry;
   readonly patches: Patch[];
-  /** Its write has left the outbox, but this tab's rows may still lack it. */
+  /** Its write is confirmed, but this tab's rows may still lack it. */
   leaving?: true;
 }
 
-/** A patch's write whose origin follows the client. */
+/** A patch's write whose origin follows the client. No rows have a write that was never sent. */
 class Waiting {
   outcome?: "arrived" | "failed";
 
-  constructor(private readonly find: () => Origin) {}
+  constructor(
+    private readonly guess: Guess,
+    private readonly present: () => Origin,
+  ) {}
 
   get origin(): Origin {
-    return this.find();
+    const stand = this.guess.entry.confirmed?.stand;
+    return stand ? this.#at(stand, 1n) : this.present();
   }
 
   /** Restored rows move the origin of every write. This one has moved already. */
   set origin(_) {}
+
+  get countsFrom(): Origin {
+    const { sent } = this.guess.entry;
+    return sent ? this.#at(sent, 0n) : this.origin;
+  }
+
+  #at([history, position]: Stand, back: bigint): Origin {
+    return { claims: this.present().claims, history: BigInt(history), position: BigInt(position) - back };
+  }
 }
 
-/** Lays the writes that wait over one client's results. */
+const isOpen = ({ write }: Patch) => !write.outcome;
+
+/** Lays writes over one client's results, in the order of their entries, until the rows have them. */
 export class Guesses {
   /** By the write's key, oldest first. */
   readonly #all = new Map<string, Guess>();
@@ -39,36 +55,47 @@ export class Guesses {
 
   /** Throws what the write's `optimistic` does. */
   check(name: string, args: string): void {
-    const { results } = this.client;
-    patchesOf((patcher) => this.writes[name]?.optimistic?.(patcher, parseArgs(args)), results.options, results.origin);
+    this.#patchesOf(name, args);
   }
 
-  /** `hasArrived` tells whether a write that no longer waits has left on its receipt. */
-  show(writer: Writer, waiting: readonly Entry[], hasArrived: (id: string) => boolean): void {
-    const keys = new Set(waiting.map(({ key }) => key));
+  /** It takes all entries but the refused. `hasArrived` tells whether one that is gone has left on its receipt. */
+  show(writer: Writer, entries: readonly Entry[], hasArrived: (id: string) => boolean): void {
+    const keys = new Set(entries.map(({ key }) => key));
     const failed: Patch[] = [];
     for (const [key, guess] of this.#all) {
-      if (keys.has(key) || guess.leaving) continue;
-      if (guess.patches.length > 0 && hasArrived(guess.entry.id)) {
+      if (keys.has(key)) continue;
+      if (guess.patches.some(isOpen) && hasArrived(guess.entry.id)) {
         void this.#leave(guess);
       } else {
         failed.push(...guess.patches);
         this.#all.delete(key);
       }
     }
-    for (const entry of waiting) {
-      const guess = this.#all.get(entry.key) ?? this.#make(writer, entry);
+    // An entry may turn up ahead of others, which must then meet the rows again.
+    let overtaken = false;
+    for (const entry of entries) {
+      let guess = this.#all.get(entry.key);
+      if (!guess || (overtaken && guess.patches.some(isOpen))) {
+        failed.push(...(guess?.patches ?? []));
+        guess = this.#make(writer, entry);
+        overtaken ||= guess.patches.length > 0;
+        this.#all.delete(entry.key);
+        this.#all.set(entry.key, guess);
+      }
       guess.entry = entry;
-      this.#all.set(entry.key, guess);
+      if (entry.confirmed) void this.#leave(guess);
     }
-    this.client.results.finishPatches(failed, "failed");
-    this.#lay();
+    this.#lay(failed);
   }
 
   /** A reset under the token before drops the patches of the next. */
   stepped(): void {
-    const first = this.#all.values().next().value?.patches[0];
-    if (this.#all.size > 0 && !(first && this.client.results.patches.includes(first))) this.#lay();
+    for (const { patches } of this.#all.values()) {
+      const first = patches.find(isOpen);
+      if (!first) continue;
+      if (!this.client.results.patches.includes(first)) this.#lay([]);
+      return;
+    }
   }
 
   /** This tab's rows have the write. */
@@ -82,33 +109,34 @@ export class Guesses {
     this.client.results.finishPatches(patches, "failed");
   }
 
-  #lay(): void {
+  /** Listeners hear of both changes at once, so that nothing blinks. */
+  #lay(failed: readonly Patch[]): void {
     const { results } = this.client;
     const laid = new Set(results.patches);
     const all = [...this.#all.values()].flatMap(({ patches }) => patches);
-    const missing = all.filter((patch) => !patch.write.outcome && !laid.has(patch));
-    if (missing.length > 0) results.setPatches([...results.patches, ...missing]);
+    const missing = all.filter((patch) => isOpen(patch) && !laid.has(patch));
+    if (missing.length > 0) results.patches = [...results.patches, ...missing];
+    if (failed.some(isOpen)) results.finishPatches(failed, "failed");
+    else if (missing.length > 0) results.setPatches(results.patches);
+  }
+
+  #patchesOf(name: string, args: string): Patch[] {
+    const { options, origin } = this.client.results;
+    return patchesOf((patcher) => this.writes[name]?.optimistic?.(patcher, parseArgs(args)), options, origin);
   }
 
   #make(writer: Writer, entry: Entry): Guess {
     const { results } = this.client;
     const guess: Guess = { entry, patches: [] };
-    // No rows have a write that was never sent. A patch that takes no `before` is safe on rows that have it, too.
-    const originOf = (counts: boolean): Origin => {
+    const [history, position] = entry.confirmed?.stand.map(BigInt) ?? [];
+    if (history === results.place.history && results.reached(position!)) return guess;
+    const present = (): Origin => {
       const { origin } = results;
-      const claims = writer.bears(origin.claims) ? origin.claims : writer.claims;
-      const { sent } = guess.entry;
-      return counts && sent ? { claims, history: BigInt(sent[0]), position: BigInt(sent[1]) } : { ...origin, claims };
+      return writer.bears(origin.claims) ? origin : { ...origin, claims: writer.claims };
     };
     try {
-      const optimistic = this.writes[entry.name]?.optimistic?.bind(this.writes[entry.name]);
-      const patches = patchesOf(
-        (patcher) => optimistic?.(patcher, parseArgs(entry.args)),
-        results.options,
-        results.origin,
-      );
-      for (const patch of patches) {
-        guess.patches.push({ ...patch, write: new Waiting(() => originOf(patch.change.length > 1)) });
+      for (const patch of this.#patchesOf(entry.name, entry.args)) {
+        guess.patches.push({ ...patch, write: new Waiting(guess, present) });
       }
     } catch {
       // It passed `check` in the release that made it. The write goes all the same.
@@ -116,15 +144,15 @@ export class Guesses {
     return guess;
   }
 
-  /** Another tab got the receipt. A wait ends only with a heartbeat from after its call, so the rows then have the write. */
+  /** Another tab or run got the receipt. A wait ends only with a heartbeat from after its call, so the rows then have the write. */
   async #leave(guess: Guess): Promise<void> {
     const { client } = this;
+    if (guess.leaving || !guess.patches.some(isOpen)) return;
     guess.leaving = true;
+    const { confirmed } = guess.entry;
     const finish = (except?: string[]) => client.results.finishPatches(guess.patches, "arrived", except);
-    if (guess.patches.some(({ write }) => !write.outcome)) {
-      await client.wait(client.position, undefined, finish).catch(() => {});
-    }
+    const position = confirmed ? formatPosition(BigInt(confirmed.stand[1])) : client.position;
+    await client.wait(position, undefined, finish).catch(() => {});
     finish();
-    if (this.#all.get(guess.entry.key) === guess) this.#all.delete(guess.entry.key);
   }
 }

@@ -1,5 +1,9 @@
-import { Client, type ClientOptions } from "../client.js";
+import { Client, type ClientOptions, type SubscribeOptions } from "../client.js";
+import type { LiveQuery } from "../livequery.js";
 import { durableStore } from "../offline/indexeddb.js";
+import type { Mutation } from "../optimistic.js";
+import type { Position, Receipt } from "../position.js";
+import type { Compiled } from "../query.js";
 import type { OfflineStorage } from "../storage.js";
 import type { Refusal, WriteAnswer } from "../writekey.js";
 import { Queue } from "./queue.js";
@@ -47,7 +51,12 @@ export class OutboxClient<Args = Record<string, unknown>> extends Client {
     super(options);
     const cluster = JSON.stringify(storage.name ?? this.connection.nodes.all.map(({ url }) => url).sort());
     const store = storage.store ?? durableStore;
-    this.#queue = new Queue(this, { store, cluster, writes, writerClaims, timeoutMs: writeTimeoutMs });
+    const name = storage.name ?? "";
+    const rest = () => {
+      super.disconnect();
+      this.offline = false;
+    };
+    this.#queue = new Queue(this, { store, name, cluster, writes, writerClaims, timeoutMs: writeTimeoutMs, rest });
   }
 
   get outbox(): Outbox<Args> {
@@ -62,6 +71,22 @@ export class OutboxClient<Args = Record<string, unknown>> extends Client {
     return this.#queue.add(name, args);
   }
 
+  /** @internal */
+  override open(query: Compiled, options: SubscribeOptions): LiveQuery {
+    this.#queue.use();
+    return super.open(query, options);
+  }
+
+  override waitFor(write: Receipt | Position, options?: { signal?: AbortSignal }): Promise<void> {
+    this.#queue.use();
+    return super.waitFor(write, options);
+  }
+
+  override mutate(mutation: Mutation): Promise<void> {
+    this.#queue.use();
+    return super.mutate(mutation);
+  }
+
   override setToken(token: string): void {
     super.setToken(token);
     this.#queue.wake();
@@ -73,6 +98,7 @@ export class OutboxClient<Args = Record<string, unknown>> extends Client {
   }
 
   override reconnect(): void {
+    this.#queue.use();
     super.reconnect();
     this.#queue.wake();
   }

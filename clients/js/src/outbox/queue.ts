@@ -3,8 +3,10 @@ import { asError, badToken, closedError, FanlightError, overLimit } from "../err
 import { Listeners } from "../listeners.js";
 import type { Store } from "../offline/shelf.js";
 import { parseArgs, printArgs } from "./args.js";
-import { countAll, Entries, type Entry } from "./entries.js";
+import { Entries, usersIn } from "./entries.js";
+import { type Entry, isDue, keptAtMostMs, keyAfter } from "./entry.js";
 import { Guesses } from "./guesses.js";
+import { Scope } from "./scope.js";
 import { Sender } from "./sender.js";
 import { Tabs } from "./tabs.js";
 import type { Outbox, SavedWrite, Writes } from "./write.js";
@@ -12,20 +14,28 @@ import { randomID, Writer } from "./writer.js";
 
 /** Each change of the rows runs every waiting write's patches. */
 const maxWrites = 2000;
+/** A confirmed write stays in the store until its history is seen to have gone on for this long. A standby has it by then. */
+const keepConfirmedMs = 60_000;
+const retireEveryMs = 5000;
 
 export interface QueueOptions {
   readonly store: Store;
+  /** That of the storage, or the empty text. */
+  readonly name: string;
   /** Says which database the writes are for. */
   readonly cluster: string;
   readonly writes: Writes;
   readonly writerClaims: readonly string[] | undefined;
   readonly timeoutMs: number;
+  /** Closes the client's connection until it is next used. */
+  rest(): void;
 }
 
 /** All that the outbox has for one writer. Another token's gets another. */
 interface Account {
   readonly writer: Writer;
   readonly entries: Entries;
+  readonly scope: Scope;
   readonly sender: Sender;
 }
 
@@ -33,7 +43,14 @@ interface Account {
 export class Queue implements Outbox {
   readonly #listeners = new Listeners<void>();
   readonly #guesses: Guesses;
-  readonly #tabs = new Tabs((notice) => this.#account?.entries.hear(notice) && this.#reread());
+  readonly #tabs = new Tabs((notice) => this.#account?.entries.hear(notice) && this.#used && this.#reread());
+  /** Until the application uses the client, it only sends what it finds at its start. React makes clients that nothing closes. */
+  #used = false;
+  /** The history for which the list was made. */
+  #history = 0n;
+  #retiredAt = -Infinity;
+  /** Set if another client has signed the user out. Later writes are the next sign-in's. */
+  #idsAtSignOut: Promise<Set<string>> | undefined;
   /** Those for which `#account` was chosen. */
   #claims = "";
   #account: Account | undefined;
@@ -61,14 +78,14 @@ export class Queue implements Outbox {
     client.connection.tokenListeners.add(() => this.#current());
     client.onEvent(({ kind }) => {
       if (kind === "connected") this.wake();
-      else if (kind === "failed") this.look();
-      else if (kind === "step") this.#guesses.stepped();
+      else if (kind === "failed") this.#failed();
+      else if (kind === "step" || kind === "progress") this.#advanced(kind);
     });
     this.#current();
     // Saved writes go with no subscription too, for which the client needs its token.
     if (!this.#claims) {
-      countAll(options.store)
-        .then((count) => count > 0 && client.use())
+      usersIn(options.store)
+        .then((users) => users.length > 0 && (this.#used || !this.#claims) && client.use())
         .catch(this.#report);
     }
   }
@@ -83,9 +100,20 @@ export class Queue implements Outbox {
     return this.#shown.held;
   }
 
-  readonly onChange = (listener: () => void): (() => void) => this.#listeners.add(listener);
+  readonly onChange = (listener: () => void): (() => void) => {
+    this.use();
+    return this.#listeners.add(listener);
+  };
+
+  /** Hears that the application has the client. */
+  use(): void {
+    if (this.#used) return;
+    this.#used = true;
+    this.#reread();
+  }
 
   async ready(): Promise<void> {
+    this.use();
     if (!this.#claims) await this.#awaitToken();
     await this.#current()?.entries.edit(() => {});
   }
@@ -93,6 +121,7 @@ export class Queue implements Outbox {
   async add(name: string, given: unknown): Promise<string> {
     if (this.#closed) throw closedError();
     if (!Object.keys(this.options.writes).includes(name)) throw new TypeError(`the client has no write named ${name}`);
+    this.use();
     const args = printArgs(given);
     this.#guesses.check(name, args);
     const known = this.#current();
@@ -100,14 +129,19 @@ export class Queue implements Outbox {
     account.catch(() => {}); // It is awaited in its turn.
     const madeAt = Date.now();
     const save = async () => {
-      const { writer, entries } = (await account) ?? {};
-      if (!writer || !entries) throw new FanlightError(badToken, "a write needs a token with a sub");
+      const { writer, entries, scope } = (await account) ?? {};
+      if (!writer || !entries || !scope) throw new FanlightError(badToken, "a write needs a token with a sub");
       const id = randomID();
-      await entries.edit(() => {
-        if (entries.byID.size >= maxWrites)
-          throw new FanlightError(overLimit, `the outbox has its ${maxWrites} writes`);
-        const order = entries.nextOrder;
-        return entries.put({ id, owner: writer.owner, order, key: writer.newKey(), name, args, madeAt });
+      await entries.edit(async () => {
+        const isFull = entries.byID.size >= maxWrites && this.#unsent(entries, scope.covered).length >= maxWrites;
+        if (isFull) throw new FanlightError(overLimit, `the outbox has its ${maxWrites} writes`);
+        const mark = { owner: writer.owner, storage: this.options.name, order: entries.nextOrder, retries: 0 };
+        const entry = { ...mark, id, key: writer.newKey(), name, args, listedArgs: parseArgs(args), madeAt };
+        await entries.add(entry).catch(async (error) => {
+          // The store may be full.
+          if (!(await this.#retire(entries, scope.covered))) throw error;
+          await entries.add(entry);
+        });
       });
       // The token may have left this writer and come back meanwhile.
       if (entries !== this.#account?.entries) this.#reread();
@@ -119,25 +153,26 @@ export class Queue implements Outbox {
   }
 
   retry(id: string): Promise<void> {
-    return this.#change(id, (entry, { writer, entries }) => {
-      const again = { key: writer.newKey(), order: entries.nextOrder, sent: undefined, refusal: undefined };
-      return entry.refusal && entries.put({ ...entry, ...again });
+    return this.#change(id, (entry, { entries }) => {
+      const again = { key: keyAfter(entry.key), retries: entry.retries + 1, order: entries.nextOrder };
+      return entry.refusal && entries.mark(entry, { ...again, sent: undefined, refusal: undefined });
     });
   }
 
   discard(id: string): Promise<void> {
-    return this.#change(id, (_, { entries }) => entries.remove(id, "discarded"));
+    return this.#change(id, ({ confirmed }, { entries }) => entries.remove(id, confirmed ? "confirmed" : "discarded"));
   }
 
   async adopt(): Promise<void> {
-    const { writer, entries } = this.#current() ?? {};
-    if (!writer || !entries) return;
+    this.use();
+    const { writer, entries, scope } = this.#current() ?? {};
+    if (!writer || !entries || !scope) return;
     await entries.edit(async () => {
       // The oldest first, since a tab may die in between.
-      const all = [...entries.byID.values()].flatMap((entry) => entry ?? []).sort((a, b) => a.order - b.order);
-      for (const { id } of all) {
-        const entry = await entries.get(id);
-        if (entry && !writer.owns(entry.owner)) await entries.put({ ...entry, owner: writer.owner });
+      const held = new Set(scope.held);
+      for (const { id } of entries.all) {
+        const entry = held.has(id) && (await entries.get(id));
+        if (entry) await entries.mark(entry, { owner: writer.owner, storage: this.options.name });
       }
     });
   }
@@ -165,12 +200,76 @@ export class Queue implements Outbox {
     this.#show([], 0);
     this.#foundFirst(undefined);
     await this.#added.catch(() => {});
-    const entries = this.#last?.entries;
-    if (!entries) return countAll(this.options.store);
-    return entries.edit(async () => {
-      if (discard) for (const id of [...entries.byID.keys()]) await entries.remove(id, "discarded");
-      return entries.byID.size;
-    });
+    const known = await this.#idsAtSignOut;
+    const leave = (entries: Entries, scope: Scope, discards: boolean) =>
+      entries.edit(async () => {
+        const ids = scope.covered.filter((id) => known?.has(id) ?? true);
+        await this.#retire(entries, ids);
+        const unsent = this.#unsent(entries, ids);
+        if (discards) for (const id of unsent) await entries.remove(id, "discarded");
+        return discards ? 0 : unsent.length;
+      });
+    const last = this.#last;
+    const { store, name } = this.options;
+    let count = last ? await leave(last.entries, last.scope, discard) : 0;
+    // Other users' confirmed writes go with their rows.
+    for (const user of await usersIn(store)) {
+      if (user === last?.writer.user) continue;
+      const entries = new Entries(store, this.#tabs, user, () => {});
+      const unsent = await leave(entries, new Scope(entries, name, undefined), false);
+      if (!last) count += unsent;
+    }
+    return count;
+  }
+
+  #failed(): void {
+    if (this.client.error?.code !== closedError().code) {
+      this.look();
+      return;
+    }
+    const ids = () => new Set(this.#last?.entries.byID.keys());
+    this.#idsAtSignOut = this.#added.then(ids, ids);
+    this.close();
+    this.#account = undefined;
+    this.#show([], 0);
+    this.#foundFirst(undefined);
+  }
+
+  #advanced(kind: "step" | "progress"): void {
+    const account = this.#account;
+    const { servedHistory, freshness } = this.client.results;
+    if (kind === "step") this.#guesses.stepped();
+    if (!account || this.#closed) return;
+    if (servedHistory !== this.#history) {
+      this.#history = servedHistory;
+      this.#reread();
+    }
+    if (freshness.isStale || performance.now() - this.#retiredAt < retireEveryMs) return;
+    this.#retiredAt = performance.now();
+    const { entries, scope } = account;
+    const old = () =>
+      scope.covered.filter((id) => {
+        const { stand, at = 0 } = entries.byID.get(id)?.confirmed ?? {};
+        return stand && Math.abs(Date.now() - at) >= (stand[0] === `${servedHistory}` ? keepConfirmedMs : keptAtMostMs);
+      });
+    if (old().length > 0) entries.edit(() => this.#retire(entries, old())).catch(this.#report);
+  }
+
+  /** Whether a write has left the outbox. One of another writer's is not sent again. */
+  #hasLeft(entry: Entry | undefined): boolean {
+    const isOwn = entry && this.#last?.writer.owns(entry.owner);
+    return !!entry?.confirmed && !(isOwn && isDue(entry, this.client.results.servedHistory));
+  }
+
+  #unsent(entries: Entries, ids: readonly string[]): string[] {
+    return ids.filter((id) => entries.byID.has(id) && !this.#hasLeft(entries.byID.get(id)));
+  }
+
+  /** Removes those of some writes that have left the outbox, and tells whether there were any. */
+  async #retire(entries: Entries, ids: readonly string[]): Promise<boolean> {
+    const left = ids.filter((id) => this.#hasLeft(entries.byID.get(id)));
+    for (const id of left) await entries.remove(id, "confirmed");
+    return left.length > 0;
   }
 
   #awaitToken(): Promise<Account | undefined> {
@@ -178,6 +277,7 @@ export class Queue implements Outbox {
   }
 
   async #change(id: string, change: (entry: Entry, account: Account) => unknown): Promise<void> {
+    this.use();
     const account = this.#current();
     await account?.entries.edit(async () => {
       const entry = await account.entries.get(id);
@@ -202,6 +302,7 @@ export class Queue implements Outbox {
     this.#guesses.clear();
     if (last.writes.length + last.held > 0) this.#listeners.emit();
     account?.entries.edit(() => {}).catch(this.#report);
+    if (!account) void Promise.resolve().then(() => this.#restUnlessUsed());
     return account;
   }
 
@@ -212,8 +313,13 @@ export class Queue implements Outbox {
     const entries = new Entries(options.store, this.#tabs, writer.user, publish);
     const arrived = (key: string) => this.#guesses.arrived(key);
     const sender = new Sender({ ...options, client, arrived, failed: publish }, writer, entries);
-    const account: Account = { writer, entries, sender };
+    const writerUnder = (name: string) => new Writer(writer.claims, JSON.stringify(name), options.writerClaims);
+    const account: Account = { writer, entries, scope: new Scope(entries, options.name, writer, writerUnder), sender };
     return account;
+  }
+
+  #restUnlessUsed(): void {
+    if (!this.#used && this.client.connection.running) this.options.rest();
   }
 
   /** Many notices share one reading. */
@@ -228,23 +334,25 @@ export class Queue implements Outbox {
   }
 
   #publish(account: Account): void {
-    const { writer, entries, sender } = account;
+    const { writer, entries, scope, sender } = account;
     const own = entries.of(writer);
-    const waiting = own.filter(({ refusal }) => !refusal);
+    const standing = own.filter(({ refusal }) => !refusal);
     const discarded = new Set(entries.discarded);
     for (const id of discarded) if (!entries.byID.has(id)) entries.discarded.delete(id);
-    this.#guesses.show(writer, waiting, (id) => !entries.byID.has(id) && !discarded.has(id));
+    if (this.#used) this.#guesses.show(writer, standing, (id) => !entries.byID.has(id) && !discarded.has(id));
     // A subscription's listener may have set another token.
     if (this.#account !== account) return;
     const before = new Map(this.#shown.writes.map((write) => [write.id, write]));
-    const writes = own.map(({ id, key, name, args, madeAt, refusal }): SavedWrite => {
+    const listed = own.filter((entry) => !this.#hasLeft(entry));
+    const writes = listed.map(({ id, key, name, listedArgs, madeAt, refusal }): SavedWrite => {
       const error = !refusal && sender.failure?.key === key ? sender.failure.error : undefined;
       const last = before.get(id);
-      if (!last) return { id, name, args: parseArgs(args), madeAt: new Date(madeAt), refusal, error };
+      if (!last) return { id, name, args: listedArgs, madeAt: new Date(madeAt), refusal, error };
       return last.error === error && last.refusal?.message === refusal?.message ? last : { ...last, refusal, error };
     });
-    this.#show(writes, entries.byID.size - own.length);
+    this.#show(writes, scope.held.length);
     sender.look();
+    if (writes.every(({ refusal }) => refusal)) this.#restUnlessUsed();
   }
 
   #show(writes: readonly SavedWrite[], held: number): void {

@@ -6,8 +6,9 @@ import { isReceipt, type Receipt } from "../position.js";
 import { clearTimer, jitter, setTimer, type Timer } from "../time.js";
 import type { Refusal } from "../writekey.js";
 import { parseArgs } from "./args.js";
-import type { Entries, Entry } from "./entries.js";
-import { inTurn } from "./tabs.js";
+import type { Entries } from "./entries.js";
+import { type Entry, isDue, type Stand } from "./entry.js";
+import { alone } from "./tabs.js";
 import type { Writes } from "./write.js";
 import type { Writer } from "./writer.js";
 
@@ -60,7 +61,13 @@ export class Sender {
   ) {}
 
   get #first(): Entry | undefined {
-    return this.entries.of(this.writer).find(({ refusal }) => !refusal);
+    const { servedHistory } = this.owner.client.results;
+    return this.entries.of(this.writer).find((entry) => isDue(entry, servedHistory));
+  }
+
+  get #stand(): Stand {
+    const { history, position } = this.owner.client.results.place;
+    return [`${history}`, `${position}`];
   }
 
   /** Starts or ends an attempt, as the outbox and the client now stand. */
@@ -94,7 +101,7 @@ export class Sender {
     const { signal } = ending;
     this.#attempt = { ending };
     try {
-      await inTurn(this.owner.store, `fanlight-sender/${this.writer.owner}`, () => this.#send(signal), signal);
+      await alone(this.owner.store, `fanlight-sender/${this.writer.owner}`, () => this.#send(signal), signal);
       this.#failures = 0;
       this.failure = undefined;
     } catch (error) {
@@ -122,6 +129,12 @@ export class Sender {
     client.use();
     const prepared = client.connection.tokens.ensure().then(() => client.results.keeper?.restored);
     await within(prepared, signal, receiptLimitMs, () => "no token came in time");
+    // A failover may have lost a write that was confirmed just before. That one must go again first.
+    if (client.results.freshness.isStale && entries.of(this.writer).some(({ confirmed }) => confirmed)) {
+      await within(client.wait("0/0", signal), signal, receiptLimitMs, () => "no node has answered in time");
+    }
+    await client.results.keeper?.look();
+    if (signal.aborted) return;
     const entry = await entries.edit(() => this.#takeFirst());
     if (!entry || signal.aborted) return;
     this.#attempt!.key = entry.key;
@@ -142,22 +155,24 @@ export class Sender {
       const shows = await within(seen, signal, receiptLimitMs, () => "no node has confirmed the write in time");
       if (shows && !refusal) owner.arrived(entry.key);
     }
+    const confirmed = { stand: this.#stand, at: Date.now() };
     await entries.edit(async () => {
       const saved = await entries.get(entry.id);
       if (saved?.key !== entry.key) return;
-      await (refusal ? entries.put({ ...saved, refusal }) : entries.remove(entry.id, "confirmed"));
+      if (refusal) await entries.markAnyway(saved, { refusal, confirmed: undefined });
+      else await entries.mark(saved, { confirmed }).catch(() => entries.remove(entry.id, "confirmed"));
     });
   }
 
   async #takeFirst(): Promise<Entry | undefined> {
     const { entries } = this;
     for (let first = this.#first; first; first = this.#first) {
+      // Another tab may send it while this one reads.
+      const sent = this.#stand;
       await entries.get(first.id);
       const entry = this.#first;
       if (entry?.id !== first.id) continue;
-      const { history, position } = this.owner.client.results.place;
-      // Only sending makes room in a full store.
-      if (!entry.sent) await entries.put({ ...entry, sent: [`${history}`, `${position}`] }).catch(() => {});
+      if (!entry.sent) await entries.markAnyway(entry, { sent });
       return entry;
     }
     return undefined;

@@ -10,6 +10,8 @@ const user = given.get("user")!;
 document.cookie = `user=${user}`;
 
 const notes = sql<{ text: string }>`SELECT text FROM notes ORDER BY id`;
+/** While it is on, no request gets an answer. */
+const weakSignal = { on: false, hung: 0 };
 const client = createClient({
   url: given.get("url")!,
   token: given.get("token")!,
@@ -21,6 +23,7 @@ const client = createClient({
         patch(notes, (rows) => (rows.some((row) => row.text === text) ? rows : [...rows, { text }]));
       },
       async run(text: string, { key, signal }) {
+        if (weakSignal.on) await new Promise(() => weakSignal.hung++);
         return (
           await fetch("/api", { method: "POST", headers: { "Idempotency-Key": key }, body: text, signal })
         ).json();
@@ -37,4 +40,4 @@ const check = () => {
 };
 list.onChange(check);
 client.outbox.onChange(check);
-Object.assign(globalThis, { client, list, shown, waiting });
+Object.assign(globalThis, { client, list, shown, waiting, weakSignal });
