@@ -133,8 +133,10 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [design-4](design-4.md): One user's refreshes kept every newcomer waiting
 - [design-5](design-5.md): Any request from a user with many routes stopped the shard
 - [design-6](design-6.md): A child's row was taken for the padding of an outer join
+- [design-benched-standby-resets-roles](design-benched-standby-resets-roles.md): A standby that had not watched took over
 - [design-function-column-shows-in-error](design-function-column-shows-in-error.md): An error revealed what a definer's result masks
 - [design-generated-column-shows-in-error](design-generated-column-shows-in-error.md): An error revealed the column behind a generated one
+- [design-survey-starves-heartbeats](design-survey-starves-heartbeats.md): A reload on a full server starved the heartbeats
 - [dev-start-cut](dev-start-cut.md): `dev --dir` never started again after its first start was cut short
 - [dev-urls](dev-urls.md): dev refused URLs that setup takes
 - [disk-batched-load-passes-memory](disk-batched-load-passes-memory.md): A load in small transactions ended the node
@@ -764,3 +766,4 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [windows-9](windows-9.md): `FILTER` did not guard an aggregate's argument
 - [withheld-log-resets](withheld-log-resets.md): An open migration resets its dependents if the physical log cannot be read
 - [write-leaves-its-transaction](write-leaves-its-transaction.md): An offline write committed twice, or by half
+- [zone-restarted-standby-resets-roles](zone-restarted-standby-resets-roles.md): A rolling restart reset the readers of row security

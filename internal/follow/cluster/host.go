@@ -75,7 +75,7 @@ func (h host) Call(call member.Call) {
 			if err != nil {
 				m.Failed(now, classify(err))
 			} else {
-				row.Distance = h.database.Distance()
+				row.Distance, row.WatchedFrom = h.database.Distance(), h.database.WatchedFrom()
 				m.Answered(now, row)
 				warmUp = call.Kind == member.Read && m.MayWarmUp()
 			}

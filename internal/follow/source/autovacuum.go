@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fanlight/fanlight/internal/follow/source/holders"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
@@ -78,8 +77,8 @@ func (i *interrupter) consider(ctx context.Context, s *Source, add, identify []u
 
 // waitBehindAutovacuum gives up as soon as the application waits for it.
 func (s *Source) waitBehindAutovacuum(ctx context.Context, table uint32) (yielded bool, err error) {
-	err = s.pool.AcquireFunc(ctx, func(waiter *pgxpool.Conn) error {
-		pid, result := waiter.Conn().PgConn().PID(), make(chan error, 1)
+	err = s.pool.Work(ctx, func(waiter *pgx.Conn) error {
+		pid, result := waiter.PgConn().PID(), make(chan error, 1)
 		go func() {
 			_, err := waiter.Exec(ctx, "SELECT fanlight.interrupt_autovacuum($1::oid)", table)
 			result <- err
@@ -96,7 +95,7 @@ func (s *Source) waitBehindAutovacuum(ctx context.Context, table uint32) (yielde
 				return err
 			})
 		}
-		return errors.Join(<-result, waiter.Conn().Close(ctx)) // The signal may have come after the statement.
+		return errors.Join(<-result, waiter.Close(ctx)) // The signal may have come after the statement.
 	})
 	return yielded, err
 }

@@ -186,9 +186,9 @@ func onLongTables(t *testing.T, test func(t *testing.T, m *mirror, table *catalo
 
 func TestTheServerEndsAReadWhoseNodeHasStalled(t *testing.T) {
 	onLongTables(t, func(t *testing.T, m *mirror, table *catalog.Table, _ int) {
-		conn := must(m.source.pool.Acquire(t.Context()))(t)
+		conn := must(m.source.pool.Keep(t.Context()))(t)
 		defer conn.Release()
-		must(conn.Exec(t.Context(), beginAt("")+"; LOCK "+copytext.TableName(table)+" IN ACCESS SHARE MODE"))(t)
+		must(conn.Conn().Exec(t.Context(), beginAt("")+"; LOCK "+copytext.TableName(table)+" IN ACCESS SHARE MODE"))(t)
 		frontend := conn.Conn().PgConn().Frontend()
 		frontend.SendQuery(&pgproto3.Query{String: copytext.Statement(table, nil, nil)})
 		check(t, frontend.Flush())

@@ -71,9 +71,7 @@ func (c *copier) watchLink(ctx context.Context, conn *pgconn.PgConn) {
 	s := c.source
 	senderWaits := func() (waits bool) {
 		const sql = "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE pid = $1 AND wait_event = 'ClientWrite')"
-		asking, cancel := context.WithTimeout(context.WithoutCancel(ctx), connect.Timeout) // The read's end must cost no session.
-		defer cancel()
-		return c.published == nil || s.conns.AsLogin(asking, func(other *pgx.Conn) error { return other.QueryRow(asking, sql, conn.PID()).Scan(&waits) }) == nil && waits
+		return c.published == nil || s.conns.AsLogin(ctx, func(other *pgx.Conn) error { return other.QueryRow(ctx, sql, conn.PID()).Scan(&waits) }) == nil && waits
 	}
 	var counted int32
 	defer func() { s.chokedReads.Add(-counted) }()

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgxpool"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
@@ -110,7 +109,9 @@ func (c *copier) describe(ctx context.Context) (cat *catalog.Catalog, err error)
 	describe := readCatalog
 	if c.published != nil {
 		describe = fence.Describe
-		c.source.pool.Reset() // Only a new session has the latest settings.
+		if err := c.source.pool.Renew(ctx, time.Now()); err != nil { // Only a new session has the latest settings.
+			return nil, err
+		}
 	}
 	err = c.atSnapshot(ctx, func(conn *pgx.Conn) error {
 		cat, err = describe(ctx, conn)
@@ -154,12 +155,12 @@ func (c *copier) logProgress(ctx context.Context) {
 }
 
 func (c *copier) atSnapshot(ctx context.Context, read func(*pgx.Conn) error) error {
-	return c.source.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		// The pool discards a connection that an error leaves inside the transaction.
+	return c.source.pool.Work(ctx, func(conn *pgx.Conn) error {
+		// The pool rolls back after an error.
 		if _, err := conn.Exec(ctx, beginAt(c.snapshot)); err != nil {
 			return err
 		}
-		if err := read(conn.Conn()); err != nil {
+		if err := read(conn); err != nil {
 			return err
 		}
 		_, err := conn.Exec(ctx, "ROLLBACK")

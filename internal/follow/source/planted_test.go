@@ -73,20 +73,20 @@ func TestANodeCallsNoFunctionThatTookTheNameOfOneOfItsOwn(t *testing.T) {
 		"GRANT CREATE ON DATABASE postgres TO PUBLIC":              "",
 	} {
 		m := prepare(t, pgtest.Start(t).URL(), planter+"; RESET ROLE;"+grant)
-		session := must(m.source.pool.Acquire(t.Context()))(t)
+		session := must(m.source.pool.Keep(t.Context()))(t)
 		t.Cleanup(session.Release)
 		const call = "SELECT fanlight.check_strangers()"
-		must(session.Exec(t.Context(), "SET idle_session_timeout = 0;"+call))(t)
+		must(session.Conn().Exec(t.Context(), "SET idle_session_timeout = 0;"+call))(t)
 		m.exec("DROP SCHEMA fanlight CASCADE;" + restore)
 		atLogin := open(t, Config{URL: m.engineURL}).pool.Ping(t.Context())
 		if restore == "" {
 			m.exec("SET ROLE planter; CREATE SCHEMA fanlight")
 		}
 		m.exec("SET ROLE planter; CREATE FUNCTION fanlight.check_strangers() RETURNS int8 LANGUAGE sql RETURN nextval('own.calls')")
-		_, alone := session.Exec(t.Context(), call)
+		_, alone := session.Conn().Exec(t.Context(), call)
 		var batch pgx.Batch
 		batch.Queue(call)
-		for _, err := range []error{atLogin, alone, session.SendBatch(t.Context(), &batch).Close()} {
+		for _, err := range []error{atLogin, alone, session.Conn().SendBatch(t.Context(), &batch).Close()} {
 			wantEqual(t, "the refusal after "+grant, sqlstate.Of(err), sqlstate.PrerequisiteUnmet)
 		}
 		wantEqual(t, "whether the function ran after "+grant, m.ask("SELECT concat(is_called) FROM own.calls"), "f")

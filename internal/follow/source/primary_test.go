@@ -68,7 +68,7 @@ func TestAReaderWorksBesideAListedHostThatIsSilent(t *testing.T) {
 func TestAReaderOfSeveralHostsGoesOnAfterItsPasswordIsReplaced(t *testing.T) {
 	p := newPair(t)
 	p.read(p.follower())
-	held := must(p.source.pool.Acquire(t.Context()))(t)
+	held := must(p.source.pool.Keep(t.Context()))(t)
 	defer held.Release()
 	p.exec("ALTER ROLE fanlight_postgres PASSWORD 'another'")
 	for range 2 { // The second has to ask all hosts.

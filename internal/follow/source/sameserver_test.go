@@ -121,7 +121,7 @@ func TestASettledReaderNoticesThatItsNameHasMoved(t *testing.T) {
 			}
 			eventually(t, "the pool to fill", func() bool {
 				stat := m.source.pool.Stat()
-				return stat.TotalConns()-stat.ConstructingConns() == connect.ReaderPlaces
+				return stat.IdleConns()+stat.TakenPlaces() == connect.ReaderPlaces
 			})
 			move(hostOf(t, successor.URL()))
 			var err error

@@ -15,7 +15,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -24,6 +23,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/follow/source/lender"
 	"github.com/fanlight/fanlight/internal/follow/source/pacing"
 	"github.com/fanlight/fanlight/internal/follow/source/silence"
 )
@@ -82,7 +82,7 @@ type Source struct {
 	slotPrefix string
 	conns      *connect.Connections
 	// pool is that of conns.
-	pool      *pgxpool.Pool
+	pool      *lender.Pool
 	seals     decode.ClusterSeals
 	denial    grantWatch
 	options   optionsMemory
@@ -97,6 +97,8 @@ type Source struct {
 	readTurns *semaphore.Weighted
 	clearing  rate.Sometimes
 	distance  distance
+	// onStandIn is what StandBy last found.
+	onStandIn atomic.Bool
 	// roundTrip is for the next replication connection. See package pacing.
 	roundTrip atomic.Int64
 	// chokedReads counts the first copy's reads whose link crawls.
@@ -156,7 +158,7 @@ func Open(config Config) (*Source, error) {
 		conns.Close()
 		return nil, err
 	}
-	login := &conns.Pool.Config().ConnConfig.Config
+	login := &conns.Pool.Login().Config
 	s.conns, s.pool, s.database, s.slotPrefix = conns, conns.Pool, login.Database, slotPrefix(login.Database)
 	if config.Private {
 		s.slotPrefix = slotPrefix("private_" + id)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
@@ -25,7 +26,8 @@ const clearSpare = `WITH nodes AS MATERIALIZED (
 // it makes the node's connection a lookout, so that taking over resets no subscriber, and prepares what a takeover runs there.
 func (s *Source) StandBy(ctx context.Context) {
 	s.Measure(ctx)
-	if is, err := s.conns.OnPostgreSQL(ctx); !is || err != nil {
+	is, err := s.conns.OnPostgreSQL(ctx)
+	if s.onStandIn.Store(!is && err == nil); !is || err != nil {
 		return
 	}
 	s.clearing.Do(func() {
@@ -37,6 +39,15 @@ func (s *Source) StandBy(ctx context.Context) {
 	seize, _ := seizure.onPostgreSQL(s.keepLease)
 	beat, _ := beating.onPostgreSQL(s.logBeat(""))
 	s.conns.KeepLookout(ctx, seize, beat, askAwaited, askSlot, askHead)
+}
+
+// WatchedFrom gives the position since which the session of StandBy has watched the roles, or the highest if there is none.
+// On the stand-in, whose log has them, it is zero.
+func (s *Source) WatchedFrom() lsn.Position {
+	if s.onStandIn.Load() {
+		return 0
+	}
+	return s.conns.Lookout.WatchedFrom()
 }
 
 // StandDown closes the node's connection, so that another node can have its place.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/copytext"
@@ -103,18 +102,18 @@ func (s *Source) readText(ctx context.Context, t tableRead, rows *copytext.Decod
 	defer watcher.Wait()
 	reading, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	err = s.pool.AcquireFunc(reading, func(conn *pgxpool.Conn) error {
-		pid := conn.Conn().PgConn().PID()
+	err = s.pool.Work(reading, func(conn *pgx.Conn) error {
+		pid := conn.PgConn().PID()
 		watcher.Go(func() { stop(s.awaitRival(ctx, reading, pid, t.raced < patientReads)) })
-		found, err = t.run(reading, s, conn.Conn(), rows, func(conn *pgconn.PgConn) {
+		found, err = t.run(reading, s, conn, rows, func(conn *pgconn.PgConn) {
 			if watch(conn); t.beside != nil {
 				watcher.Go(func() { t.beside(reading, conn) })
 			}
 		})
-		if err != nil && conn.Conn().IsClosed() { // The server may have ended a read that stalled.
+		if err != nil && conn.IsClosed() { // The server may have ended a read that stalled.
 			err = errors.Join(errCut, err)
 		}
-		_, _ = conn.Exec(reading, "ROLLBACK") // The pool discards a connection that is left inside a transaction.
+		_, _ = conn.Exec(reading, "ROLLBACK") // The pool does so if the read was stopped.
 		return err
 	})
 	if err != nil && reading.Err() != nil {
@@ -136,7 +135,8 @@ func (s *Source) awaitRival(ctx, reading context.Context, pid uint32, forIndexes
 		THEN $1 = ANY (pg_blocking_pids(pid)) END)`
 	for wait.Sleep(reading, yieldPoll) == nil {
 		var waits bool
-		if err := s.pool.QueryRow(ctx, sql, pid, forIndexes).Scan(&waits); err != nil {
+		// A short question would wait for the read's own session, while the application waits for its lock.
+		if err := s.pool.Work(ctx, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, sql, pid, forIndexes).Scan(&waits) }); err != nil {
 			return err
 		}
 		if waits {

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -65,7 +64,7 @@ func (st *Stream) withWitness(decoder *decode.Decoder, config fence.Config) fenc
 }
 
 func (s *Source) askSpare(ctx context.Context, sql string, results ...any) error {
-	return fence.WithSpare(ctx, s.pool, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, sql).Scan(results...) })
+	return s.pool.QueryRow(ctx, sql).Scan(results...)
 }
 
 // distrustTranscripts takes the error of a merge. The tables may have the mistaken commit.

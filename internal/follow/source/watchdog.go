@@ -6,8 +6,8 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -64,10 +64,10 @@ func (s *Source) withWatchdog(ctx context.Context, read func(watch func(*pgconn.
 		return err
 	}
 	defer s.readTurns.Release(1)
-	return s.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+	return s.pool.Work(ctx, func(conn *pgx.Conn) error {
 		var watching *pgconn.MultiResultReader
 		err := read(func(reader *pgconn.PgConn) {
-			watching = conn.Conn().PgConn().Exec(ctx, fmt.Sprintf(endStalledRead, reader.PID()))
+			watching = conn.PgConn().Exec(ctx, fmt.Sprintf(endStalledRead, reader.PID()))
 		})
 		if watching != nil {
 			if err := watching.Close(); err != nil && ctx.Err() == nil {

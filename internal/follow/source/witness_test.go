@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/connect"
+	"github.com/fanlight/fanlight/internal/follow/source/lender"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
@@ -165,16 +165,15 @@ func TestWithoutALimitOnTheLoginAWitnessTakesOneOfTheReadersPlaces(t *testing.T)
 	check(t, m.connect())
 	m.verify()
 	m.awaitWitness()
-	var taken []*pgxpool.Conn
+	var taken []*lender.Session
 	for range connect.ReaderPlaces - 1 {
-		conn := must(m.source.pool.Acquire(t.Context()))(t)
-		defer conn.Release()
-		taken = append(taken, conn)
+		taken = append(taken, must(m.source.pool.Keep(t.Context()))(t))
 	}
-	wantEqual(t, "the witnesses beside a full pool", m.ask("SELECT count(*) FROM "+witnesses), "0")
+	beside := m.ask("SELECT count(*) FROM " + witnesses)
 	for _, conn := range taken {
 		conn.Release()
 	}
+	wantEqual(t, "the witnesses beside a full pool", beside, "0")
 	m.awaitWitness()
 }
 

@@ -153,6 +153,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(n.member.Wait)
 	group.Go(func() error {
 		defer leave()
+		defer n.member.AwaitSuccessor()
 		return n.serveClients(ctx, clients, metrics)
 	})
 	group.Go(func() error { return n.serveAdmin(running, operators, prometheus.Gatherers{metrics, process}) })

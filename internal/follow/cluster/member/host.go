@@ -61,6 +61,8 @@ type Row struct {
 	Database Database
 	// Distance is the Host's latest measure of a bare round trip to there, or zero. It is no part of the row.
 	Distance time.Duration
+	// WatchedFrom is the position since which the Host's session would have noticed a change to a role. It is no part of the row either.
+	WatchedFrom lsn.Position
 }
 
 // CallKind names a statement. Each on the control row answers with the row as it left it.

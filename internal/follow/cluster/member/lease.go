@@ -73,7 +73,7 @@ func (m *Member) Answered(now time.Duration, row Row) {
 	}
 	s.call, s.failures, s.hangs, s.refused = nil, 0, 0, false
 	m.noteDistance(row.Distance)
-	row.Distance = 0
+	s.watchedFrom, row.Distance, row.WatchedFrom = row.WatchedFrom, 0, 0
 	if m.learnDatabase(row.Database, asked.begunAt); asked.Kind == Visit {
 		s.polledAt, s.visitedAt = longAgo, m.awake // It takes its place in the other line.
 		m.act()

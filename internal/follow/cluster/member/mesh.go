@@ -54,6 +54,8 @@ type Status struct {
 	Orphan, Polling bool
 	// Guest is set if the sender may have a connection to the primary, and is not the reader.
 	Guest bool
+	// Cold is set unless the sender has watched the database's roles since before its Head. Earlier releases never set it.
+	Cold bool
 	// Unfit is set if the sender has just had trouble with the primary or as the reader.
 	Unfit bool
 	// Hangs counts its calls to the primary that were slow to fail, in this outage.
@@ -82,6 +84,8 @@ type Status struct {
 	Parent  string
 	Standby bool
 	Backs   string
+	// Understudy tells a node to warm up as a standby would, but to leave the lease to the standby.
+	Understudy bool
 }
 
 type mesh struct {
@@ -183,6 +187,7 @@ func (m *Member) Receive(now time.Duration, status Status) {
 	}
 	if status.For != m.incarnation {
 		status.Echo, status.Vouch, status.Parent, status.Standby, status.Backs = old.Echo, chain.Proof{}, old.Parent, old.Standby, old.Backs
+		status.Understudy = old.Understudy
 	}
 	p.Status = status
 	if status.Head != old.Head || status.Loading || status.Disk.Backlogged || !wasLive {
@@ -276,7 +281,7 @@ func (m *Member) status(withPeers bool) Status {
 		From: m.address, Incarnation: m.incarnation, Stamp: m.now, Database: m.database,
 		History: m.history, Head: m.head.Position, Disk: m.disk, Forked: m.forked, Spare: m.spare,
 		Orphan: m.orphan(), Polling: m.polling(), Guest: m.guest(), Unfit: m.unfit(), Hangs: m.candidacy.hangs, Leaving: m.leaving, Load: m.load,
-		Loading: m.feed.Kind == Fetch || m.feed.partial, RoundTrip: m.candidacy.roundTrip,
+		Loading: m.feed.Kind == Fetch || m.feed.partial, RoundTrip: m.candidacy.roundTrip, Cold: m.cold(),
 		Zone: m.zone, Distance: m.distance, Assigned: m.relay.assigned, MayIdle: m.idle.after > 0, BusyFor: m.busyFor(),
 	}
 	if r := m.reader; r != nil {
@@ -295,7 +300,7 @@ func (m *Member) status(withPeers bool) Status {
 func (m *Member) send(p *peer, status Status) {
 	status.For, status.Echo, status.Vouch, status.Hurry = p.Incarnation, p.Stamp, p.vouchGiven, p.hurriedAt
 	if r := m.reader; r != nil {
-		status.Parent, status.Standby = r.parents[p.address], p.address == r.standby
+		status.Parent, status.Standby, status.Understudy = r.parents[p.address], p.address == r.standby, p.address == r.understudy
 		if p.address == r.second {
 			status.Backs = r.standby
 		}

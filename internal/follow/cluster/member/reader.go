@@ -50,6 +50,8 @@ type reader struct {
 	parents map[string]string
 	// second takes over if this node and the standby are lost together.
 	standby, second string
+	// understudy becomes the standby once it has warmed up.
+	understudy string
 	// farFor is how long the standby has been much nearer to the primary.
 	farFor time.Duration
 	// backedAt is when there was last a standby, or no peer to be one.
@@ -63,7 +65,7 @@ type beat struct {
 
 func (m *Member) takeOffice(row Row, l lease) {
 	m.logger.Info("this node is now the reader")
-	m.candidacy.standby, m.candidacy.backs, m.relay.assigned = false, "", ""
+	m.candidacy.standby, m.candidacy.understudy, m.candidacy.backs, m.relay.assigned = false, false, "", ""
 	// Seizing counts as a heartbeat, which leaves the connection to the opening of the log.
 	m.reader = &reader{
 		term: row.Beat.Term, row: row, lease: l, mayEvict: true,

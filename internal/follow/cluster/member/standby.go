@@ -17,7 +17,9 @@ import (
 
 // candidacy is a node's relation to the lease.
 type candidacy struct {
-	standby bool
+	standby, understudy bool
+	// watchedFrom is that of the last Row.
+	watchedFrom lsn.Position
 	// backs is the standby's address, on the node that is second in line.
 	backs string
 	// contactAt is when there was last a sign of a working reader.
@@ -95,7 +97,7 @@ func (m *Member) noteLeader(p *peer, old Status) {
 		if m.orphan() {
 			s.flowingAt = m.awake
 		}
-		s.contactAt, s.standby, s.backs = max(s.contactAt, p.heardAt), p.Standby, p.Backs
+		s.contactAt, s.standby, s.understudy, s.backs = max(s.contactAt, p.heardAt), p.Standby, p.Understudy, p.Backs
 		m.relay.assigned = cmp.Or(p.Parent, m.relay.assigned)
 		if p.Term != s.signTerm {
 			s.signer, s.signTerm, s.signAt = p.address, p.Term, m.awake
@@ -185,9 +187,14 @@ func (m *Member) standBy() {
 	if overdue := stillFor > m.beatPace() || silent && stillFor > beatEvery; s.standby && overdue && stillFor < 2*leaseFor && s.failures == 0 {
 		every = TickEvery / 2 // The lease may be about to run out.
 	}
-	if s.call == nil && (s.pollNow || m.awake-s.polledAt >= every) && (s.standby || m.firstInLine()) && m.hasRoom() {
+	if s.call == nil && (s.pollNow || m.awake-s.polledAt >= every) && (s.standby || m.rehearses() || m.firstInLine()) && m.hasRoom() {
 		m.poll(Read)
 	}
+}
+
+// rehearses reports whether the node polls only to warm up.
+func (m *Member) rehearses() bool {
+	return m.candidacy.understudy && !m.candidacy.standby && !m.orphan()
 }
 
 func (m *Member) poll(kind CallKind) {
@@ -259,6 +266,9 @@ func (m *Member) consider(row Row, l lease, asked *call) {
 	beating := row.Beat.Term == s.seen.Beat.Term && row.Beat.Number > s.seen.Beat.Number
 	if row != s.seen {
 		s.seen, s.seenAt = row, m.awake
+	}
+	if m.rehearses() {
+		return
 	}
 	stillFor := asked.askedAt - s.seenAt
 	if l.Format < leaseFormat {

@@ -19,7 +19,7 @@ func serves(p *peer) bool { return !p.Load.Known || p.Load.Ready && !p.Load.Stop
 // hasCores reports whether a peer carries most of an equal share of the clients. All nodes wait for a reader that lacks cores.
 func hasCores(p *peer) bool { return p.Load.Cut < weakCut }
 
-// nameSuccessors names the standby and the second. The standby keeps its place until another is better, since a new one needs time to warm up.
+// nameSuccessors names the standby and the second. The standby keeps its place until another is better, and has warmed up as its understudy.
 func (m *Member) nameSuccessors(peers []*peer) {
 	r := m.reader
 	sound := slices.DeleteFunc(slices.Clone(peers), func(p *peer) bool { return !m.sound(p) })
@@ -27,11 +27,19 @@ func (m *Member) nameSuccessors(peers []*peer) {
 
 	// While nobody serves, as when the reader is stuck, a standby is needed most.
 	candidates := prefer(slices.DeleteFunc(slices.Clone(sound), func(p *peer) bool { return !able(p) }), serves)
-	candidates = prefer(candidates, func(p *peer) bool { return m.awake >= p.benchedUntil })
+	candidates = prefer(candidates, func(p *peer) bool { return m.awake >= p.benchedUntil || p.address == r.standby })
 	before := m.peer(r.standby)
-	r.standby, r.second = keepOrPick(r.standby, lastStarted(prefer(elsewhere(nearest(candidates), m.zone), hasCores))), ""
-	if before != nil && before.address != r.standby {
-		before.benchedUntil = m.awake + benchFor
+	best := lastStarted(prefer(elsewhere(nearest(candidates), m.zone), hasCores))
+	next := keepOrPick(r.standby, prefer(best, func(p *peer) bool { return p.address == r.standby || p.address == r.understudy }))
+	r.understudy, r.second = "", ""
+	switch {
+	case next == r.standby:
+	case slices.Contains(sound, before) && able(before) && m.peer(next).Cold:
+		r.understudy = next
+	default:
+		if r.standby = next; before != nil {
+			before.benchedUntil = m.awake + benchFor
+		}
 	}
 	if standby := m.peer(r.standby); standby != nil {
 		// The second is for the loss of a zone, so there distance counts less.
@@ -41,6 +49,19 @@ func (m *Member) nameSuccessors(peers []*peer) {
 	if r.standby != "" || len(peers) == 0 {
 		r.backedAt = m.awake
 	}
+}
+
+// cold reports whether a takeover by this node might reset those who depend on the roles, for want of a session that has watched them.
+func (m *Member) cold() bool { return !m.polling() || m.candidacy.watchedFrom >= m.head.Position }
+
+// AwaitsSuccessor reports whether this node is the reader, and the node that is to follow it is still warming up.
+func (m *Member) AwaitsSuccessor() bool {
+	r := m.reader
+	if r == nil {
+		return false
+	}
+	standby := m.peer(r.standby)
+	return r.understudy != "" || standby != nil && standby.Cold
 }
 
 // prefer gives the peers that pass a test, or all if none does.

@@ -45,6 +45,8 @@ type machine struct {
 	slowRelay, slowIntake, slowStream bool
 	// distance is added to each call to the primary, and many times over to opening a stream.
 	distance time.Duration
+	// warmUp is how long its node must have polled before its session has watched the roles.
+	warmUp time.Duration
 	// costly has the node's stream be amid a large transaction.
 	costly bool
 	// excused is set once a peer may have had reason not to wait for the node: its port was closed, it could take no log, or it left the lease alone.
@@ -76,6 +78,8 @@ type node struct {
 	evicted bool
 	// calling is set while a call to the database is under way.
 	calling bool
+	// Its calls have been answered without a break from warmFrom to answeredAt.
+	warmFrom, answeredAt time.Duration
 	// unheard loses the node's statuses, while its other connections work.
 	unheard bool
 	// excusedUntil has the peers of which this process was told that they are of no use.
@@ -334,7 +338,7 @@ func (n *node) Call(call member.Call) {
 		if err != nil {
 			n.member.Failed(n.clock(), err)
 		} else {
-			row.Distance = n.machine.distance + ms/5
+			row.Distance, row.WatchedFrom = n.machine.distance+ms/5, n.watchedFrom()
 			n.member.Answered(n.clock(), row)
 		}
 	}

@@ -38,7 +38,7 @@ func (c *Connections) LendBeside(ctx context.Context, use func(context.Context, 
 	defer giveWay(nil)
 	seat, takePlace := c.seatBeside, afterDial(nil)
 	if !limited {
-		release, err := c.shrinkPool(ctx)
+		release, err := c.Pool.Reserve(ctx)
 		if err != nil {
 			return err
 		}
@@ -63,7 +63,7 @@ func (c *Connections) LendBeside(ctx context.Context, use func(context.Context, 
 type afterDial = func(context.Context, *pgconn.Config, net.Conn) (net.Conn, error)
 
 func (c *Connections) replicateBeside(ctx context.Context, seat *pgx.ConnConfig, takePlace afterDial) (*pgconn.PgConn, error) {
-	release, err := c.makeRoom(ctx)
+	release, err := c.Pool.Reserve(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -88,32 +88,12 @@ func (c *Connections) takePlace(ctx context.Context, _ *pgconn.Config, socket ne
 	return socket, err
 }
 
-// shrinkPool keeps the pool from asking for one of its places until release. It leaves a spare session open.
-func (c *Connections) shrinkPool(ctx context.Context) (release func(), err error) {
-	ctx, cancel := context.WithTimeout(ctx, Timeout)
-	defer cancel()
-	spare, err := c.Pool.Acquire(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if c.Pool.Stat().TotalConns() < ReaderPlaces-1 { // The others are the fence's and this one.
-		if other, err := c.Pool.Acquire(ctx); err == nil {
-			other.Release()
-		} else {
-			spare.Release()
-			return nil, err
-		}
-	}
-	spare.Conn().Close(ctx)
-	return spare.Release, nil
-}
-
 func (c *Connections) awaitCrowding(ctx context.Context) error {
 	for crowded := 0; crowded < crowdedLooks; crowded++ {
 		if err := wait.Sleep(ctx, lookEvery); err != nil {
 			return err
 		}
-		if c.Pool.Stat().AcquiredConns() < ReaderPlaces {
+		if c.Pool.Stat().TakenPlaces() < ReaderPlaces {
 			crowded = -1
 		}
 	}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
@@ -21,15 +20,13 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/fence"
 	"github.com/fanlight/fanlight/internal/follow/source/hosts"
+	"github.com/fanlight/fanlight/internal/follow/source/lender"
 	"github.com/fanlight/fanlight/internal/follow/source/silence"
 )
 
 const (
 	// Timeout bounds a login, unless the URL does.
 	Timeout = 5 * time.Second
-	// maxIdle is shorter than idle_session_timeout, so the database ends only the connections of a
-	// node that is paused. Those would otherwise count against the role's limit for good.
-	maxIdle = time.Second
 	// releasePoll is the time between tries while a place or a seat is taken.
 	releasePoll = 10 * time.Millisecond
 
@@ -66,7 +63,7 @@ type Config struct {
 type Connections struct {
 	// Name is the application_name of pooled connections.
 	Name    string
-	Pool    *pgxpool.Pool
+	Pool    *lender.Pool
 	Lookout *fence.Lookout
 	Hosts   *hosts.List
 	// Replication is the login that Replicate starts from.
@@ -107,13 +104,13 @@ func Open(config Config) (*Connections, error) {
 	}
 	c.configureLogins(pooled.ConnConfig, open)
 
-	pooled.MinConns, pooled.MinIdleConns, pooled.MaxConns = 0, 0, ReaderPlaces
-	pooled.MaxConnIdleTime, pooled.HealthCheckPeriod = maxIdle, maxIdle/4
-	pooled.BeforeConnect = func(ctx context.Context, login *pgx.ConnConfig) error { return c.Hosts.Aim(ctx, &login.Config) }
-	pooled.PrepareConn = c.vetSession
-	c.Pool, err = fence.NewPool(context.Background(), pooled)
+	c.Pool = lender.New(lender.Config{
+		Login: pooled.ConnConfig, Places: ReaderPlaces,
+		BeforeLogin: func(ctx context.Context, login *pgx.ConnConfig) error { return c.Hosts.Aim(ctx, &login.Config) },
+		Vet:         func(ctx context.Context, conn *pgx.Conn) error { return c.Vet(ctx, conn.PgConn()) },
+	})
 	c.Lookout = fence.NewLookout(c.Pool)
-	if err == nil && config.Registerer != nil {
+	if config.Registerer != nil {
 		err = errors.Join(config.Registerer.Register(c.Lookout.Missed), config.Registerer.Register(c.Lookout.Witnessed))
 	}
 	return c, err

@@ -209,19 +209,6 @@ func (c *Connections) TakeReaderPlaces(term uint64) (err error) {
 	return err
 }
 
-// makeRoom closes a spare session if the pool has all of the reader's places. The pool leaves that place free until release.
-func (c *Connections) makeRoom(ctx context.Context) (release func(), err error) {
-	if stat := c.Pool.Stat(); stat.TotalConns()-stat.ConstructingConns() < ReaderPlaces {
-		return func() {}, nil
-	}
-	spare, err := c.Pool.Acquire(ctx)
-	if err != nil {
-		return nil, errNoPlace
-	}
-	spare.Conn().Close(ctx)
-	return spare.Release, nil
-}
-
 // With runs something short, on the lookout if that is resting. While the node has one place, those take turns on it.
 func (c *Connections) With(ctx context.Context, use func(*pgx.Conn) error) error {
 	for {
@@ -252,7 +239,7 @@ func (c *Connections) AsLogin(ctx context.Context, use func(*pgx.Conn) error) er
 
 // Visit is With on a connection that is closed at once.
 func (c *Connections) Visit(ctx context.Context, use func(*pgx.Conn) error) error {
-	config := c.Pool.Config().ConnConfig
+	config := c.Pool.Login()
 	if err := c.Hosts.Aim(ctx, &config.Config); err != nil {
 		return err
 	}

@@ -67,18 +67,18 @@ func (c *Connections) withOpen(ctx context.Context, use func(*pgx.Conn) error) e
 }
 
 func (c *Connections) revisit(ctx context.Context) error {
-	config := &c.Pool.Config().ConnConfig.Config
+	config := &c.Pool.Login().Config
 	config.AfterConnect = c.noteLogin // It needs no settings.
 	if !c.Hosts.AimAtChosen(config) {
 		return nil // The stream is ending.
 	}
-	release, err := c.makeRoom(ctx)
+	release, err := c.Pool.Reserve(ctx)
 	if err != nil {
-		return err
+		return errNoPlace
 	}
 	defer release()
 	conn, err := pgconn.ConnectConfig(ctx, config)
-	if err == nil {
+	if c.Pool.NoteLogin(err); err == nil {
 		conn.Close(ctx)
 	}
 	return err

@@ -79,11 +79,3 @@ func (c *Connections) Vet(ctx context.Context, conn *pgconn.PgConn) error {
 	}
 	return c.Hosts.Vet(ctx, conn)
 }
-
-// vetSession has the pool close a session that was opened before the pin or the choice, on another server.
-func (c *Connections) vetSession(ctx context.Context, conn *pgx.Conn) (bool, error) {
-	if c.Vet(ctx, conn.PgConn()) != nil {
-		return false, ctx.Err()
-	}
-	return true, nil
-}

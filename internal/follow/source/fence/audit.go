@@ -28,7 +28,7 @@ func (f *Fence) auditIfDue(ctx context.Context) error {
 	auditedAt.Store(new(time.Now()))
 	ctx, cancel := context.WithTimeout(ctx, auditLimit)
 	defer cancel()
-	return WithSpare(ctx, f.pool, func(conn *pgx.Conn) error {
+	return f.withLatestLogin(ctx, func(conn *pgx.Conn) error {
 		if _, err := conn.Exec(ctx, beginLook+"; SET LOCAL search_path = pg_catalog"); err != nil {
 			return err
 		}

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/fanlight/fanlight/internal/follow/source/lender"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
 
@@ -230,19 +230,16 @@ func TestDeadRowsThatStayAfterThePasswordIsReplacedCostNoSession(t *testing.T) {
 	r := parallelRig(t)
 	r.exec(passingRows[0][2:]...)
 	r.settle()
-	// A real refusal could take longer than spareWait on a busy machine.
 	var replaced atomic.Bool
-	config := r.pool.Config()
-	dial := config.ConnConfig.DialFunc
-	config.ConnConfig.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+	config := r.pool.Login()
+	dial := config.DialFunc
+	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 		if replaced.Load() {
-			return nil, &pgconn.PgError{Code: stateBadPassword}
+			return nil, &pgconn.PgError{Code: "28P01"}
 		}
 		return dial(ctx, network, address)
 	}
-	var err error
-	r.pool, err = pgxpool.NewWithConfig(t.Context(), config)
-	check(t, err)
+	r.pool = lender.New(lender.Config{Login: config, Places: 4})
 	defer r.pool.Close()
 	check(t, r.pool.Ping(t.Context()))
 	replaced.Store(true)
@@ -251,4 +248,12 @@ func TestDeadRowsThatStayAfterThePasswordIsReplacedCostNoSession(t *testing.T) {
 	if check(t, r.pool.Ping(t.Context())); !seen.raised() {
 		t.Error("the dead row raised no alarm")
 	}
+}
+
+func TestALookoutOpensThoughTheSpareHasUsedUpItsProbes(t *testing.T) {
+	r := parallelRig(t)
+	check(t, r.clearAfresh(t.Context(), []string{"pg_type"}))
+	next := NewLookout(r.pool)
+	defer next.Close()
+	check(t, next.lend(t.Context(), func(*watch) error { return nil }))
 }

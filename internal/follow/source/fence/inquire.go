@@ -36,7 +36,7 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 		return err
 	}
 	if first {
-		f.pool.Reset() // A session keeps the settings of its login.
+		f.pool.Outdate() // A session keeps the settings of its login.
 	}
 	if found.hasNews(first) {
 		err = f.learn(ctx, found, first)
@@ -289,7 +289,7 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	}
 	beside.Wait()
 	if err == nil && found.changesLogin(conn.PgConn().ParameterStatus("session_authorization")) {
-		f.pool.Reset() // No open session will do, even if no other can log in.
+		f.pool.Outdate()
 		askSettings()
 	}
 	if err = errors.Join(err, endErr, settingsErr); err != nil {

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/copytext"
+	"github.com/fanlight/fanlight/internal/follow/source/lender"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -73,7 +73,7 @@ func (f *finding) respells(rows *catalog.Rows) bool {
 }
 
 // searchLabels fills in respelled and unlabelled. A failure only costs the copies.
-func (f *finding) searchLabels(ctx context.Context, pool *pgxpool.Pool, after *catalog.Catalog, limit time.Duration) {
+func (f *finding) searchLabels(ctx context.Context, pool *lender.Pool, after *catalog.Catalog, limit time.Duration) {
 	f.respelled, f.unlabelled = respelledTypes(f.before.Stamp, after.Stamp, f.relabelled), map[catalog.TableID][]int{}
 	deadline := time.Now().Add(limit)
 	for _, table := range after.Tables {
@@ -83,14 +83,15 @@ func (f *finding) searchLabels(ctx context.Context, pool *pgxpool.Pool, after *c
 			continue
 		}
 		s := labelSearch{table: table, types: rows.Types, columns: columns, respelled: f.respelled, deadline: deadline}
-		err := pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-			return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
-				lacks, err := s.run(ctx, tx)
-				if lacks {
-					f.unlabelled[table.ID] = columns
-				}
+		err := pool.Work(ctx, func(conn *pgx.Conn) error {
+			if _, err := conn.Exec(ctx, "BEGIN"); err != nil { // The pool rolls back.
 				return err
-			})
+			}
+			lacks, err := s.run(ctx, conn)
+			if lacks {
+				f.unlabelled[table.ID] = columns
+			}
+			return err
 		})
 		if err != nil {
 			slog.Debug("could not search a table for a renamed label", "table", table.Name, "error", err)
@@ -133,32 +134,32 @@ const labelsSQL = `SELECT concat(ARRAY(SELECT enumlabel FROM pg_enum WHERE conca
 	WHERE attrelid = $1 AND attrelid = to_regclass($2) AND attnum = $3 AND attname = $4 AND atttypid = $6 AND fanlight.plans_safely($1)`
 
 // run reports whether the table surely lacks them.
-func (s *labelSearch) run(ctx context.Context, tx pgx.Tx) (bool, error) {
-	if ended, err := s.awaitWriters(ctx, tx); !ended {
+func (s *labelSearch) run(ctx context.Context, conn *pgx.Conn) (bool, error) {
+	if ended, err := s.awaitWriters(ctx, conn); !ended {
 		return false, err
 	}
 	name := pgx.Identifier{s.table.Schema, s.table.Name}.Sanitize()
 	for _, i := range s.columns {
 		limit := max(1, time.Until(s.deadline).Milliseconds())
-		if _, err := tx.Exec(ctx, fmt.Sprintf("SET LOCAL statement_timeout = %d; SET LOCAL restrict_nonsystem_relation_kind = ''; LOCK TABLE ONLY %s IN ACCESS SHARE MODE NOWAIT", limit, name)); err != nil {
+		if _, err := conn.Exec(ctx, fmt.Sprintf("SET LOCAL statement_timeout = %d; SET LOCAL restrict_nonsystem_relation_kind = ''; LOCK TABLE ONLY %s IN ACCESS SHARE MODE NOWAIT", limit, name)); err != nil {
 			return false, err
 		}
 		var held bool
-		if err := tx.QueryRow(ctx, "SELECT fanlight.hold_expressions($1::oid)", s.table.ID).Scan(&held); !held {
+		if err := conn.QueryRow(ctx, "SELECT fanlight.hold_expressions($1::oid)", s.table.ID).Scan(&held); !held {
 			return false, err
 		}
 		var labels []byte
 		var arrayType uint32
 		column := s.table.Columns[i].Name
-		if err := tx.QueryRow(ctx, labelsSQL, s.table.ID, name, i+1, column, s.respelled[s.types[i]].labels, s.types[i]).Scan(&labels, &arrayType); err != nil {
+		if err := conn.QueryRow(ctx, labelsSQL, s.table.ID, name, i+1, column, s.respelled[s.types[i]].labels, s.types[i]).Scan(&labels, &arrayType); err != nil {
 			return false, err
 		}
-		if _, err := tx.Exec(ctx, copytext.Guarded); err != nil {
+		if _, err := conn.Exec(ctx, copytext.Guarded); err != nil {
 			return false, err
 		}
 		// Without its type, the array would be taken for text if the enum's owner had made an implicit cast to that.
 		sql := fmt.Sprintf("SELECT %s AND %s = ANY ($1) LIMIT 1", copytext.From(s.table), pgx.Identifier{column}.Sanitize())
-		if found := tx.Conn().PgConn().ExecParams(ctx, sql, [][]byte{labels}, []uint32{arrayType}, nil, nil).Read(); found.Err != nil || found.CommandTag.RowsAffected() > 0 {
+		if found := conn.PgConn().ExecParams(ctx, sql, [][]byte{labels}, []uint32{arrayType}, nil, nil).Read(); found.Err != nil || found.CommandTag.RowsAffected() > 0 {
 			return false, found.Err
 		}
 	}
@@ -166,11 +167,11 @@ func (s *labelSearch) run(ctx context.Context, tx pgx.Tx) (bool, error) {
 }
 
 // awaitWriters waits for the transactions that may have logged a row under an old label, which the search would not see.
-func (s *labelSearch) awaitWriters(ctx context.Context, tx pgx.Tx) (ended bool, err error) {
+func (s *labelSearch) awaitWriters(ctx context.Context, conn *pgx.Conn) (ended bool, err error) {
 	var waited []uint32
 	for first := true; time.Now().Before(s.deadline); first = false {
 		var open []uint32
-		rows, _ := tx.Query(ctx, WritersSQL, []catalog.TableID{s.table.ID})
+		rows, _ := conn.Query(ctx, WritersSQL, []catalog.TableID{s.table.ID})
 		if _, err := pgx.ForEachRow(rows, []any{nil, &open}, func() error { return nil }); err != nil {
 			return false, err
 		}

@@ -11,10 +11,10 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/follow/source/lender"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/follow/source/zones"
@@ -53,18 +53,20 @@ func newRig(t testing.TB, server *pgtest.Server, versioned bool) *rig {
 	r.exec(roles, schema)
 	engineURL, err := setup.Install(t.Context(), r.url, setup.Options{})
 	check(t, err)
-	config, err := pgxpool.ParseConfig(engineURL)
+	config, err := pgx.ParseConfig(engineURL)
 	check(t, err)
-	if engine := config.ConnConfig.User; !versioned {
+	if engine := config.User; !versioned {
 		r.exec("REVOKE pg_read_all_data FROM "+engine, "GRANT USAGE ON SCHEMA fanlight TO "+engine, "GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA fanlight TO "+engine,
 			"GRANT SELECT ON ALL TABLES IN SCHEMA public, fanlight TO "+engine)
 	}
 	r.exec("SELECT fanlight.repair(true); SELECT fanlight.add_tables(ARRAY(SELECT id FROM fanlight.chores()), true)",
 		"SELECT pg_create_logical_replication_slot(current_database(), 'pgoutput')")
-	config.ConnConfig.RuntimeParams["lock_timeout"] = "100"
-	pool, err := NewPool(t.Context(), config)
-	check(t, err)
+	config.RuntimeParams["lock_timeout"] = "100"
+	pool := lender.New(lender.Config{Login: config, Places: 4})
 	t.Cleanup(pool.Close)
+	kept, err := pool.Keep(t.Context()) // It stands for the lookout, beside which the pool keeps a spare.
+	check(t, err)
+	t.Cleanup(kept.Release)
 	r.Fence = &Fence{pool: pool}
 	r.start(r.truth())
 	r.findings()
@@ -91,14 +93,14 @@ func (r *rig) exec(statements ...string) {
 }
 
 func (r *rig) connect() *pgx.Conn {
-	conn, err := pgx.ConnectConfig(r.t.Context(), r.pool.Config().ConnConfig)
+	conn, err := pgx.ConnectConfig(r.t.Context(), r.pool.Login())
 	check(r.t, err)
 	r.t.Cleanup(func() { conn.Close(r.t.Context()) })
 	return conn
 }
 
 func (r *rig) replicate(ctx context.Context) (*pgconn.PgConn, error) {
-	config := &r.pool.Config().ConnConfig.Config
+	config := &r.pool.Login().Config
 	config.RuntimeParams["replication"] = "database"
 	return pgconn.ConnectConfig(ctx, config)
 }

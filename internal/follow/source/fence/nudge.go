@@ -4,9 +4,8 @@ import (
 	"context"
 	"log/slog"
 
-	"github.com/jackc/pgx/v5/pgxpool"
-
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/follow/source/lender"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
 )
 
@@ -33,7 +32,7 @@ func (n nudger) takeUnstreamed() (ids []uint32) {
 func (n nudger) wantEntry()    { queue.Signal(n.entry) }
 func (n nudger) wantPosition() { queue.Signal(n.position) }
 
-func (n nudger) run(ctx context.Context, pool *pgxpool.Pool, clusterSeal string) {
+func (n nudger) run(ctx context.Context, pool *lender.Pool, clusterSeal string) {
 	for {
 		var err error
 		select {
@@ -50,7 +49,7 @@ func (n nudger) run(ctx context.Context, pool *pgxpool.Pool, clusterSeal string)
 	}
 }
 
-func (n nudger) movePosition(ctx context.Context, pool *pgxpool.Pool) error {
+func (n nudger) movePosition(ctx context.Context, pool *lender.Pool) error {
 	var id uint32
 	if err := pool.QueryRow(ctx, "SELECT pg_logical_emit_message(true, 'fanlight', ''), pg_current_xact_id()::xid").Scan(nil, &id); err != nil {
 		return err

@@ -152,24 +152,21 @@ const notByIndex = `RESET enable_seqscan; RESET enable_bitmapscan; RESET enable_
 // clearAfresh has a new session scan for dead rows. An old one does not ask again what may be cleared until
 // the oldest running transaction has ended, so others could clear them at any time.
 func (f *Fence) clearAfresh(ctx context.Context, catalogs []string) error {
-	if !renew(ctx, f.pool) {
-		return nil
+	if f.pool.Renew(ctx, time.Now()) != nil {
+		return nil //nolint:nilerr // The alarm is then raised.
 	}
-	conn, err := f.pool.Acquire(ctx)
-	if err != nil {
-		return err
-	}
-	defer conn.Release()
-	defer func() { // On a full server it may be the only one left for heartbeats.
-		if _, err := conn.Exec(ctx, notByIndex); err != nil {
-			conn.Conn().Close(ctx)
+	return f.pool.Ask(ctx, func(conn *pgx.Conn) (err error) {
+		defer func() { // On a full server it may be the only one left for heartbeats.
+			if _, err := conn.Exec(ctx, notByIndex); err != nil {
+				conn.Close(ctx)
+			}
+		}()
+		if _, err = conn.Exec(ctx, byIndex); err == nil {
+			_, err = conn.Exec(ctx, probesSQL, []uint32{})
 		}
-	}()
-	if _, err = conn.Exec(ctx, byIndex); err == nil {
-		_, err = conn.Exec(ctx, probesSQL, []uint32{})
-	}
-	if err == nil {
-		_, err = conn.Exec(ctx, deadRowsSQL, []uint32{}, catalogs, []string{}, f.words())
-	}
-	return err
+		if err == nil {
+			_, err = conn.Exec(ctx, deadRowsSQL, []uint32{}, catalogs, []string{}, f.words())
+		}
+		return err
+	})
 }

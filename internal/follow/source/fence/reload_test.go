@@ -240,3 +240,18 @@ func TestEachReaderEndsTheDoubtOfAReloadAtTheSameCommit(t *testing.T) {
 		t.Error("a new reader has dropped another doubt with the reload's")
 	}
 }
+
+func TestAnOldSessionsTimeShowsOnlyASecondReload(t *testing.T) {
+	r := parallelRig(t)
+	r.tick()
+	seen := time.UnixMicro(r.watch.loadedMicros)
+	loaded := loading{at: seen.Add(time.Second), byOld: true}
+	if check(t, loaded.settle(t.Context(), r.watch)); !loaded.at.Equal(seen) {
+		t.Errorf("one reload at %v counts as at %v", seen, loaded.at)
+	}
+	r.exec("SELECT pg_reload_conf()")
+	testkit.Eventually(t, "the second reload", func() bool {
+		check(t, loaded.settle(t.Context(), r.watch))
+		return loaded.at.After(seen)
+	})
+}

@@ -28,13 +28,21 @@ func readRelease(ctx context.Context, db querier) (release int, err error) {
 	return release, err
 }
 
+// withLatestLogin runs something on a session that has the settings which a login gets.
+func (f *Fence) withLatestLogin(ctx context.Context, use func(*pgx.Conn) error) error {
+	if err := f.pool.RenewOutdated(ctx); err != nil {
+		return err
+	}
+	return f.pool.Ask(ctx, use)
+}
+
 // readSettings describes those of a login. After a reload, it also gives the time since which they have held.
 // libraries is nil unless those may have changed.
 func (f *Fence) readSettings(ctx context.Context, reloaded bool, libraries *libraryQuestion) (settings fields, loaded loading, err error) {
 	if reloaded {
-		loaded.byOld = !renew(ctx, f.pool) // An open session takes up a reload too, apart from what holds from its login.
+		loaded.byOld = f.pool.Renew(ctx, time.Now()) != nil // An open session takes up a reload too, apart from what holds from its login.
 	}
-	err = WithSpare(ctx, f.pool, func(spare *pgx.Conn) (err error) {
+	err = f.withLatestLogin(ctx, func(spare *pgx.Conn) (err error) {
 		if settings, err = readFields(ctx, spare, settingsSQL); err == nil && libraries != nil {
 			err = libraries.ask(ctx, spare, settings)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
 	"github.com/fanlight/fanlight/internal/follow/source/zones"
@@ -117,7 +118,7 @@ func (f *Fence) checkZones(ctx context.Context) error {
 		return f.survey(ctx, zones.Resurvey)
 	}
 	var astray string
-	err := WithSpare(ctx, f.pool, func(conn *pgx.Conn) (err error) {
+	err := f.pool.Ask(ctx, func(conn *pgx.Conn) (err error) {
 		astray, err = zones.Astray(ctx, conn, last.patches)
 		return err
 	})
@@ -144,12 +145,18 @@ func (f *Fence) survey(ctx context.Context, observe func(context.Context, zones.
 	last := f.surveyor.last.Load()
 	next := &survey{patches: last.patches, reloads: f.surveyor.reloads.Load()}
 	lend := func(work func(*pgx.Conn) error) error {
-		return WithSpare(ctx, f.pool, func(conn *pgx.Conn) error {
+		began := time.Now()
+		err := f.pool.Ask(ctx, func(conn *pgx.Conn) error {
+			began = time.Now()
 			return patiently(ctx, conn, func() error { return work(conn) })
 		})
+		if err == nil && f.pool.Starved() { // A heartbeat takes several turns on what may be the only session.
+			err = wait.Sleep(ctx, min(time.Since(began), surveyRetry))
+		}
+		return err
 	}
 	// A session keeps the zones that it has read. An open one is still worth asking after a reload, which may have been a restart.
-	if next.byOld = !renew(ctx, f.pool); !next.byOld || next.reloads > last.reloads {
+	if next.byOld = f.pool.Renew(ctx, time.Now()) != nil; !next.byOld || next.reloads > last.reloads {
 		next.patches, err = observe(ctx, lend, next.patches)
 	}
 	if err == nil {

@@ -64,7 +64,7 @@ func (f *Fence) followLog(ctx context.Context, w *physical.Witness, from lsn.Pos
 		return err
 	}
 	var interest physical.Interest
-	err := WithSpare(ctx, f.pool, func(conn *pgx.Conn) error {
+	err := f.pool.Ask(ctx, func(conn *pgx.Conn) error {
 		var b batch
 		askInterest(&b, &interest)
 		return b.send(ctx, conn)
@@ -93,7 +93,7 @@ func (f *Fence) followLog(ctx context.Context, w *physical.Witness, from lsn.Pos
 
 func (f *Fence) wantFreeSenders(ctx context.Context, least int) error {
 	var free int
-	err := WithSpare(ctx, f.pool, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, freeSendersSQL).Scan(&free) })
+	err := f.pool.QueryRow(ctx, freeSendersSQL).Scan(&free)
 	if err == nil && free < least {
 		return errFewSenders
 	}

@@ -8,7 +8,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/fanlight/fanlight/internal/follow/source/lender"
 )
 
 // HeldFor is how long a transaction must have held a table for a short wait behind it to be no use.
@@ -62,7 +63,7 @@ func (l Lock) BarsPublishing() bool {
 type Seen map[string]time.Time
 
 // Look gives the locks on the tables, and forgets all others.
-func (h *Seen) Look(ctx context.Context, pool *pgxpool.Pool, tables []uint32) (locks []Lock, err error) {
+func (h *Seen) Look(ctx context.Context, pool *lender.Pool, tables []uint32) (locks []Lock, err error) {
 	if len(tables) == 0 {
 		return nil, nil
 	}

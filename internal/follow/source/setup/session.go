@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"time"
@@ -17,7 +18,17 @@ func AsLogin(ctx context.Context, conn *pgx.Conn, use func(*pgx.Conn) error) err
 	if IsStandIn(conn.PgConn()) {
 		return use(conn)
 	}
-	return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: "BEGIN; SET LOCAL ROLE NONE"}, func(pgx.Tx) error { return use(conn) })
+	// The driver's own transactions close the session if ctx ends amid them.
+	_, err := conn.Exec(ctx, "BEGIN; SET LOCAL ROLE NONE")
+	if err == nil {
+		err = use(conn)
+	}
+	end := "COMMIT"
+	if err != nil {
+		end = "ROLLBACK"
+	}
+	_, endErr := conn.Exec(ctx, end)
+	return cmp.Or(err, endErr)
 }
 
 // ExecAsLogin is AsLogin in one round trip, for a statement with no parameters on PostgreSQL. It gives the rows.

@@ -106,8 +106,8 @@ func survey(ctx context.Context, lend Lender, known string, series grid) (string
 }
 
 func observeAll(ctx context.Context, lend Lender, known *value.Zones, series grid) (map[string][]value.ZonePeriod, error) {
-	// momentsAtOnce takes about half a second.
-	const momentsAtOnce = 1_500_000
+	// momentsAtOnce takes about a sixth of a second, for which a heartbeat may have to wait.
+	const momentsAtOnce = 500_000
 	var names []string
 	err := lend(func(conn *pgx.Conn) (err error) {
 		rows, _ := conn.Query(ctx, "SELECT name FROM pg_timezone_names WHERE "+listedOnce, pgx.QueryExecModeExec)
