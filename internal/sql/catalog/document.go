@@ -18,8 +18,27 @@ func Decode(document []byte) (*Catalog, error) {
 	if c.Upgrade(); c.Version != Version {
 		return nil, fmt.Errorf("%w: it has format %d, and this release reads format %d: run fanlight setup again", ErrFormat, c.Version, Version)
 	}
+	if err := c.restoreNewerKeys(); err != nil {
+		return nil, fmt.Errorf("reading the catalog's %s: %w", newerKeys, err)
+	}
 	c.disownAltered()
 	return &c, nil
+}
+
+// newerKeys is listed with the settings, and repeats the document's keys for Accepted, Facts and Minor.
+const newerKeys = "newer_keys"
+
+// restoreNewerKeys brings back what a node of 0.3.0 has dropped from a catalog that it logged or saved. One from
+// that release's own setup names no minor release, and gets that which 0.3.0 answered as.
+func (c *Catalog) restoreNewerKeys() error {
+	if c.Release == 0 || c.Facts != nil || c.Minor != 0 {
+		return nil
+	}
+	if listed, ok := c.Settings[newerKeys]; ok {
+		return json.Unmarshal([]byte(listed.Value), c)
+	}
+	c.Minor = max(November2026[c.Release]-1, 0)
+	return nil
 }
 
 // Encode writes the document that Decode reads.

@@ -61,7 +61,7 @@ func isFieldWithNames(name string) bool {
 // unrecorded lists the methods that planning has no use for.
 var unrecorded = []string{
 	"Copying", "AnyCopying", "CopyingAmong", "Partitionings", "WithAncestors", "FitBacklog", "Marking", "Drifting", "withoutIndexes", "Upgrade", "AssumingDefaults",
-	"members", "disownAltered", "ShippedLines",
+	"members", "disownAltered", "restoreNewerKeys", "ShippedLines",
 }
 
 func TestEveryLookUpIsRecorded(t *testing.T) {

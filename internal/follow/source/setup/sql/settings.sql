@@ -170,18 +170,22 @@ BEGIN
       -- The application may log in as any role, and keeps that one's defaults after SET ROLE. So they count for everyone.
       SELECT DISTINCT name, '{"withheld": true}'::jsonb FROM altered JOIN pg_roles r ON r.oid = setrole, everyones
       WHERE rolcanlogin AND description <> empty AND coalesce(settings -> name, empty) = empty AND name <> ALL (array_cat(bearing, fixed))
+    ), newer (keys) AS (
+      -- A node of 0.3.0 drops the keys that it does not know, and hands on any setting. So these are also listed as one.
+      SELECT jsonb_build_object(
+        'accepted', (SELECT jsonb_object_agg(name, true) FROM unnest(fanlight.option('accepted'::text)) name),
+        'facts', jsonb_build_object('version', version(), 'current_database', current_database()),
+        'minor', int4mod(int4in(textout(current_setting('server_version_num'))), 10000))
     )
-    SELECT jsonb_build_object(
-      'settings', (TABLE everyones) || coalesce((SELECT jsonb_object_agg(name, description) FROM logins), '{}'),
+    SELECT (TABLE newer) || jsonb_build_object(
+      'settings', (TABLE everyones) || coalesce((SELECT jsonb_object_agg(name, description) FROM logins), '{}')
+        || jsonb_build_object('newer_keys', jsonb_build_object('value', concat((TABLE newer)))),
       'role_settings', (SELECT jsonb_object_agg(rolname, own) FROM pg_roles r
         JOIN (SELECT setrole, jsonb_object_agg(name, description) AS own FROM altered GROUP BY setrole) a ON r.oid = setrole),
-      'accepted', (SELECT jsonb_object_agg(name, true) FROM unnest(fanlight.option('accepted'::text)) name),
       'setting_claims', (SELECT jsonb_object_agg(setting, claim) FROM fanlight.mapped_settings),
       'asked_settings', (SELECT jsonb_object_agg(name, true) FROM unnest(claimed) name),
       'fixed_settings', (SELECT jsonb_object_agg(name, true) FROM unnest(fixed) name),
-      'facts', jsonb_build_object('version', version(), 'current_database', current_database()),
       'glibc', glibc,
       'icu', icu,
-      'minor', int4mod(int4in(textout(current_setting('server_version_num'))), 10000),
       'styled_types', (SELECT jsonb_object_agg(name, holds) FROM fanlight.styled_types)));
 END $$;
