@@ -71,8 +71,9 @@ func (t areaTest) holds(name string, way fusing, area, point outline) (value.Val
 		area, point = point, area
 	}
 	doubtful := false
-	holds := area.locate(point.at, func(a, b, c, d float64) float64 {
-		doubtful = doubtful || !(math.Abs(a*b-c*d) > roundingBound*(math.Abs(a*b)+math.Abs(c*d))) && (a != 0 && b != 0 || c != 0 && d != 0)
+	holds := area.locate(point.at, func(from, to, p value.Point) float64 {
+		a, b, c, d := factors(from, to, p)
+		doubtful = doubtful || isDoubtful(a, b, c, d)
 		return fusesNeither.add(a, b, -c, d)
 	}) >= t.least
 	if doubtful && !t.isAgreed(holds, way, area, point.at) {
@@ -81,27 +82,50 @@ func (t areaTest) holds(name string, way fusing, area, point outline) (value.Val
 	return value.Bool(holds), nil
 }
 
-// roundingBound is well above the relative error of a cross product of differences.
-const roundingBound = 1e-14
+const (
+	// roundingBound is well above the relative error of a cross product of differences.
+	roundingBound = 1e-14
+	// maxExactEdges bounds the edges that one point may all but lie on. Each can take 25 µs.
+	maxExactEdges = 256
+)
 
 // isAgreed tries the other ways in which a build may tell a point's side of an edge. After 3.6, PostGIS does that exactly.
 func (t areaTest) isAgreed(holds bool, built fusing, area outline, p value.Point) bool {
 	for _, way := range fusings {
-		if built != fusesNeither && area.locate(p, func(a, b, c, d float64) float64 { return way.add(a, b, -c, d) }) >= t.least != holds {
+		if built != fusesNeither && area.locate(p, func(from, to, p value.Point) float64 {
+			a, b, c, d := factors(from, to, p)
+			return way.add(a, b, -c, d)
+		}) >= t.least != holds {
 			return false
 		}
 	}
-	return area.locate(p, nil) >= t.least == holds
+	exactEdges := 0
+	exactly := area.locate(p, func(from, to, p value.Point) float64 {
+		a, b, c, d := factors(from, to, p)
+		if isDoubtful(a, b, c, d) {
+			if exactEdges++; exactEdges <= maxExactEdges {
+				return exactSide(from, to, p)
+			}
+		}
+		return fusesNeither.add(a, b, -c, d)
+	})
+	return exactEdges <= maxExactEdges && exactly >= t.least == holds
 }
 
-// crossing gives a*b - c*d. Nil stands for exact arithmetic.
-type crossing func(a, b, c, d float64) float64
+// crossing is positive if p is left of an edge.
+type crossing func(from, to, p value.Point) float64
 
-// side is positive if p is left of the edge.
-func (cross crossing) side(from, to, p value.Point) float64 {
-	if cross != nil {
-		return cross(to.X-from.X, p.Y-from.Y, p.X-from.X, to.Y-from.Y)
-	}
+// factors are such that a*b - c*d is a crossing.
+func factors(from, to, p value.Point) (a, b, c, d float64) {
+	return to.X - from.X, p.Y - from.Y, p.X - from.X, to.Y - from.Y
+}
+
+// isDoubtful reports whether rounding may decide the sign of that.
+func isDoubtful(a, b, c, d float64) bool {
+	return !(math.Abs(a*b-c*d) > roundingBound*(math.Abs(a*b)+math.Abs(c*d))) && (a != 0 && b != 0 || c != 0 && d != 0)
+}
+
+func exactSide(from, to, p value.Point) float64 {
 	minus := func(a, b float64) *big.Rat {
 		return new(big.Rat).Sub(new(big.Rat).SetFloat64(a), new(big.Rat).SetFloat64(b))
 	}
@@ -131,7 +155,7 @@ func locateInRing(ring []value.Point, p value.Point, cross crossing) location {
 		if from.Y > p.Y && to.Y > p.Y || from.Y < p.Y && to.Y < p.Y || from == to {
 			continue
 		}
-		switch side := cross.side(from, to, p); {
+		switch side := cross(from, to, p); {
 		case side == 0 && p.X >= min(from.X, to.X) && p.X <= max(from.X, to.X):
 			return onBorder
 		case side > 0 && p.Y < to.Y:

@@ -19,6 +19,8 @@ type Func struct {
 	Infallible bool
 	// Volatile functions may return another result for the same arguments.
 	Volatile bool
+	// ByElement functions take one array, and convert each element by itself.
+	ByElement bool
 	// Eval must not keep or change args.
 	Eval func(args []value.Value) (value.Value, error)
 	// Style is set if In made the function compute something else.

@@ -117,7 +117,13 @@ func castIn(s *value.Style, from, to value.Type, context CastContext) (*Func, er
 	if c.convert == nil {
 		return nil, nil
 	}
-	return &Func{Name: name, Args: []value.Type{from}, Result: to, Strict: true, Infallible: c.infallible, Eval: unary(c.convert)}, nil
+	byElement := from.Array && to.Array && !boundsArray(from, to)
+	return &Func{Name: name, Args: []value.Type{from}, Result: to, Strict: true, Infallible: c.infallible, ByElement: byElement, Eval: unary(c.convert)}, nil
+}
+
+// boundsArray reports whether a cast between arrays takes only one of maxParsedBytes.
+func boundsArray(from, to value.Type) bool {
+	return isString(from.Element()) && (to.Understood() != "" || to.Element().Kind() == value.KindMultirange)
 }
 
 func findCast(s *value.Style, from, to value.Type) cast {
@@ -133,7 +139,7 @@ func findCast(s *value.Style, from, to value.Type) cast {
 	case from.Array && to.Array:
 		c := findCast(s, from.Element(), to.Element())
 		convert := c.convert.overArray()
-		if isString(from.Element()) && (to.Understood() != "" || to.Element().Kind() == value.KindMultirange) {
+		if boundsArray(from, to) {
 			convert = shortEnoughFor(to).then(convert)
 		}
 		return cast{context: c.context, convert: convert}

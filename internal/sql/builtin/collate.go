@@ -141,5 +141,5 @@ func elementwise(name string, t, result value.Type, convert conversion) *Func {
 	if t.Array {
 		convert = convert.overArray()
 	}
-	return &Func{Name: name, Args: []value.Type{t}, Result: result, Strict: true, Eval: unary(convert)}
+	return &Func{Name: name, Args: []value.Type{t}, Result: result, Strict: true, ByElement: t.Array, Eval: unary(convert)}
 }

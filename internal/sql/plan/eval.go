@@ -3,6 +3,7 @@ package plan
 import (
 	"strings"
 
+	"github.com/fanlight/fanlight/internal/sql/builtin"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -141,7 +142,22 @@ func (e *Call) Eval(env *Env) (value.Value, error) {
 	if anyNull && e.Func.Strict {
 		return value.Null, nil
 	}
+	if e.Func.ByElement && env.stack[base].Len() > maxUnmeteredElements {
+		return env.inPieces(e.Func, env.stack[base])
+	}
 	return e.Func.Eval(env.stack[base:])
+}
+
+const maxUnmeteredElements = 256
+
+// inPieces converts a long array with looks at the meter, since each element can cost as much as a call.
+func (env *Env) inPieces(f *builtin.Func, array value.Value) (value.Value, error) {
+	return array.MapPieces(func(piece value.Value) (value.Value, error) {
+		if err := env.Meter.spend(piece.Len() * workPerCall); err != nil {
+			return value.Null, err
+		}
+		return f.Eval([]value.Value{piece})
+	})
 }
 
 // Eval implements Expr.

@@ -73,6 +73,13 @@ func (m *Meter) Wait(block func()) {
 	m.checked = time.Now()
 }
 
+// During counts the time of some work, for an owner whose time between such pieces does not count.
+func (m *Meter) During(work func()) {
+	m.checked = time.Now()
+	work()
+	m.lap()
+}
+
 func (m *Meter) spend(work int) error {
 	if m.work += work; m.work < workPerCheck {
 		return nil

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/lab/sqltest"
 	"github.com/fanlight/fanlight/internal/sql/parse"
 	"github.com/fanlight/fanlight/internal/sql/planner"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -86,6 +87,15 @@ func TestSlowConstantsLetOthersWork(t *testing.T) {
 	if _, err := q.Bind(nil, "authenticated", "{}", func() { pauses++ }); err == nil || pauses < 10 {
 		t.Errorf("got error %v after %d pauses, want the limit of time after many", err, pauses)
 	}
+}
+
+func TestACastOfALongArrayLetsOthersWork(t *testing.T) {
+	q, pauses := live(t, sample(t), "SELECT cardinality(array_fill('5e-324'::text, ARRAY[100000])::float8[])"), 0
+	if _, err := q.Bind(nil, "authenticated", "{}", func() { pauses++ }); pauses < 10 {
+		t.Errorf("got %d pauses, and error %v", pauses, err)
+	}
+	const texts = "array_fill('1.5'::text, ARRAY[3, 111]) || array_fill(NULL::text, ARRAY[1, 111])"
+	wantRows(t, sqltest.Open(t), map[string]string{"SELECT (" + texts + ")::numeric(3, 1)[]::text[] = " + texts: "(true)"})
 }
 
 // No text makes the planner panic, or lose track of a column.

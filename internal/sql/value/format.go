@@ -124,7 +124,7 @@ func appendShortest(dst []byte, f float64, format byte, width int) []byte {
 	digits, _, _ := bytes.Cut(dst[start:], []byte("e"))
 	_, decimals, _ := bytes.Cut(digits, []byte("."))
 	rounded := strconv.FormatFloat(f, format, len(decimals), width)
-	if back, _ := strconv.ParseFloat(rounded, width); back == f {
+	if back, _ := readFloat(rounded, width); back == f {
 		return append(dst[:start], rounded...)
 	}
 	return dst

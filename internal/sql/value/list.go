@@ -111,3 +111,28 @@ func (v Value) MapElements(f func(Value) (Value, error)) (Value, error) {
 	}
 	return newList(KindArray, []byte(v.s[:v.aux]), elements), nil
 }
+
+// MapPieces is MapElements for a function that converts a whole array. It gives that one a few elements at a time.
+func (v Value) MapPieces(f func(Value) (Value, error)) (Value, error) {
+	const elementsPerPiece = 64
+	body, size := []byte(v.s[:v.aux]), 0
+	for rest := v.s[v.aux:]; rest != ""; {
+		piece := Value{kind: KindArray, s: rest}
+		for ; rest != "" && piece.n < elementsPerPiece; piece.n++ {
+			length, cell := cutVarint(rest)
+			rest = cell[length:]
+		}
+		piece.s = piece.s[:len(piece.s)-len(rest)]
+		converted, err := f(piece)
+		if err != nil {
+			return Null, err
+		}
+		for element := range converted.All() {
+			size += element.textBytes()
+		}
+		if body = append(body, converted.s...); size > len(v.s)+MaxBytes {
+			return Null, ErrTooLarge
+		}
+	}
+	return Value{kind: KindArray, aux: v.aux, n: v.n, s: string(body)}, nil
+}

@@ -79,7 +79,7 @@ func parseFloat(t Type, text string, width int) (Value, error) {
 			s += "p0"
 		}
 	}
-	f, err := strconv.ParseFloat(s, width)
+	f, err := readFloat(s, width)
 	if errors.Is(err, strconv.ErrSyntax) || strings.Contains(s, "_") {
 		if start := leadingFloat.FindString(trimSpace(text)); start != "" && start != text {
 			if _, err := parseFloat(t, start, width); err != nil {

@@ -42,6 +42,9 @@ func (in *interpreter) statementFor(computed expr, apart *routine) *pg.Node {
 	text, err := in.fold(computed)
 	if errors.Is(err, errNotKnown) || in.settings.inert {
 		node, marked := in.withMarkers(computed)
+		if err := in.env.Meter.Err(); node == nil && err != nil {
+			logical.Fail(err)
+		}
 		refuseIf(node == nil || in.settings.inert, "EXECUTE of a text that depends on a parameter, a claim or a row, other than through USING or %L,")
 		apart.quoted, apart.usersText = marked.values, !joinsOwnText(marked.joined)
 		return node

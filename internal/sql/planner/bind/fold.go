@@ -233,7 +233,9 @@ func (f *folding) fold(e expr) (value.Value, error) {
 	}
 	if e, ok := closed(e); ok && !logical.Summarize(e).Input {
 		f.env.Meter.MaxTime, f.env.Meter.MaxBytes = maxFoldTime, maxFoldBytes
-		values, err := f.env.AppendValues(nil, []expr{e}) // That charges for the result too.
+		var values []value.Value
+		var err error
+		f.env.Meter.During(func() { values, err = f.env.AppendValues(nil, []expr{e}) }) // That charges for the result too.
 		if err != nil {
 			return value.Null, err
 		}
