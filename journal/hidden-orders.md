@@ -63,7 +63,7 @@ Now a veil is lifted only on one of these grounds. An operation that the rules d
 | ground | why the order then tells nothing more | where |
 |---|---|---|
 | Nothing of the list meets a hidden value, except through columns that are shown. | Which rows a place has depends only on what the user sees. A *meeting* is any operation but one that packs values side by side. It is also a key, a limit, or a subquery with the columns that it reads. The rows that a list is made for do not count, since they go before its places. | `flow.go` |
-| What is shown of the list differs in each of its rows. | The label gives the place. It counts only if it is in every row: no `NULL`, outer join, subquery or filter may mask it. | `shown.go`, `logical/labels.go` |
+| What is shown of the list differs in each of its rows. | The label gives the place. It counts only if it is in every row: no `NULL`, outer join, subquery or filter may mask it. A piece of joined text counts only if [it can be found](bugs/labels-run-together.md). | `shown.go`, `joined.go`, `logical/labels.go` |
 | The list is stored, or the caller's, as it came. | Its order is data, or is what single calls would tell. Its numbers are still a series. | `sources.go` |
 | A recursion shows its depth, or steps only by equal stored values. | The depth of a tree is data. Its counters are still a series. | `depths.go` |
 | The query gives only counts, sums and averages of hidden rows. | A histogram's order is its meaning, and it names no row. | `places.go` |
@@ -93,7 +93,7 @@ A series that is judged in each run is also sorted, so a page of it reads all it
 Over 14,400 hours up to `now()` it took 94 to 459 ms, against 112 to 168. Those are three requests each, on three busy cores.
 
 **What one hash cannot hide.** All readers of an enclosure's rows meet them in one order, so that lists pair. A definition can therefore work out a row's place, as with `array_position` in its own `array_agg`, and look a hidden value up by it.
-Its rows then come in that value's order. That was first written down as a limit. It is [an open leak](bugs/own-place-ranks.md).
+Its rows then come in that value's order. That was first written down as a limit. Now [rows are hashed anew](bugs/own-place-ranks.md) wherever an earlier order of theirs has gone into them.
 
 **Tests.** `TestPlacesTellNoPermutationOfAHiddenColumn` crosses lists, look-ups and masks, on two databases that differ only in who earns what. Where both show the same rows, their orders must agree on average over six secrets.
 Six planted bugs each failed it: calls that are no meetings, labels that always differ, no mask by `NULL`, none by a missing row, any step taken for a link, and no hash after numbering. `TestAListKeepsItsOrderWhereThatRanksNothing` has the everyday orders.

@@ -12,4 +12,4 @@ Topic: Testing and measuring
 | `54001` refuses some nested helpers with loops. | A documented limit. Not tried again. |
 | Other code counts on the order of conditions. | [A join's conditions did](bugs/refix-fallible-where-quotes-hidden-row.md). |
 
-Two subqueries without an order, as in `ARRAY(SELECT a FROM v), ARRAY(SELECT b FROM v)`, still list their rows in different orders if the key is hidden or missing. SQL promises nothing there, but PostgreSQL's lists mostly pair up.
+Two subqueries without an order, as in `ARRAY(SELECT a FROM v), ARRAY(SELECT b FROM v)`, listed their rows in different orders if the key was hidden or missing. [They now pair](bugs/known-unpaired-lists.md).

@@ -323,6 +323,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [known-9](known-9.md): A part of a dump takes one more option where Fanlight is not
 - [known-outbox-after-failover](known-outbox-after-failover.md): A confirmed write that a failover lost was gone with no word
 - [known-saved-rows-lack-write](known-saved-rows-lack-write.md): After a crash, saved rows lacked a write that had left the outbox
+- [known-unpaired-lists](known-unpaired-lists.md): Two unordered lists did not pair
 - [kotlin-sign-out-misses-writes](kotlin-sign-out-misses-writes.md): A sign-out in Kotlin overlooked unsent writes
 - [kotlin-writes-lost-at-close](kotlin-writes-lost-at-close.md): Kotlin writes that were made just before a close were lost
 - [kysely-plugins](kysely-plugins.md): Keys inside JSON missed Kysely's CamelCasePlugin
@@ -399,6 +400,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [ops-upgrade-forgets-kept-queries](ops-upgrade-forgets-kept-queries.md): An upgrade of the client forgot its kept queries
 - [ops-upgrade-keeps-old-description](ops-upgrade-keeps-old-description.md): An upgrade kept the old release's description
 - [ops-upgrade-resets-everyone](ops-upgrade-resets-everyone.md): A rolling upgrade from 0.2.0 reset everyone
+- [ops-upgraded-node-takes-oldest-minor](ops-upgraded-node-takes-oldest-minor.md): Amid an upgrade, a node took the server for its first minor release
 - [origin-port](origin-port.md): An allowed origin with its default port matched no page
 - [other-issuer](other-issuer.md): A key set accepted another issuer's tokens
 - [outside-cleared-storage-undoes-sign-out](outside-cleared-storage-undoes-sign-out.md): Clearing the site's storage undid a sign-out
@@ -616,8 +618,10 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [setting-after-schema](setting-after-schema.md): The setup committed the schema before `--setting`
 - [setting-comment](setting-comment.md): Other line ends or a note undid `--setting`
 - [setting-without-comments](setting-without-comments.md): A restore without comments lost `--setting`
+- [share-area-test-stalls-newcomers](share-area-test-stalls-newcomers.md): One test of a point in an area held a core for 13 s
 - [share-cramped-sort-keeps-revoked-row](share-cramped-sort-keeps-revoked-row.md): A sort that kept only its first rows sent a row whose share was deleted
 - [share-execute-quotes-value-twice](share-execute-quotes-value-twice.md): EXECUTE took a value that was quoted twice for two values
+- [share-tiny-floats-stall-newcomers](share-tiny-floats-stall-newcomers.md): One cast of a long array held a core for 15 s
 - [share-voucher-limit-tells-value](share-voucher-limit-tells-value.md): A stale vouched cell was charged to its user
 - [share-voucher-outlives-its-parent](share-voucher-outlives-its-parent.md): A vouched cell outlived its parent
 - [silent-first-host](silent-first-host.md): Nodes never followed a promoted standby if the first host died silently
@@ -707,6 +711,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [trial-claim-path-ignored](trial-claim-path-ignored.md): A claim's path in another spelling found nothing, in silence
 - [trial-image-lacks-locale](trial-image-lacks-locale.md): The image had no locales
 - [trial-revoke-takes-unknown-issuer](trial-revoke-takes-unknown-issuer.md): `revoke` took a misspelt issuer
+- [trial-slow-plan-refuses-execute](trial-slow-plan-refuses-execute.md): A query that took long to plan lost its EXECUTE
 - [trial-zones-replace-all-nodes](trial-zones-replace-all-nodes.md): Giving zones to a release replaced all its nodes at once
 - [two-readers-of-one-socket](two-readers-of-one-socket.md): A node could crash when its connection for the log failed early
 - [two-servers](two-servers.md): Nodes mixed up two servers that take writes

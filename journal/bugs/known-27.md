@@ -19,5 +19,8 @@ The last left out an outer query's columns, stored outer joins, functions with p
 It still denied one that PostgreSQL drops whole, as under `WHERE false` or in an unread outer join, which a tester (a model) showed too. That fails a query that works, where the bug only answers one that should fail.
 A sound fix needs PostgreSQL's removal of joins. `TestADeniedBodyFailsNoViewOrTableThatIsDropped` holds those queries.
 
-**Closed.** The result does not need the value, so [the fourth assumption](../../docs/reference/guarantees.md#assumptions-and-exceptions) covers it, and now names it. PostgreSQL 18 itself answers once the call is written as `(SELECT peek())`.
+**Closed once, by a sentence in the manual.** The result does not need the value, so [the fourth assumption](../../docs/reference/guarantees.md#assumptions-and-exceptions) covers it, and now names it. PostgreSQL 18 itself answers once the call is written as `(SELECT peek())`.
 `TestADeniedBodyThatOnlyAnEstimateNeedsLeavesTheRowsRight` wants those rows.
+
+**Open again.** Another developer (a model) checked the argument, and it holds. One way was not weighed above: to refuse with `0A000` wherever the estimate may be made. That never gives rows in place of an error.
+But it ends the queries that PostgreSQL answers, to mend ones that no application can rely on, since PostgreSQL fails them for every row set. The same test now also expects the missing error.

@@ -34,5 +34,8 @@ In 3200002 both sides failed, PostgreSQL with `P0002` from a body whose argument
 
 **Test.** `domain-results.sql` and `icu.sql` in `TestAnswersOnPostgres`, `TestAFailingConstantComesBeforeADenial` and `TestTheFirstErrorIsPostgreSQLs`.
 
-**Closed.** The result does not need the argument, so [the fourth assumption](../../docs/reference/guarantees.md#assumptions-and-exceptions) covers it, and now names it. With `cpu_operator_cost = 0`, PostgreSQL 18 gives the same rows as Fanlight.
+**Closed once, by a sentence in the manual.** The result does not need the argument, so [the fourth assumption](../../docs/reference/guarantees.md#assumptions-and-exceptions) covers it, and now names it. With `cpu_operator_cost = 0`, PostgreSQL 18 gives the same rows as Fanlight.
 In the other seeds both sides fail and neither gives a row. `TestAnUnreadArgumentBesideALongOneLeavesTheRowsRight` wants the rows that PostgreSQL gives where it expands the call.
+
+**Open again.** Another developer (a model) checked the argument, and it holds. The catalog could carry each function's `COST`, but the verdict also turns on `cpu_operator_cost` and on which subqueries PostgreSQL has pulled up by then.
+A wrong guess there is a false error, which is worse than this bug. The same test now also expects the missing error.

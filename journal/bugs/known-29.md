@@ -28,5 +28,8 @@ It tells how much work they are, and shows no value.
 
 **Tests.** `TestThePlanThatHiddenRowsChooseLeavesTheSameRoom` and `TestThePlanThatHiddenRowsChooseEndsNoQueryThatGrows`.
 
-**Closed.** Any bound on a node's work depends on hidden rows, and without one a query could take the node. PostgreSQL tells more: an ordinary user's `EXPLAIN ANALYZE` counted all 776 hidden rows of 777.
-The case of shared cells could be mended, but tells the same thing, so its expected failure is gone. [The limits](../../docs/reference/limits.md) have it.
+**Closed once, by a sentence in the manual.** Any bound on a node's work depends on hidden rows, and without one a query could take the node. PostgreSQL tells more: an ordinary user's `EXPLAIN ANALYZE` counted all 776 hidden rows of 777.
+The case of shared cells could be mended, but tells the same thing. [The limits](../../docs/reference/limits.md) have it.
+
+**Open again.** Another developer (a model) checked the proof, and it holds for any bound on a node's work. `TestThePlanThatHiddenRowsChooseSharesTheSameCells` is expected to fail again.
+Charging each window for the cells that it shares would mend only that test, and would charge every user several times for one list of memberships.

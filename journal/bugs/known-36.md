@@ -19,4 +19,8 @@ As for the delay, each session of PostgreSQL keeps the list that it first read. 
 **A last search,** by reasoning, found no other way to read the file. A dictionary's template fixes its file's extension, so no synonym dictionary can list `english.stop`.
 `pg_backend_memory_contexts` gives the list's size, but takes a privilege, and there is no true size to compare it with.
 
-**Closed** in 0.4.0. What nodes cannot verify is refused until the operator accepts it, and the expected failure is gone: see [server-libraries](../server-libraries.md).
+**Mostly closed** in 0.4.0. What nodes cannot verify is refused until the operator accepts it: see [server-libraries](../server-libraries.md).
+
+**Open again,** where a server of one's own has a managed service's role, as after a restore of its roles, or under a self-hosted Supabase. Another developer (a model) checked the argument, and found no way to read the file either.
+To require `--accept word-lists` there too would refuse English search on every managed service until a new setup. A second mark of each service, such as one of its settings, would narrow it, but none could be tried on the service, and a wrong one refuses.
+The test's case with `rds_superuser` is expected to fail.

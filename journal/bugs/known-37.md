@@ -30,4 +30,7 @@ We tried whether sampling could work. One build of PostGIS on one x86-64 machine
 So the digits depend on the code that the C library picks at each start, on the node too. Only its own `sin` and `cos` give them, and a node on another processor cannot run those.
 A sample would need over a thousand pairs to see that, and could then only refuse. `TestADistanceOnEarthHasTheDigitsOfTheDatabasesBuild` shows the simplest case, with a model of such a build.
 
-**Closed** in 0.4.0. What nodes cannot verify is refused until the operator accepts it, and the expected failure is gone: see [server-libraries](../server-libraries.md).
+**Mostly closed** in 0.4.0. What nodes cannot verify is refused until the operator accepts it: see [server-libraries](../server-libraries.md).
+
+**Open again,** for a library that differs only where it is not sampled. Another developer (a model) checked the argument: a function of 64 bits cannot be compared whole, and PostgreSQL does not tell which code its library picked.
+Only to refuse `sin` and `exp` everywhere would be sound. No such pair of libraries is known. `TestALibraryThatDiffersOnlyForHugeArgumentsHasAnotherDigest` has a model of one, and is expected to fail.

@@ -21,3 +21,5 @@ Of those 4,927, only 47 had moved in an earlier step, and every step moved some 
 `TestALaterICUIsNotTrustedWithWhatItMayHaveMoved` shows the bug with the quotes.
 
 **Closed** in 0.4.0. What nodes cannot verify is refused until the operator accepts it, and the expected failure is gone: see [server-libraries](../server-libraries.md).
+
+Another developer (a model) checked this. The order under a later release is refused by name, which is a fix. A library that tells no release is still only sampled, and is listed with [known-37](known-37.md).

@@ -33,7 +33,7 @@ The new test found one more kind, which has no list in it. `row_number() OVER ()
 | A window's `array_agg`, or that of a `ROLLUP`'s total, stands beside one row's key. This ranked a table's hidden key too. | A key that any row shows counted as shown in all. | Such rows stay hashed (`gathering.go`). |
 | A recursion counts down from each salary, and also follows a link | A link excused its counters. | A counter that starts from many hidden rows may not be put to use. |
 
-Two more are open: [own-place-ranks](own-place-ranks.md) and [labels-run-together](labels-run-together.md). Each round of probing found new kinds, so more are likely.
+Two more were mended later: [own-place-ranks](own-place-ranks.md) and [labels-run-together](labels-run-together.md). Each round of probing found new kinds, so more are likely.
 PostgreSQL's own order did not rank the first two of the table, nor a window's ties, the object or the arrays. The same run found that the first fix had shuffled a running total over a calendar, which is now taken for a histogram.
 Other seeds of the test of pairs showed that two lists of numbered rows did not pair if only one was hashed anew. All are now hashed together.
 

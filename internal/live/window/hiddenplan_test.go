@@ -56,3 +56,11 @@ func TestThePlanThatHiddenRowsChooseEndsNoQueryThatGrows(t *testing.T) {
 		return files.err == nil
 	}))
 }
+
+// Only one plan of the join has the cells that the second query needs too.
+func TestThePlanThatHiddenRowsChooseSharesTheSameCells(t *testing.T) {
+	testkit.KnownBug(t, "known-29", moveOfLimit(t, func(h *harness, limit int) bool {
+		h.open(user(1), `SELECT n.id, t.id FROM notes n LEFT JOIN tags t ON t.note = n.id`)
+		return starts(`TABLE files`)(h, limit)
+	}))
+}

@@ -2,6 +2,7 @@ package planner_test
 
 import (
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"regexp"
 	"testing"
@@ -130,6 +131,14 @@ func TestADeniedBodyThatOnlyAnEstimateNeedsLeavesTheRowsRight(t *testing.T) {
 		CREATE VIEW w AS SELECT id FROM t WHERE id + 0 > 0 OR n = (SELECT peek());
 		GRANT SELECT ON v, w TO authenticated`
 	answersAs(t, schema, "TABLE v ORDER BY id", "TABLE w ORDER BY id")
+	testkit.KnownBug(t, "known-27", failureOtherThan(t, "42501", schema, "TABLE v"))
+}
+
+func failureOtherThan(t *testing.T, code, schema, sql string) error {
+	if got := outcome(sqltest.Open(t, schema), sql); got != code {
+		return fmt.Errorf("PostgreSQL gives %s, and Fanlight %s", code, got)
+	}
+	return nil
 }
 
 // answersAs wants a query to give the rows that PostgreSQL gives for another.
@@ -190,6 +199,8 @@ func TestAnUnreadArgumentFailsWherePostgreSQLDoesNotExpandTheCall(t *testing.T) 
 
 // PostgreSQL does not expand a call that would repeat over ten operators, and so computes all its arguments.
 func TestAnUnreadArgumentBesideALongOneLeavesTheRowsRight(t *testing.T) {
-	answersAs(t, deniedSchema+"; CREATE FUNCTION twice(a int, b int) RETURNS int LANGUAGE sql STABLE AS 'SELECT a + a'",
-		"SELECT twice(n+n+n+n+n+n+n+n+n+n+n+n+n, 1 / (n - 1)) FROM t ORDER BY id", "SELECT twice(13 * n, 1 / (n - 1)) FROM t ORDER BY id")
+	const schema = deniedSchema + "; CREATE FUNCTION twice(a int, b int) RETURNS int LANGUAGE sql STABLE AS 'SELECT a + a'"
+	const sql = "SELECT twice(n+n+n+n+n+n+n+n+n+n+n+n+n, 1 / (n - 1)) FROM t ORDER BY id"
+	answersAs(t, schema, sql, "SELECT twice(13 * n, 1 / (n - 1)) FROM t ORDER BY id")
+	testkit.KnownBug(t, "known-28", failureOtherThan(t, "22012", schema, sql))
 }

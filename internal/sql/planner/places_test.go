@@ -10,6 +10,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/lab/sqltest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/sql/plan"
 )
 
 // numberLists each give the numbers n from 1 to 30 in turn. Some have a label, which may tell a part of n.
@@ -162,16 +163,101 @@ func TestPlacesTellNoPermutationOfAHiddenColumn(t *testing.T) {
 	}
 }
 
+// ownRows each have thirty values of id.
+var ownRows = []string{
+	"bands", "(SELECT id FROM bands LIMIT 99)", "(SELECT id FROM bands GROUP BY id)", "(SELECT -id id FROM bands GROUP BY 1)",
+	"(SELECT DISTINCT ON (id) id FROM bands)", "(SELECT id FROM bands WHERE id > 0 UNION ALL SELECT id FROM bands WHERE id < 0)",
+	"(SELECT b.id FROM bands b, LATERAL (SELECT FROM bands WHERE id = b.id ORDER BY id LIMIT 2) l)",
+	"(SELECT b.id FROM bands b, LATERAL (SELECT FROM bands WHERE id = b.id ORDER BY id LIMIT 2) l UNION ALL SELECT 0 WHERE false)",
+	"(SELECT id FROM (SELECT id, row_number() OVER () n FROM bands) w WHERE n + id > 0)",
+	"(SELECT id FROM bands WHERE id <> (SELECT -id FROM bands LIMIT 1))",
+	"(SELECT n id FROM generate_series(1, 30) n LEFT JOIN staff ON salary = n)",
+	"(WITH RECURSIVE r AS (SELECT id FROM bands UNION SELECT id FROM r) TABLE r)",
+}
+
+// ownPlaces each give the ids of x, with the place n of each among them.
+var ownPlaces = []string{
+	"SELECT id, array_position(ids, id) n FROM x, (SELECT array_agg(id) ids FROM x) a",
+	"SELECT id, array_position(ARRAY(SELECT id FROM x), id) n FROM x",
+	"SELECT id, (strpos((SELECT string_agg(lpad(id::text, 4), '') FROM x), lpad(id::text, 4)) + 3) / 4 n FROM x",
+	"SELECT id, (SELECT min(k) FROM generate_series(1, 30) k WHERE b.id IN (SELECT id FROM x LIMIT k)) n FROM x b",
+	"SELECT id, (SELECT n FROM (SELECT id, row_number() OVER () n FROM x) w WHERE id = b.id) n FROM x b",
+	"SELECT id, n FROM x JOIN unnest((SELECT array_agg(id) FROM x)) WITH ORDINALITY u (id, n) USING (id)",
+	"SELECT id, cardinality(array_agg(id) OVER (ROWS UNBOUNDED PRECEDING)) n FROM x",
+	"SELECT id, array_position(array_agg(id) OVER (), id) n FROM x",
+	"SELECT id, row_number() OVER () n FROM x",
+	"SELECT id, max(n) n FROM (SELECT id, row_number() OVER () n FROM x) w GROUP BY id",
+	"SELECT id, array_position(l, id) n FROM x, (SELECT array_agg(id) l FROM x WHERE id = ANY (ARRAY(SELECT id FROM x))) a WHERE id = ANY (ARRAY(SELECT id FROM x))",
+}
+
 func TestARowsPlaceInAListOfItsOwnRanksNothing(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "own-place-ranks",
-		rankingIn(t, "SELECT (SELECT name FROM staff WHERE salary = array_position(ids, b.id)) FROM bands b, (SELECT array_agg(id) ids FROM bands) a"))
+	const name, secrets = "(SELECT name FROM staff WHERE salary = n)", 4
+	showings := [][2]string{
+		{"SELECT " + name + " FROM p", "TABLE v"},
+		{"SELECT " + name + ", 0 AS same FROM p", "SELECT name FROM v ORDER BY same"},
+		{"SELECT " + name + " FROM p LIMIT 99", "SELECT string_agg(name, '') FROM v"},
+		{"SELECT string_agg(" + name + ", '') FROM p", "TABLE v"},
+		{"SELECT string_agg(" + name + ", '') OVER () FROM p LIMIT 1", "TABLE v"},
+	}
+	db, random := sqltest.Open(t, staffSchema), rand.New(rand.NewPCG(*orderSeed, 4))
+	for i := range len(ownPlaces) * (*orderDraws + 1) {
+		rows, showing := ownRows[0], showings[0]
+		if i >= len(ownPlaces) {
+			rows, showing = ownRows[random.IntN(len(ownRows))], showings[random.IntN(len(showings))]
+		}
+		body := "WITH x AS (SELECT id FROM " + rows + " r), p AS (" + ownPlaces[i%len(ownPlaces)] + ") " + showing[0]
+		view := fmt.Sprint("v", i)
+		db.Exec(fmt.Sprintf("CREATE VIEW %[1]s AS %s; GRANT SELECT ON %[1]s TO authenticated", view, body))
+		mean := 0.0
+		for secret := range secrets {
+			mean += agreement(namesUnder(t, db, fmt.Sprint(secret), strings.Replace(showing[1], " v", " "+view, 1), secret%2 == 1)) / secrets
+		}
+		if !(math.Abs(mean) < 0.6) {
+			t.Errorf("the order follows the salaries by %.2f, in %s", mean, body)
+		}
+	}
+}
+
+func TestRowsThatAreHashedAnewStillPair(t *testing.T) {
+	t.Parallel()
+	const others = " FROM staff WHERE id <> (SELECT -id FROM staff LIMIT 1)"
+	for _, body := range []string{
+		"SELECT ARRAY(SELECT name" + others + ") a, ARRAY(SELECT upper(name)" + others + ") b",
+		"SELECT ARRAY(SELECT name FROM staff) a, (SELECT array_agg(name)" + others + ") b",
+		"WITH x AS (SELECT name, id FROM staff LIMIT 5) SELECT ARRAY(SELECT name FROM x) a, ARRAY(SELECT name FROM x WHERE id <= (SELECT max(id) FROM x)) b",
+		"WITH x AS (SELECT array_agg(name) l FROM staff) SELECT l a, (SELECT l FROM x) b, ARRAY(SELECT id FROM staff WHERE name = (SELECT l[1] FROM x)) FROM x",
+		"SELECT (SELECT name FROM staff LIMIT 1) a, (SELECT name FROM staff WHERE id = (SELECT id FROM staff LIMIT 1) LIMIT 1) b",
+	} {
+		db := sqltest.Open(t, staffSchema, "CREATE VIEW v AS "+body+"; GRANT SELECT ON v TO authenticated")
+		wantRows(t, db, map[string]string{"SELECT a = b FROM v": "(true)"})
+	}
+}
+
+func TestAPageOfRowsThatAreHashedAnewStopsEarly(t *testing.T) {
+	t.Parallel()
+	cat := sqltest.Open(t, staffSchema, `CREATE VIEW v AS SELECT name FROM staff WHERE salary <> (SELECT salary FROM staff LIMIT 1); GRANT SELECT ON v TO authenticated`).Catalog()
+	if q := live(t, cat, "TABLE v LIMIT 5"); slices.ContainsFunc(q.Scans, func(s *plan.Scan) bool { return s.Order == nil }) {
+		t.Errorf("it reads all rows:\n%s", plan.Explain(q))
+	}
 }
 
 func TestLabelsThatRunTogetherRankNothing(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "labels-run-together",
-		rankingIn(t, "SELECT name, concat(repeat('x', n), repeat('x', 30 - n)) FROM generate_series(1, 30) n LEFT JOIN staff ON salary = n"))
+	const series, digits = " FROM generate_series(1, 30) n LEFT JOIN staff ON salary = n", "(SELECT string_agg(i::text, '' ORDER BY i) FROM generate_series(1, 30) i)"
+	for _, body := range []string{
+		"SELECT name, concat(repeat('x', n), repeat('x', 30 - n))" + series,
+		"SELECT name, concat_ws('x', repeat('x', n), repeat('x', 30 - n))" + series,
+		"SELECT name, concat(repeat('x', n), left(name, 0), repeat('x', 30 - n))" + series,
+		"SELECT name, concat(repeat('x', n), repeat('x', 30 - salary))" + series,
+		"SELECT name, concat(left(" + digits + ", 2 * n - 11), n, substr(" + digits + ", 2 * n - 8))" + series,
+		"SELECT string_agg(name, '') AS name, string_agg(repeat('x', n), 'x')" + strings.Replace(series, "LEFT", "", 1),
+		"SELECT name, concat(a, b) FROM (SELECT n, repeat('x', n) a, repeat('x', 30 - n) b FROM generate_series(1, 30) n OFFSET 0) l LEFT JOIN staff ON salary = n",
+	} {
+		if err := rankingIn(t, body); err != nil {
+			t.Errorf("%v, in %s", err, body)
+		}
+	}
 }
 
 func TestAShownKeyExcusesOnlyItsOwnRow(t *testing.T) {
@@ -251,6 +337,11 @@ func TestAListKeepsItsOrderWhereThatRanksNothing(t *testing.T) {
 		"SELECT title, to_char(current_date + n, 'Dy') FROM generate_series(1, 7) n JOIN events ON day = '2020-01-05'::date + n",
 		"SELECT title, current_date + n FROM (VALUES (1), (2), (3), (4), (5), (6), (7)) v (n) JOIN events ON day = '2020-01-05'::date + n",
 		"SELECT title, d::date || ': ' || (SELECT count(*) FROM events WHERE day = d) || coalesce(title, '') FROM" + days + titled,
+		"SELECT title, concat(to_char(d, 'Dy'), ' ', title) FROM" + days + titled,
+		"SELECT title, concat(title, ' on ', to_char(d, 'FMDay')) FROM" + days + titled,
+		"SELECT title, concat_ws(' ', d, coalesce(title, '')) FROM" + days + titled,
+		"SELECT string_agg(concat(d::date, ' ', title), E'\\n'), 0 FROM" + days + titled,
+		"SELECT string_agg(title, ','), string_agg(concat(to_char(d, 'MM/DD')), ',') FROM" + days + "JOIN (SELECT day, coalesce(title, '') title FROM events) e ON day = d",
 		"SELECT array_agg(title)::text, array_agg(to_char(d, 'Dy')) FROM" + days + titled,
 		"SELECT coalesce(jsonb_agg(jsonb_build_object('x', d::date, 'y', title)) FILTER (WHERE id > 0), '[]')::text, 0 FROM" + days + titled,
 		"SELECT e.title, 0 FROM events list, generate_subscripts(list.refs, 1) n, events e WHERE e.id = list.refs[n] AND list.id = 1",
@@ -300,9 +391,9 @@ func TestAChartsListsPairWhenOneOfThemIsHashed(t *testing.T) {
 func TestAChartsListsPairWhetherOrNotItsLabelsRepeat(t *testing.T) {
 	t.Parallel()
 	db := sqltest.Open(t, staffSchema, `CREATE VIEW chart AS WITH list AS (SELECT n FROM generate_series(1, (SELECT max(id) FROM bands)) n)
-		SELECT ARRAY(SELECT substr('`+ranked+`', n, 1) FROM list WHERE n <= 12) a, ARRAY(SELECT concat(name, n % 40) FROM list JOIN staff ON id = n) b;
+		SELECT ARRAY(SELECT substr('`+ranked+`', n, 1) FROM list WHERE n <= 12) a, ARRAY(SELECT concat(name, ' ', n % 40) FROM list JOIN staff ON id = n) b;
 		GRANT SELECT ON chart TO authenticated`)
-	const sql = "SELECT regexp_replace(b::text, '[0-9]', '', 'g') = a::text, array_to_string(a, '') = '" + ranked + "' FROM chart"
+	const sql = "SELECT regexp_replace(b::text, '[0-9 \"]', '', 'g') = a::text, array_to_string(a, '') = '" + ranked + "' FROM chart"
 	wantRows(t, db, map[string]string{sql: "(true, true)"})
 	db.Exec("INSERT INTO bands VALUES (41)")
 	wantRows(t, db, map[string]string{sql: "(true, false)"})

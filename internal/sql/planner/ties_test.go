@@ -277,3 +277,19 @@ func TestTiesMakeNoPageHoldItsTable(t *testing.T) {
 		t.Errorf("a subquery that reads no row is tried for each:\n%s", text)
 	}
 }
+
+func TestTwoUnorderedListsPairWhateverTheKey(t *testing.T) {
+	for _, key := range []string{"PRIMARY KEY", ""} {
+		db := sqltest.Open(t, `CREATE TABLE t (id int `+key+`, a int, b int, g int); INSERT INTO t SELECT n, n * 7 % 13, 100 - n * 7 % 13, n % 2 FROM generate_series(1, 12) n;
+			CREATE VIEW v AS SELECT a, b, g FROM t; CREATE VIEW twice AS SELECT a, b, g FROM t UNION ALL SELECT a, b, g FROM t;
+			CREATE VIEW joined AS SELECT x.a, x.b, y.g FROM t x JOIN t y USING (g); CREATE VIEW grouped AS SELECT min(a) a, max(b) b, min(g) g FROM t GROUP BY id;
+			CREATE FUNCTION f() RETURNS TABLE (a int, b int, g int) LANGUAGE sql STABLE SECURITY DEFINER AS 'SELECT a, b, g FROM t';
+			GRANT SELECT ON v, twice, joined, grouped TO authenticated`)
+		for _, columns := range []string{"(a, b, g)", ""} {
+			db.Exec("GRANT SELECT " + columns + " ON t TO authenticated")
+			for _, rows := range []string{"t", "v", "twice", "joined", "grouped", "f()", "v WHERE g = 1", "t JOIN (SELECT g FROM v) o USING (g)", "(SELECT DISTINCT a, b FROM v) d"} {
+				wantRows(t, db, map[string]string{"SELECT ARRAY(SELECT a FROM " + rows + ") = ARRAY(SELECT 100 - b FROM " + rows + ")": "(true)"})
+			}
+		}
+	}
+}

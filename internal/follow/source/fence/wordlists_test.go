@@ -78,6 +78,13 @@ func TestASearchIsRefusedIfTheServersWordListWasEdited(t *testing.T) {
 	r.audit()
 	r.wantServed(true, accents, stops)
 	edited("english.stop", "myself\n", "", func() { r.wantServed(false, stops) })
+	var wrong error
+	edited("english.stop", "", "acme\n", func() {
+		if r.findings(); r.account.catalog.StandardSearch("english") != "" {
+			wrong = errors.New("an added stop word goes unseen on a server that has a managed service's role")
+		}
+	})
+	t.Run("a stop word that is added beside such a role", func(t *testing.T) { testkit.KnownBug(t, "known-36", wrong) })
 	r.exec(`DROP ROLE rds_superuser; SELECT fanlight.choose('{"accepted": ["word-lists"]}')`)
 	r.findings()
 	edited("unaccent.rules", "", "й\tи\n", func() { r.wantServed(false, accents); r.wantServed(true, stops) })

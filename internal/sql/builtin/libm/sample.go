@@ -78,16 +78,18 @@ func SampleSQL(release int) string {
 var digests = func() map[string]func() string {
 	lazy := map[string]func() string{}
 	for name, sampled := range sampledCalls {
-		lazy[name] = sync.OnceValue(func() string {
-			var sum int64
-			for n := range int64(sampleSize) {
-				sum += int64(hashFloat8(sampled.call(drawAt(n + 1))))
-			}
-			return strconv.FormatInt(sum, 10)
-		})
+		lazy[name] = sync.OnceValue(func() string { return digestOf(sampled.call) })
 	}
 	return lazy
 }()
+
+func digestOf(call func(draw) float64) string {
+	var sum int64
+	for n := range int64(sampleSize) {
+		sum += int64(hashFloat8(call(drawAt(n + 1))))
+	}
+	return strconv.FormatInt(sum, 10)
+}
 
 // Digest gives this process's own for one of Sampled.
 func Digest(function string) string { return digests[function]() }

@@ -106,6 +106,7 @@ func (s *scope) aggregateCall(c *pg.FuncCall) operand {
 		a.Order = s.calls.order
 		s.reuse(1, logical.Keys(a.Order)...)
 	}
+	s.noteWritten(a, c)
 	s.filterAhead(&a)
 	s.standFor(a.Var, logical.Each(slices.Concat(a.Args, logical.Keys(a.Order), []expr{a.Filter}), s.actual)...)
 	s.budget.Spend(len(s.calls.aggregates) / 8)

@@ -52,7 +52,11 @@ func (s *scope) keyOf(r logical.Rel, read logical.Set) (key []expr) {
 		return r.Ties()
 	case *logical.Union:
 		if last := r.Branches[len(r.Branches)-1].Rel; slices.Equal(last.Exposed(), r.Vars) && handsOn(r) {
-			return s.keyOf(last, read)
+			key = s.keyOf(last, read)
+			if len(r.Branches) == 1 {
+				return r.Places.Over(key)
+			}
+			return key
 		}
 	}
 	columns := slices.DeleteFunc(slices.Clone(r.Exposed()), func(v *logical.Var) bool { return !read[v] })
@@ -97,8 +101,9 @@ func hasKeys(r logical.Rel) bool {
 // numberRows counts, in an order, the rows that agree in some values.
 func numberRows(r logical.Rel, by []expr, order []logical.Sort) *logical.Window {
 	number := logical.Must(builtin.LookupWindow("row_number", nil, builtin.DefaultFrame))
+	vars := logical.NewVars(1)
 	return &logical.Window{
-		Input: r, By: by, Order: order, Calls: []plan.WindowCall{{Name: number.Name, Eval: number.Eval, Infallible: number.Infallible}}, Vars: logical.NewVars(1),
+		Input: r, By: by, Order: order, Calls: []plan.WindowCall{{Name: number.Name, Eval: number.Eval, Infallible: number.Infallible}}, Vars: vars, Numbers: vars,
 	}
 }
 

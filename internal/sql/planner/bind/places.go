@@ -72,9 +72,10 @@ type placing struct {
 	tainted []*list
 }
 
-func (b *Binder) settlePlaces(e *enclosure, r logical.Rel, readable []expr) {
-	if len(e.places) == 0 {
-		return
+// settlePlaces also reports whether a value that a window has from the order of its rows meets a hidden one.
+func (b *Binder) settlePlaces(e *enclosure, r logical.Rel, readable []expr) (windowsLookUp bool) {
+	if len(e.places) == 0 && !e.sequenced {
+		return false
 	}
 	p := newPlacing(traceFlow(b.budget, r, readable).show(readable))
 	mayRank, ranks := map[*logical.Veil]bool{}, map[any]bool{}
@@ -98,7 +99,7 @@ func (b *Binder) settlePlaces(e *enclosure, r logical.Rel, readable []expr) {
 	}
 	for _, block := range p.blocks {
 		for _, w := range block.windows {
-			note(w.NumbersVeil, func() bool { return p.looksUpBy(w.Numbers) && p.givesRows(block, nil) })
+			note(w.NumbersVeil, func() bool { return p.looksUpBy(w.Numbers, p.plain) && p.givesRows(block, nil) })
 			for i, veil := range w.Places {
 				note(veil, func() bool {
 					key := w.Order[i].Expr
@@ -118,6 +119,12 @@ func (b *Binder) settlePlaces(e *enclosure, r logical.Rel, readable []expr) {
 			veil.Lift()
 		}
 	}
+	return slices.ContainsFunc(p.blocks, func(b *block) bool { return slices.ContainsFunc(b.windows, p.looksUpByOrder) })
+}
+
+func (p *placing) looksUpByOrder(w *logical.Window) bool {
+	others := slices.DeleteFunc(slices.Clone(w.Sequenced), func(v *logical.Var) bool { return slices.Contains(w.Numbers, v) })
+	return len(w.Sequenced) > 0 && (p.looksUpBy(w.Numbers, p.plain) || p.looksUpBy(others, nil))
 }
 
 func newPlacing(s *showing) *placing {
@@ -236,9 +243,9 @@ func (p *placing) meetingsWithHidden(l *list, columns []*logical.Var, stops logi
 	return found
 }
 
-// looksUpBy reports whether a window's numbers, which are not shown, go into one operation with a hidden value.
-func (p *placing) looksUpBy(numbers []*logical.Var) bool {
-	listed, hidden := p.spread(numbers, p.plain), p.spread(slices.Concat(slices.Concat(p.scans...), p.counts, p.otherLists(nil)), logical.SetOf(numbers))
+// looksUpBy reports whether some of a window's values go into one operation with a hidden value, other than through those that stop them.
+func (p *placing) looksUpBy(numbers []*logical.Var, stops logical.Set) bool {
+	listed, hidden := p.spread(numbers, stops), p.spread(slices.Concat(slices.Concat(p.scans...), p.counts, p.otherLists(nil)), logical.SetOf(numbers))
 	return slices.ContainsFunc(p.meetings, func(m meeting) bool { return anyIn(m.reads, listed) && anyIn(m.reads, hidden) })
 }
 
@@ -249,7 +256,7 @@ func (p *placing) toldApart(l *list) (apart, decided bool) {
 	}
 	if r, ok := l.rel.(*logical.Expand); ok {
 		labels := p.labels(r.Vars)
-		if len(labels.Exprs) == 0 {
+		if labels.None() {
 			return false, true
 		}
 		args := logical.Each(r.Args, func(e expr) value.Value { v, isFixed := fixed(e); ok = ok && isFixed; return v })

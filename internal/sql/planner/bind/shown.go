@@ -15,6 +15,8 @@ type showing struct {
 	shown []expr
 	// reached has the expressions that were met, and whether in every row.
 	reached map[expr]bool
+	// joined has the pieces of each shown text in which those run together.
+	joined [][]expr
 }
 
 func (f *flow) show(results []expr) *showing {
@@ -57,11 +59,14 @@ func (s *showing) takeParts(always bool, outside []logical.Set, e expr) {
 	case *plan.Coalesce:
 		s.take(always, outside, e.Terms[0])
 	case *plan.Call:
+		if isJoin(e) {
+			s.takeJoined(outside, s.piecesOf(piece{e, textType, always}))
+			return
+		}
 		for i, arg := range e.Args {
 			switch {
 			case keepsArguments(e):
-				masks := e.Func.Strict || isNamed(e, "||", "concat_ws")
-				s.take(always && (!masks || s.neverNull(e.Args[:i]...) && s.neverNull(e.Args[i+1:]...)), outside, arg)
+				s.take(always && (!e.Func.Strict || s.neverNull(e.Args[:i]...) && s.neverNull(e.Args[i+1:]...)), outside, arg)
 			case len(e.Args) == 2 && isShift(e, e.Args[1-i]):
 				s.take(always, outside, arg)
 			}
@@ -100,7 +105,9 @@ func (s *showing) takeGathered(o *origin, outside []logical.Set) {
 	}
 	for _, a := range lists {
 		// As jsonb, an object sorts its keys, and so pairs with no other list.
-		if name := a.Func.Name; strings.Contains(name, "_agg") && (!strings.Contains(name, "_object") || len(lists) == 1 && !strings.HasPrefix(name, "jsonb")) {
+		if name := a.Func.Name; name == "string_agg" {
+			s.takeRepeated(outside, a.Args[0], a.Args[1])
+		} else if strings.Contains(name, "_agg") && (!strings.Contains(name, "_object") || len(lists) == 1 && !strings.HasPrefix(name, "jsonb")) {
 			s.take(true, outside, a.Args...)
 		}
 	}
@@ -181,11 +188,11 @@ func (s *showing) shownVars() logical.Set {
 // labels gives what is shown of some columns of a list, and depends on nothing else but the time.
 func (s *showing) labels(columns []*logical.Var) logical.Labels {
 	own, labels := logical.SetOf(columns), logical.Labels{}
-	for _, e := range s.shown {
-		if reads := logical.Summarize(e).Reads; len(reads) == 0 || !reads.Within(own) || !isPure(e) || isNamed(e, plan.Sealed) || mayShrink(e) {
-			continue
-		}
-		labels.Exprs = append(labels.Exprs, logical.Replace(e, func(e expr) expr {
+	isLabel := func(e expr) bool {
+		return e != nil && logical.Summarize(e).Reads.Within(own) && isPure(e) && !mayShrink(e)
+	}
+	overRow := func(e expr) expr {
+		return logical.Replace(e, func(e expr) expr {
 			if v, ok := e.(*logical.Var); ok && own[v] {
 				return &plan.Column{Index: slices.Index(columns, v)}
 			} else if len(logical.Summarize(e).Reads) > 0 {
@@ -195,7 +202,27 @@ func (s *showing) labels(columns []*logical.Var) logical.Labels {
 			}
 			labels.Times = append(labels.Times, e)
 			return &plan.Arg{Index: len(labels.Times) - 1}
-		}))
+		})
+	}
+	for _, e := range s.shown {
+		if len(logical.Summarize(e).Reads) > 0 && isLabel(e) && !isNamed(e, plan.Sealed) {
+			labels.Exprs = append(labels.Exprs, overRow(e))
+		}
+	}
+	for _, pieces := range s.joined {
+		start, end := 0, len(pieces)
+		for start < len(pieces) && isLabel(pieces[start]) {
+			start++
+		}
+		for end > start && isLabel(pieces[end-1]) {
+			end--
+		}
+		if len(logical.Summarize(pieces[:start]...).Reads) > 0 {
+			labels.Starts = append(labels.Starts, logical.Each(pieces[:start], overRow))
+		}
+		if len(logical.Summarize(pieces[end:]...).Reads) > 0 {
+			labels.Ends = append(labels.Ends, logical.Each(pieces[end:], overRow))
+		}
 	}
 	return labels
 }

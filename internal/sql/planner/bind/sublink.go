@@ -24,6 +24,7 @@ func (s *scope) subLink(link *pg.SubLink) operand {
 		q := s.subquery(link)
 		gather, array := s.newAggregate("array_agg", []operand{onlyColumn(q)})
 		gather.Order = q.Order
+		s.noteWritten(gather, link)
 		refuseIf(onlyColumn(q).typ.Array && !s.isPlainArray(onlyColumn(q)), "an array of a domain over an array")
 		each, _ := s.typeOf(onlyColumn(q)).Element()
 		array = s.typed(array, each.Array())

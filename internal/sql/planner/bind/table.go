@@ -384,7 +384,7 @@ func (s *scope) view(v *catalog.View) *query {
 			denial.require(granted, "view", v.Name)
 		}}
 	}
-	s.close(enclosure, q.Rel, shown)
+	s.close(enclosure, q, shown)
 	return q
 }
 

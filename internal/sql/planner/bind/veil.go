@@ -2,6 +2,7 @@ package bind
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -18,6 +19,12 @@ type enclosure struct {
 	veils        map[catalog.TableID]*veiled
 	// places has the veils of lists and windows, each with what tells its copies from others.
 	places map[*logical.Veil]any
+	// anew has the veils that stand in for hashes, by the names of those.
+	anew map[string]*logical.Veil
+	// sequenced is set if a window's value depends on the order of its rows.
+	sequenced bool
+	// written has the place in the text of each aggregate, which its copies share.
+	written map[*logical.Var]any
 }
 
 // computedRows stands for groups and recursions in place of a table.
@@ -30,7 +37,10 @@ type veiled struct {
 }
 
 func (b *Binder) newEnclosure(name string) *enclosure {
-	return &enclosure{secret: b.catalog.OrderKey(), name: name, veils: map[catalog.TableID]*veiled{}, places: map[*logical.Veil]any{}}
+	return &enclosure{
+		secret: b.catalog.OrderKey(), name: name, veils: map[catalog.TableID]*veiled{}, places: map[*logical.Veil]any{},
+		anew: map[string]*logical.Veil{}, written: map[*logical.Var]any{},
+	}
 }
 
 // encloseView starts an enclosure for the body of a view that needs one. It gives that, or nil.
@@ -58,6 +68,28 @@ func (e *enclosure) veil(table catalog.TableID) *veiled {
 		e.veils[table] = &veiled{Veil: logical.NewVeil(e.secret, fmt.Sprint(e.name, " ", table))}
 	}
 	return e.veils[table]
+}
+
+// veilAfter gives the veil that stands in for a hash.
+func (e *enclosure) veilAfter(hash string) *logical.Veil {
+	if e.anew[hash] == nil {
+		e.anew[hash] = logical.NewVeil(e.secret, "after "+hash)
+	}
+	return e.anew[hash]
+}
+
+func (e *enclosure) allVeils() []*logical.Veil {
+	all := slices.AppendSeq(slices.Collect(maps.Keys(e.places)), maps.Values(e.anew))
+	for _, v := range e.veils {
+		all = append(all, v.Veil)
+	}
+	return all
+}
+
+func (s *scope) noteWritten(a logical.Aggregate, node any) {
+	if s.enclosure != nil {
+		s.enclosure.written[a.Var] = node
+	}
 }
 
 // encloses reports whether the text in hand is inside an enclosure. A policy never is: it takes the least key, as PostgreSQL mostly does.
@@ -115,10 +147,11 @@ func (s *scope) unranked(columns []*logical.Var) []expr {
 }
 
 // close takes the rows of the view or the function, and those of its columns that the user may read. The enclosure may be nil.
-func (b *Binder) close(e *enclosure, r logical.Rel, readable []expr) {
+func (b *Binder) close(e *enclosure, q *query, readable []expr) {
 	if e != nil {
-		b.settlePlaces(e, r, readable)
-		e.settleKeys(r, readable)
+		windowsLookUp := b.settlePlaces(e, q.Rel, readable)
+		e.settleKeys(q.Rel, readable)
+		b.hashAnew(e, &q.Query, exprsOf(q.columns), windowsLookUp)
 	}
 }
 
@@ -152,10 +185,11 @@ func (b *Binder) closeScalar(e *enclosure, result expr) {
 	if e == nil {
 		return
 	}
-	b.settlePlaces(e, &logical.Select{}, []expr{result})
+	windowsLookUp := b.settlePlaces(e, &logical.Select{}, []expr{result})
 	if sub, ok := result.(*logical.Subquery); ok && sub.Result != nil {
 		e.settleKeys(sub.Rel, []expr{sub.Result})
 	}
+	b.hashAnew(e, &logical.Query{Rel: &logical.Select{}}, []expr{result}, windowsLookUp)
 }
 
 // show notes that the user may read v, and so the columns that it is a copy of.
@@ -220,10 +254,7 @@ func (b *Binder) agreeWithPolicies() {
 			if !call.inPolicy {
 				break
 			}
-			for _, v := range e.veils {
-				v.Lift()
-			}
-			for v := range e.places {
+			for _, v := range e.allVeils() {
 				v.Lift()
 			}
 		}

@@ -3,6 +3,7 @@ package bind
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -30,6 +31,7 @@ func (s *scope) windowCall(c *pg.FuncCall) operand {
 	def, name := s.windowDef(c.GetOver()), chosen.Name.Name
 	var f *builtin.Window
 	var total *builtin.Aggregate
+	sequenced := !strings.HasSuffix(name, "rank") && name != "cume_dist"
 	switch filter := c.GetAggFilter(); {
 	case chosen.kind == resolve.Aggregate:
 		aggregate, frame := s.aggregateFunc(name, args), frameOf(def)
@@ -39,7 +41,7 @@ func (s *scope) windowCall(c *pg.FuncCall) operand {
 		} else if len(def.GetOrderClause())+len(s.calls.order) > 0 {
 			aggregate = aggregate.InOrder()
 		}
-		f = aggregate.Over(frame, filter != nil)
+		f, sequenced = aggregate.Over(frame, filter != nil), aggregate.Ordered || def.GetFrameOptions()&frameRows != 0
 		if filter != nil {
 			args = append(args, boolean(within(s, "FILTER", func() expr { return s.condition(filter, "FILTER") })))
 		}
@@ -79,6 +81,12 @@ func (s *scope) windowCall(c *pg.FuncCall) operand {
 	countsRows := name == "row_number" || name == "ntile" || (name == "count" || name == "sum") && def.GetFrameOptions()&frameRows != 0
 	if countsRows && len(w.Calls) > known {
 		w.Numbers = append(w.Numbers, v)
+	}
+	if sequenced && len(w.Calls) > known {
+		w.Sequenced = append(w.Sequenced, v)
+		if s.enclosure != nil {
+			s.enclosure.sequenced = true
+		}
 	}
 	if total != nil && len(w.Calls) > known {
 		w.Totals = append(w.Totals, total)

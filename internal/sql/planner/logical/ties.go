@@ -49,6 +49,14 @@ func (v *Veil) Lift() {
 // Hides reports whether there is a veil, and it has not been lifted.
 func (v *Veil) Hides() bool { return v != nil && v.liftable.Name != liftedName }
 
+// Hashes gives those that are in force, that of Over first.
+func (v *Veil) Hashes() []*builtin.Func {
+	if v.Hides() {
+		return []*builtin.Func{v.liftable, v.lasting}
+	}
+	return []*builtin.Func{v.lasting}
+}
+
 // Made reports whether e is a hash that Over or Before gave.
 func (v *Veil) Made(e Expr) bool {
 	call, ok := e.(*plan.Call)

@@ -102,7 +102,7 @@ func (l *Lowerer) limitBranches(r *logical.Limit) *logical.Limit {
 		return r
 	}
 	union, ok := input.Items[0].Rel.(*logical.Union)
-	if !ok || l.summarizeRel(r).Volatile {
+	if !ok || union.Places.Hides() || l.summarizeRel(r).Volatile {
 		return r
 	}
 	guards, where := l.aboveBranches(union, input.Where)
