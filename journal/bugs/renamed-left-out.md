@@ -29,7 +29,7 @@ The first version parsed a record of 221 kB for each option that it read. The sc
 
 A table that is built in a left-out schema and then moved in stays out too. Nothing tells that from the bug.
 
-**What remains.** A partition that was made and detached after the newest record is forgotten by a restore of an older dump.
+A partition that was made and detached after the newest record was forgotten by a restore of an older dump, until [each detach made a record](known-32.md).
 
 **Tests.** `TestATableStaysLeftOutUnderAnyName`, `TestNewLeftOutTablesMakeNoPublications` and `TestOptionsOutlastAnUpgradeRenamesAndARestore`.
 

@@ -112,6 +112,21 @@ func TestAColumnIsLeftOutUnderAnyNameUntilItsPatternGoes(t *testing.T) {
 	wantEqual(t, "the columns that are left out at last", len(m.unheld("session")), 0)
 }
 
+// The lock lasts until the reader has described the new view without its text.
+func TestAViewThatCannotBePrintedBringsNoNewColumn(t *testing.T) {
+	t.Parallel()
+	m := followAsClient(t, `CREATE TABLE users (id int PRIMARY KEY); CREATE TABLE jobs (id int PRIMARY KEY);
+		GRANT SELECT (id) ON users, jobs TO authenticated`, nil)
+	m.exec("ALTER TABLE users ADD token text; CREATE VIEW open_jobs AS SELECT id FROM jobs; GRANT SELECT ON open_jobs TO authenticated")
+	locker := pgtest.Connect(t, m.ownerURL)
+	must(locker.Exec(t.Context(), "BEGIN; LOCK jobs"))(t)
+	check(t, m.connect())
+	eventually(t, "a description that lacks the view", func() bool { m.beatAndApply(); return len(m.catalog().Stamp.Unread) > 0 })
+	must(locker.Exec(t.Context(), "COMMIT"))(t)
+	m.verify()
+	wantEqual(t, "the columns that are not held", fmt.Sprint(m.unheld("users")), "[token]")
+}
+
 func TestAColumnThatWasReadGoesOnlyAfterAWhile(t *testing.T) {
 	t.Parallel()
 	m := followAsClient(t, sessions, nil)

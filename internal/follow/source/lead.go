@@ -18,8 +18,7 @@ func (s *Source) lead(ctx context.Context, st *Stream) {
 	if st.fence == nil {
 		return
 	}
-	changes := func() <-chan struct{} { _, changed := st.fence.Catalog(); return changed }
-	st.running.Go(func() { (&publisher{Source: s}).run(ctx, changes) })
+	st.running.Go(func() { (&publisher{Source: s}).run(ctx, st.fence.Catalog) })
 	st.running.Go(func() { st.stop(st.watchProgress(ctx)) })
 	st.running.Go(func() { st.explainWaits(ctx) })
 	st.running.Go(func() { st.watchCap(ctx) })

@@ -8,6 +8,8 @@ import (
 	"log/slog"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/fanlight/fanlight/internal/sql/reach"
 )
 
 // errOptionsLost means that the database may want tables published that are left out.
@@ -30,11 +32,13 @@ func (s *Source) recallOptions(ctx context.Context, restoring bool) error {
 	return nil
 }
 
-// keepOptions has the database note what is left out now, and remembers its options.
-func (s *Source) keepOptions(ctx context.Context) error {
+// keepOptions has the database note what is left out now, and remembers its options. seen has the columns that the reader leaves out,
+// which may since have lost the names that showed it.
+func (s *Source) keepOptions(ctx context.Context, seen ...reach.LeftOut) error {
 	var lookedAt uint32
 	if err := s.pool.QueryRow(ctx, `SELECT pg_snapshot_xmin(pg_current_snapshot())::xid, fanlight.keep_options()
-		FROM set_config('fanlight.looked_at', concat(nullif($1::int8, 0)), true)`, s.options.lookedAt.Load()).Scan(&lookedAt, nil); err != nil {
+		FROM set_config('fanlight.looked_at', concat(nullif($1::int8, 0)), true) looked, set_config('fanlight.seen_columns', concat($2::jsonb), true) seen`,
+		s.options.lookedAt.Load(), seen).Scan(&lookedAt, nil); err != nil {
 		return err
 	}
 	s.options.lookedAt.Store(lookedAt)

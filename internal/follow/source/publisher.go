@@ -13,6 +13,8 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/holders"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/reach"
 )
 
 const (
@@ -48,6 +50,8 @@ type publisher struct {
 	missingSince time.Time
 	// trappedSince is when the view fanlight.trapped was first found to have a row.
 	trappedSince time.Time
+	// leftOut has the columns that the reader's catalog leaves out.
+	leftOut []reach.LeftOut
 	// stuck holds the tables that had a chore in the last pass.
 	stuck     []uint32
 	patientAt time.Time
@@ -68,11 +72,13 @@ type publisher struct {
 }
 
 // run makes a pass whenever the catalog changes, until ctx ends.
-func (p *publisher) run(ctx context.Context, changes func() <-chan struct{}) {
+func (p *publisher) run(ctx context.Context, described func() (*catalog.Catalog, <-chan struct{})) {
 	p.seen, p.vacuums.ended = map[string]time.Time{}, make(chan struct{}, 1)
 	defer p.vacuums.running.Wait()
 	for pause := minPublishPause; ctx.Err() == nil; {
-		changed, next := changes(), reviewEvery
+		cat, changed := described()
+		next := reviewEvery
+		p.leftOut = reach.LeftOutOf(cat)
 		done, err := p.pass(ctx)
 		if err != nil && ctx.Err() == nil && pause == maxPublishPause {
 			slog.Warn("could not publish tables, and will retry", "error", explain("publishing", err))
@@ -150,7 +156,7 @@ func (p *publisher) pass(ctx context.Context) (done bool, err error) {
 	mayAdd := recallErr == nil && !restoring
 	err = errors.Join(err, recallErr)
 	if mayAdd {
-		err = errors.Join(err, p.claimSlots(ctx), p.keepOptions(ctx))
+		err = errors.Join(err, p.claimSlots(ctx), p.keepOptions(ctx, p.leftOut...))
 	}
 	var drop, identify, add, rekey []uint32
 	var trapped, begun bool

@@ -10,48 +10,6 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
-// Columns has some columns of a catalog's tables. A table has the same by name as all its partitions, heirs and ancestors.
-type Columns struct {
-	// families has one set of names for all members of each.
-	families map[catalog.TableID]set
-}
-
-// None gives no column.
-func None(cat *catalog.Catalog) Columns {
-	kin := map[catalog.TableID][]catalog.TableID{}
-	for _, t := range cat.Tables {
-		for _, child := range t.Children {
-			kin[t.ID], kin[child] = append(kin[t.ID], child), append(kin[child], t.ID)
-		}
-	}
-	c := Columns{families: make(map[catalog.TableID]set, len(cat.Tables))}
-	for _, t := range cat.Tables {
-		names := set{}
-		for pending := []catalog.TableID{t.ID}; len(pending) > 0; pending = pending[1:] {
-			if id := pending[0]; c.families[id] == nil {
-				c.families[id], pending = names, append(pending, kin[id]...)
-			}
-		}
-	}
-	return c
-}
-
-// Add adds a column of a table.
-func (c Columns) Add(t *catalog.Table, column *catalog.Column) { c.families[t.ID][column.Name] = true }
-
-// Has takes a column of a table.
-func (c Columns) Has(t *catalog.Table, column *catalog.Column) bool {
-	return c.families[t.ID][column.Name]
-}
-
-func (c Columns) addWhere(t *catalog.Table, test func(*catalog.Column) bool) {
-	for _, column := range t.Columns {
-		if !column.Dropped && !c.Has(t, column) && test(column) {
-			c.Add(t, column)
-		}
-	}
-}
-
 // Needed gives the columns that some roles may read, those that these are computed from, and the keys.
 func Needed(cat *catalog.Catalog, roles []string) Columns {
 	w := &walk{needed: None(cat), objects: map[string][]any{}, reached: map[any]bool{}}

@@ -1,7 +1,6 @@
 package fence
 
 import (
-	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -17,25 +16,15 @@ import (
 type holding struct {
 	// Roles are the clients'.
 	Roles []string
-	// Patterns are those of --leave-out, and Matches the columns that they name now.
+	// Patterns are those of --leave-out, and LeftOut the columns that they name or have named.
 	Patterns []string
-	Matches  []leftOutColumn
+	LeftOut  []reach.LeftOut
 	// surplusFor is how long a column stays once nothing reads it. narrows is set in a look that lets go of such.
 	surplusFor time.Duration
 	narrows    bool
 }
 
-// leftOutColumn has a column's index, and a pattern that names it.
-type leftOutColumn struct {
-	Table   catalog.TableID
-	Column  int
-	Pattern string
-}
-
-const holdingSQL = `SELECT json_build_object('roles', fanlight.client_roles(), 'patterns', patterns, 'matches', (
-		SELECT json_agg(json_build_object('table', id::int8, 'column', number - 1, 'pattern', pattern) ORDER BY pattern)
-		FROM fanlight.columns_like(patterns)))
-	FROM fanlight.option('left_out'::text) patterns`
+const holdingSQL = `SELECT json_build_object('roles', fanlight.client_roles(), 'patterns', fanlight.option('left_out'::text), 'leftout', fanlight.left_out_columns())`
 
 // keepHeld adds to needed what was held in old, until a look lets go of it. A migration often takes a right away and
 // gives it back in its next transaction, which must cost no copy. To let go would cost one too in a table without a key,
@@ -47,7 +36,7 @@ func (h *holding) keepHeld(needed reach.Columns, cat, old *catalog.Catalog) {
 			lacked.Add(table, table.Columns[i])
 		}
 	}
-	// A definition that could not be printed may read anything. But what it reads was held, unless it is new and in doubt.
+	// A definition that could not be printed may read anything that was held. If it reads more, it is new and in doubt.
 	unread, passing := len(cat.Stamp.Unread) > 0, reach.None(cat)
 	for table, i := range liveColumns(cat) {
 		was, column := tables[table.ID], table.Columns[i]
@@ -55,7 +44,7 @@ func (h *holding) keepHeld(needed reach.Columns, cat, old *catalog.Catalog) {
 		case lacked.Has(table, column):
 		case held && len(was.Key) == 0:
 			needed.Add(table, column)
-		case unread, held && (!h.narrows && h.surplusFor > 0 || was.Copying != 0):
+		case held && (unread || !h.narrows && h.surplusFor > 0 || was.Copying != 0):
 			passing.Add(table, column)
 		}
 	}
@@ -77,54 +66,13 @@ func (h *holding) keepHeld(needed reach.Columns, cat, old *catalog.Catalog) {
 
 // markColumns sets Unheld and LeftOut in a catalog that was just described, and follows old.
 func (h *holding) markColumns(cat, old *catalog.Catalog) {
-	patterns := h.patternsByColumn(old)
-	leftOut, needed := reach.None(cat), reach.Needed(cat, h.Roles)
-	for table, i := range liveColumns(cat) {
-		if patterns[columnPlace{table.ID, i}] != "" {
-			leftOut.Add(table, table.Columns[i])
-		}
-	}
+	needed := reach.Needed(cat, h.Roles)
 	h.keepHeld(needed, cat, old)
-	for _, table := range cat.Tables {
-		table.Columns = slices.Clone(table.Columns)
-		for i, column := range table.Columns {
-			marked := *column
-			marked.Unheld, marked.LeftOut = false, ""
-			if !column.Dropped {
-				marked.Unheld = cat.Stamp.Narrow && table.Unsupported == "" && !needed.Has(table, column)
-			}
-			if !column.Dropped && leftOut.Has(table, column) {
-				marked.Unheld, marked.LeftOut = !slices.Contains(table.Key, i), patterns[columnPlace{table.ID, i}]
-				if table.Unsupported == "" && !marked.Unheld {
-					table.Unsupported, table.Publication = fmt.Sprintf("its key has the column %s, which is left out by fanlight setup --leave-out", column.Name), ""
-				}
-			}
-			if marked.Unheld != column.Unheld || marked.LeftOut != column.LeftOut {
-				table.Columns[i] = new(marked)
-			}
-		}
-	}
-}
-
-type columnPlace struct {
-	table  catalog.TableID
-	column int
-}
-
-// patternsByColumn keeps a column out under a new name, for as long as the pattern that named it is given.
-func (h *holding) patternsByColumn(old *catalog.Catalog) map[columnPlace]string {
-	patterns := map[columnPlace]string{}
-	for _, m := range h.Matches {
-		patterns[columnPlace{m.Table, m.Column}] = m.Pattern
-	}
-	for _, table := range old.Tables {
-		for i, column := range table.Columns {
-			if column.LeftOut != "" && slices.Contains(h.Patterns, column.LeftOut) {
-				patterns[columnPlace{table.ID, i}] = column.LeftOut
-			}
-		}
-	}
-	return patterns
+	// The publisher tells the record what old has left out, but may not have done so yet.
+	untold := slices.DeleteFunc(reach.LeftOutOf(old), func(c reach.LeftOut) bool { return !slices.Contains(h.Patterns, c.Pattern) })
+	reach.Mark(cat, func(table *catalog.Table, column *catalog.Column) bool {
+		return !cat.Stamp.Narrow || table.Unsupported != "" || needed.Has(table, column)
+	}, append(untold, h.LeftOut...))
 }
 
 // liveColumns yields the index of each column that is not dropped, with its table.

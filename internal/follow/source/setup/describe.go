@@ -2,6 +2,7 @@ package setup
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -9,12 +10,16 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/reach"
 )
 
 const readDocument = "SELECT document FROM fanlight.catalog WHERE id = 1"
 
 // isNodesLogin tests whether nodes log in as this session did, so that what its own settings hide is hidden from them too.
 const isNodesLogin = "coalesce((fanlight.option('engine'::text))[1]::name, pg_get_userbyid(fanlight.publisher())) = current_user"
+
+// readWhole gives the document, isNodesLogin and the columns that are left out.
+const readWhole = "SET LOCAL search_path = pg_catalog, pg_temp; SELECT fanlight.document(), " + isNodesLogin + ", fanlight.left_out_columns()"
 
 // Describe gives the catalog that nodes would have for a database, prepared or not. Any login will
 // do. It leaves nothing behind, since it works in a transaction that is never committed.
@@ -41,10 +46,10 @@ func DescribeInstalled(ctx context.Context, ownerURL string) (*catalog.Catalog, 
 	if IsStandIn(conn.PgConn()) {
 		return readCatalog(ctx, conn, readDocument)
 	}
-	return readCatalog(ctx, conn, "BEGIN READ ONLY; SET LOCAL jit = off; SET LOCAL search_path = pg_catalog, pg_temp; SELECT fanlight.document(), "+isNodesLogin)
+	return readCatalog(ctx, conn, "BEGIN READ ONLY; SET LOCAL jit = off;"+readWhole)
 }
 
-// readCatalog runs a script whose last result is the catalog document, and perhaps isNodesLogin.
+// readCatalog runs a script that ends with readDocument or readWhole.
 func readCatalog(ctx context.Context, conn *pgx.Conn, script string) (*catalog.Catalog, error) {
 	results, err := execute(ctx, conn, script)
 	if err != nil {
@@ -52,8 +57,18 @@ func readCatalog(ctx context.Context, conn *pgx.Conn, script string) (*catalog.C
 	}
 	row := results[len(results)-1].Rows[0]
 	cat, err := catalog.Decode(row[0])
-	if err != nil || len(row) > 1 && string(row[1]) == "t" {
-		return cat, err
+	if err != nil {
+		return nil, err
+	}
+	if len(row) > 1 {
+		var leftOut []reach.LeftOut
+		if err := json.Unmarshal(row[2], &leftOut); err != nil {
+			return nil, err
+		}
+		reach.Mark(cat, func(*catalog.Table, *catalog.Column) bool { return true }, leftOut)
+		if string(row[1]) == "t" {
+			return cat, nil
+		}
 	}
 	return cat.AssumingDefaults(), nil
 }
@@ -69,8 +84,7 @@ func describeScript(ctx context.Context, conn *pgx.Conn) (string, error) {
 	if err := r.checkKnown(); err != nil {
 		return "", err
 	}
-	return begin() + strings.ReplaceAll(concatenate("unprepared")+description()+
-		"SET LOCAL search_path = pg_catalog, pg_temp; SELECT fanlight.document(), "+isNodesLogin, "fanlight.", "pg_temp."), nil
+	return begin() + strings.ReplaceAll(concatenate("unprepared")+description()+readWhole, "fanlight.", "pg_temp."), nil
 }
 
 // reportHiddenSettings is for a login that nodes will use.

@@ -8,7 +8,7 @@ import (
 )
 
 // edition rises with each release whose nodes need its own setup.
-const edition = 2
+const edition = 3
 
 // ErrOldSetup means that this release's setup has yet to run.
 var ErrOldSetup = errors.New("an earlier release has prepared it: run this release's fanlight setup, and then start its nodes")

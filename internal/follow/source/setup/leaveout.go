@@ -28,12 +28,11 @@ func reportLeftOut(ctx context.Context, conn *pgx.Conn) error {
 	}
 	for _, pattern := range patterns {
 		var tables, columns *string
-		err := conn.QueryRow(ctx, `WITH held AS (SELECT id FROM fanlight.left_out_by($1::text[]))
-			SELECT string_agg(DISTINCT format('%s', id::regclass), ', '), (
-				SELECT string_agg(format('%s.%I', id::regclass, attname), ', ' ORDER BY id, number)
-				FROM fanlight.columns_like($1::text[]) JOIN pg_attribute ON attrelid = id AND attnum = number
-				WHERE id NOT IN (SELECT inhrelid FROM pg_inherits JOIN fanlight.columns_like($1::text[]) above ON inhparent = above.id)) FROM held
-			WHERE id NOT IN (SELECT inhrelid FROM pg_inherits JOIN held ON inhparent = id)`, []string{pattern}).Scan(&tables, &columns)
+		err := conn.QueryRow(ctx, `WITH parts AS (
+				SELECT id, field FROM fanlight.left_out_parts($1::text[], false) UNION ALL SELECT id, field FROM fanlight.left_out_parts($1::text[], true))
+			SELECT string_agg(format('%s', id::regclass), ', ' ORDER BY format('%s', id::regclass)) FILTER (WHERE field IS NULL),
+				string_agg(format('%s.%s', id::regclass, quote_ident(field)), ', ' ORDER BY id, field) FILTER (WHERE field IS NOT NULL)
+			FROM (TABLE parts EXCEPT SELECT inhrelid, field FROM pg_inherits JOIN parts ON inhparent = id) topmost`, []string{pattern}).Scan(&tables, &columns)
 		switch {
 		case err != nil:
 			return err

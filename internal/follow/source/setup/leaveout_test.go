@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/sql/planner"
 )
 
 func TestLeaveOutReadsNamesAsTheyAreUsuallyWritten(t *testing.T) {
@@ -385,5 +387,21 @@ func TestASequenceShowsTheFirstNameWithoutASlot(t *testing.T) {
 		CREATE TABLE b (id serial PRIMARY KEY, lent int); ALTER SEQUENCE cards_lent_seq OWNED BY b.lent; ALTER TABLE b OWNER TO anon`)
 	if got := leftOut(t, db); got != "a known" {
 		t.Errorf("left out %q, want a and known", got)
+	}
+}
+
+func TestADescriptionRefusesWhatNodesDoForAColumnThatIsLeftOut(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t).URL()
+	pgtest.Exec(t, db, `CREATE TABLE users (id int PRIMARY KEY, ssn text); CREATE TABLE accounts (iban text PRIMARY KEY, name text);
+		CREATE TABLE notes (id int PRIMARY KEY, author text); ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON notes USING (author = 'ann');
+		GRANT SELECT ON users, notes, accounts TO authenticated`)
+	install(t, db, Options{LeaveOut: []string{"public.users.ssn", "public.notes.author", "public.accounts.iban"}})
+	cat, err := Describe(t.Context(), db)
+	testkit.Check(t, err)
+	for sql, refused := range map[string]bool{"TABLE users": true, "SELECT id FROM notes": true, "SELECT name FROM accounts": true, "SELECT id FROM users": false} {
+		if _, err := planner.Live(cat, "authenticated", sql); strings.Contains(fmt.Sprint(err), "--leave-out") != refused || (err != nil) != refused {
+			t.Errorf("%s: got %v", sql, err)
+		}
 	}
 }

@@ -31,6 +31,7 @@ func listOwn() string {
 	own := []string{ // Earlier releases made these.
 		"view described_settings", "view setting_claims", "function settings_stamp", "function unseen_tables",
 		"function options_on_login", "function may_await_standby", "function may_be_committing",
+		"function left_out_by", "function remembered_tables",
 	}
 	for _, option := range []string{"admitted", "engine", "home", "left_out", "origin", "record", "roles", "settings", "slots", "tables", "uncapped"} {
 		own = append(own, "function option_"+option)
@@ -65,7 +66,7 @@ func UndoScript() string {
 
 // description creates all that the catalog document takes, apart from fanlight.reached.
 func description() string {
-	return concatenate("options", "printed", "types", "names", "unseen", "vanished", "coverage", "tables", "samples", "managed", "settings", "roles", "document")
+	return concatenate("options", "printed", "types", "names", "unseen", "vanished", "leftout", "coverage", "tables", "samples", "managed", "settings", "roles", "document")
 }
 
 // begin starts each script. The only locks that one can wait for are on Fanlight's own objects.

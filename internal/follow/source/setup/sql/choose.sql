@@ -18,7 +18,7 @@ CREATE OR REPLACE FUNCTION fanlight.number_at(moment timestamptz) RETURNS numeri
   RETURN to_number(to_char(moment AT TIME ZONE 'UTC', 'YYYYMMDDHH24MISSMS'), '99999999999999999');
 
 -- The record that would follow one, with some lists replaced. Beside the lists it has:
---   tables   those that are left out now
+--   tables   the tables and the columns that are left out now
 --   aliases  their names that neither a pattern nor a parent explains, which a dump may bring back
 --   home     the database that it was made in, and `since`, the number of the first record that was
 --   changed  for each list, the number of the record in which a setup last gave it. Giving the same again counts
@@ -39,21 +39,21 @@ DECLARE
   renewed text[] := ARRAY(SELECT key FROM jsonb_each(changes - 'uncapped') WHERE (at_home AND value = coalesce(present -> 'lists' -> key, '[]')
     AND present -> 'changed' -> key >= greatest(present -> 'since', to_jsonb(fanlight.number_at(pg_postmaster_start_time())))) IS NOT TRUE);
 BEGIN
-  WITH remembered AS MATERIALIZED (
-    SELECT * FROM (
-      SELECT pattern, schema, name, id FROM fanlight.remembered_tables()
-      UNION SELECT * FROM jsonb_to_recordset(present -> 'aliases') a (pattern text, schema name, name name, id int8)) known
-    WHERE pattern = ANY (patterns)),
-  held AS MATERIALIZED (
-    SELECT pattern, id::int8, nspname AS schema, relname AS name, (SELECT concat(system_identifier) FROM pg_control_system()) AS system
-    FROM fanlight.left_out_by(patterns) JOIN pg_class c ON c.oid = id JOIN pg_namespace n ON n.oid = relnamespace),
-  renamed AS (
-    SELECT pattern, schema, name FROM held JOIN (
-      SELECT pattern, id FROM held
-      EXCEPT SELECT given, fanlight.tables_like(ARRAY[given])::int8 FROM unnest(patterns) given
-      EXCEPT SELECT pattern, inhrelid::int8 FROM held JOIN pg_inherits ON inhparent = id::oid) unexplained USING (pattern, id))
-  SELECT (SELECT jsonb_agg(to_jsonb(held) ORDER BY pattern, id) FROM held), (
-    SELECT jsonb_agg(to_jsonb(names) ORDER BY pattern, schema, name) FROM (SELECT pattern, schema, name FROM remembered WHERE id IS NULL UNION TABLE renamed) names)
+  WITH held AS MATERIALIZED (
+    SELECT pattern, id::int8, nspname AS schema, relname AS name, field, number, (SELECT concat(system_identifier) FROM pg_control_system()) AS system
+    FROM (SELECT * FROM fanlight.left_out_parts(patterns, false) UNION ALL SELECT * FROM fanlight.left_out_parts(patterns, true)) parts
+    JOIN pg_class c ON c.oid = id JOIN pg_namespace n ON n.oid = relnamespace),
+  unexplained AS MATERIALIZED (
+    SELECT pattern, id, field FROM held
+    EXCEPT SELECT given, fanlight.tables_like(ARRAY[given])::int8, NULL FROM unnest(patterns) given
+    EXCEPT SELECT h.pattern, h.id, field FROM fanlight.columns_like(patterns) c JOIN held h ON (h.pattern, h.id::oid, h.number) = (c.pattern, c.id, c.number)
+    EXCEPT SELECT pattern, inhrelid::int8, field FROM held JOIN pg_inherits ON inhparent = id::oid),
+  names AS (
+    SELECT pattern, schema, name, field FROM fanlight.remembered() WHERE id IS NULL
+    UNION SELECT * FROM jsonb_to_recordset(present -> 'aliases') a (pattern text, schema name, name name, field name)
+    UNION SELECT pattern, schema, name, u.field FROM held JOIN unexplained u USING (pattern, id))
+  SELECT (SELECT jsonb_agg(to_jsonb(held) ORDER BY pattern, id, number) FROM held),
+    (SELECT jsonb_strip_nulls(jsonb_agg(to_jsonb(names) ORDER BY pattern, schema, name, field)) FROM names WHERE pattern = ANY (patterns))
   INTO tables, aliases;
   SELECT fanlight.read_record(written) INTO published FROM fanlight.records WHERE lasting AND number = next_number;
   IF cardinality(renewed) > 0 OR (lists <> '{}' OR next_number > 0) AND (NOT fanlight.is_here(published ->> 'home')
@@ -111,7 +111,7 @@ BEGIN
   PERFORM fanlight.store_record(fanlight.locked_record(), changes);
 END $$;
 
--- The node that reads the log calls this. It notes the tables that are left out now, and renews what a restore has
+-- The node that reads the log calls this. It notes what is left out now, and renews what a restore has
 -- left out or put back: the publication, or the schema's copy. It also gives a new login its copy.
 CREATE OR REPLACE FUNCTION fanlight.keep_options() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET jit = off AS $$

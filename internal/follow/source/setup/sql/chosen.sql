@@ -21,7 +21,8 @@ BEGIN
   IF EXISTS (SELECT FROM fanlight.commented_claims WHERE NOT is_copy AND setting IS NOT NULL) THEN
     PERFORM fanlight.run(format('COMMENT ON SCHEMA fanlight IS %L', note));
   END IF;
-  PERFORM fanlight.run('DROP FUNCTION IF EXISTS fanlight.option_left_out, fanlight.option_settings, fanlight.option_uncapped'::text);
+  PERFORM fanlight.run('DROP FUNCTION IF EXISTS fanlight.option_left_out, fanlight.option_settings, fanlight.option_uncapped,
+    fanlight.left_out_by, fanlight.remembered_tables'::text);
   IF current_setting('fanlight.upgrading') = 't' THEN
 -- include spare-dumps
   END IF;

@@ -93,3 +93,30 @@ BEGIN
     SELECT unnest(orphans), oid FROM parents WHERE fanlight.unseen_rows('pg_inherits_parent_index'::regclass, format('pg_inherits WHERE inhparent = %L', oid)) > 0;
   END IF;
 END $$;
+
+-- The columns that may have lost, before anyone looked, the name that a pattern spells out: those that have just been renamed, in a table
+-- where that name has just vanished. A column that has just been dropped there explains that too. The reader adds those that it has seen.
+CREATE OR REPLACE FUNCTION fanlight.unseen_columns(patterns text[]) RETURNS TABLE (pattern text, id oid, number int2) LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  by_name CONSTANT regclass := 'pg_attribute_relid_attnam_index';
+  by_number CONSTANT regclass := 'pg_attribute_relid_attnum_index';
+  kept_for int := (SELECT max(age(catalog_xmin)) FROM pg_replication_slots WHERE database = current_database());
+  lost text;
+BEGIN
+  RETURN QUERY SELECT s.pattern, s."table"::oid, (s."column" + 1)::int2
+  FROM jsonb_to_recordset(jsonb_in(textout(nullif(current_setting('fanlight.seen_columns', true), '')))) s (pattern text, "table" int8, "column" int)
+  WHERE s.pattern = ANY (patterns);
+  FOR pattern, id, lost IN
+    WITH written AS MATERIALIZED (SELECT DISTINCT attrelid FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0 AND age(xmin) <= kept_for)
+    SELECT given, attrelid, replace(shape, chr(92), '')
+    FROM unnest(patterns) given, fanlight.like_patterns(ARRAY[substr(given, length(fanlight.table_part(given)) + 2)]) shape, written
+    WHERE strpos(shape, '%') = 0 AND (given, attrelid) IN (SELECT p, fanlight.tables_like(ARRAY[fanlight.table_part(p)]) FROM unnest(patterns) p)
+  LOOP
+    CONTINUE WHEN fanlight.unseen_rows(by_name, format('pg_attribute WHERE attrelid = %L AND attname = %L', id, lost)) <= 0;
+    CONTINUE WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = id AND (attname = lost::name OR attisdropped AND age(xmin) <= kept_for))
+      OR EXISTS (SELECT FROM pg_locks WHERE relation = id AND mode = 'AccessExclusiveLock' AND pid IS DISTINCT FROM pg_backend_pid());
+    RETURN QUERY SELECT pattern, id, attnum FROM pg_attribute WHERE attrelid = id AND CASE WHEN attnum > 0 AND age(xmin) <= kept_for THEN
+      fanlight.unseen_rows(by_number, format('pg_attribute WHERE attrelid = %L AND attnum = %L', id, attnum))
+        > fanlight.unseen_rows(by_name, format('pg_attribute WHERE attrelid = %L AND attname = %L', id, attname)) END;
+  END LOOP;
+END $$;
