@@ -24,12 +24,17 @@ To hold one more is a copy of the table. A table without a key needs a copy for 
 | `pg_depend`, in SQL, as for tables | It has columns for views and policies, but nothing for a body that is a string, which is how such look-ups are written. |
 | The planner binds every reached definition | Exact, but it needs arguments for each function and a pass for each role, while commits wait at the fence. |
 | Every word of a text counts | `to_jsonb(s)` names no column. And `->> 'token'`, or the `INSERT` of a sign-in function, would keep the token. |
-| **Tokens, with the aliases of `FROM`** | Chosen, in package `reach`. Any form that it does not know takes all columns. |
+| Tokens, with the aliases of `FROM` | The first choice, for speed. Testers found four everyday texts that brought tokens or hashes to the disks, and three that were refused. Each needed a scope or the grammar. |
+| **The parser's trees, with scopes** | Chosen, in package `reach`. A tree is reduced to an outline of its names, which is kept by its text, and resolved against each new catalog. |
 
 The binder refuses an unheld column at the place where it checks the privilege. So a miss is a refusal by name, and never a NULL in a result. A role without the privilege still gets PostgreSQL's own error.
-A generated test has the planner judge `reach`: what plans with all columns must plan with those that are left.
+A generated test has the planner judge `reach`: a query needs exactly the columns without which it is refused. 6,000 queries whose tables, aliases and columns share names all agreed, in SQL and in each kind of PL/pgSQL statement.
+A computed text for `EXECUTE` still takes all columns of each table that the body names, and a function without its own search path takes those of all namesakes.
 
-Partitions, heirs and parents hold the same columns by name. Otherwise a leaf could lose one under a window on its parent, which would not know.
+The parser was feared to be too slow, and the lexer was the slow one. `BenchmarkNeeded` has 4,000 tenants with a table of one name, each with its own policy. The lexer looked each word up in all schemas, and had not done ten rounds after nine minutes.
+The trees take 0.1 s, and 0.25 s if every text is new, on three cores of a busy machine. If grants already give all columns, no text is read.
+
+Partitions, heirs and parents hold the columns that they share alike. Otherwise a leaf could lose one under a window on its parent, which would not know.
 
 ## Upgrades
 

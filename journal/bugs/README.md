@@ -6,9 +6,12 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [activity](activity.md): A hook in an `Activity` that was shown again had old rows as `live`
 - [address-moves-between-full-servers](address-moves-between-full-servers.md): An address that moves from a nearly full server to a full one goes unseen
 - [admin-autoscaling-stops-most-nodes](admin-autoscaling-stops-most-nodes.md): Turning on autoscaling left one node
+- [admin-check-passes-left-out-column](admin-check-passes-left-out-column.md): `check` passes a query that needs a left-out column
+- [admin-detached-partition-shows-left-out-column](admin-detached-partition-shows-left-out-column.md): A left-out column comes back after a detach, a rename or a restore
 - [admin-far-expiry-hides-from-inspect](admin-far-expiry-hides-from-inspect.md): A far expiry hid a node's connections from `inspect`
 - [admin-haproxy-refuses-large-token](admin-haproxy-refuses-large-token.md): HAProxy's file refused a large token
 - [admin-nginx-logs-parameters](admin-nginx-logs-parameters.md): nginx logged a query's parameters while a node was down
+- [admin-restore-shows-left-out-column](admin-restore-shows-left-out-column.md): A restore serves the left-out column of a renamed table
 - [all-fetch](all-fetch.md): One lost disk starts a new history, just after the other nodes have fetched (open)
 - [app-database-vacuum-full-resets](app-database-vacuum-full-resets.md): VACUUM FULL of the database reset readers
 - [app-owner-search-path-refuses-all](app-owner-search-path-refuses-all.md): `setup` and `check` pass, and nodes refuse every query
@@ -107,6 +110,8 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [collection-waits-for-write](collection-waits-for-write.md): A slow write kept revoked rows in a collection
 - [column-conversions](column-conversions.md): Hooks got the values of another Drizzle schema
 - [copies-share-role](copies-share-role.md): Two restored copies got the same engine role
+- [copy-detached-partition-shows-left-out-column](copy-detached-partition-shows-left-out-column.md): A detached partition's left-out column reaches the disks
+- [copy-locked-view-brings-unread-column](copy-locked-view-brings-unread-column.md): A locked view brings a new column to the disks
 - [copy-restarts](copy-restarts.md): A table's copy never ended while a job refilled another
 - [copy-runs-late-expression](copy-runs-late-expression.md): A copy ran the function of an index that was made after its check
 - [core-distant-readers-pass-lease-round](core-distant-readers-pass-lease-round.md): Healthy readers handed over when the database was far away
@@ -321,6 +326,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [known-7](known-7.md): A table that had a left-out name between two looks is published
 - [known-8](known-8.md): A dump with grants fails on a server without the nodes' role
 - [known-9](known-9.md): A part of a dump takes one more option where Fanlight is not
+- [known-left-out-column](known-left-out-column.md): A renamed left-out column is held again after a first copy
 - [known-outbox-after-failover](known-outbox-after-failover.md): A confirmed write that a failover lost was gone with no word
 - [known-saved-rows-lack-write](known-saved-rows-lack-write.md): After a crash, saved rows lacked a write that had left the outbox
 - [known-unpaired-lists](known-unpaired-lists.md): Two unordered lists did not pair
@@ -469,11 +475,13 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [promoted-mid-query](promoted-mid-query.md): A node panicked in a failover
 - [provider-tokens](provider-tokens.md): Common providers' tokens did not work as issued
 - [public-capital-sub-passes-prefix](public-capital-sub-passes-prefix.md): A claim called `Sub` let one issuer sign for another's users
+- [public-namesake-brings-unread-column](public-namesake-brings-unread-column.md): A column with a table's name brings all of that table
 - [public-nested-comment-lets-commit-through](public-nested-comment-lets-commit-through.md): A comment within a comment let a `COMMIT` through `applyOnce`
 - [public-nested-writer-claim-counts-nothing](public-nested-writer-claim-counts-nothing.md): A path in `writerClaims` counted no claim
 - [public-revocation-misses-listed-role](public-revocation-misses-listed-role.md): A revocation missed a role in a token's list
 - [public-revoked-device-keeps-rows](public-revoked-device-keeps-rows.md): A revoked device kept its rows
 - [public-unreadable-write-stops-outbox](public-unreadable-write-stops-outbox.md): One write that the store could not read stopped the outbox
+- [public-writing-cte-brings-unread-column](public-writing-cte-brings-unread-column.md): A write after `WITH` brings an unread column
 - [purge-starves-fetch](purge-starves-fetch.md): Regular truncations kept a new node from joining
 - [query-aggregates-pair-wrong-rows](query-aggregates-pair-wrong-rows.md): Two aggregates paired wrong rows
 - [query-climb-runs-past-its-end](query-climb-runs-past-its-end.md): A bounded climb failed on a cycle
@@ -635,6 +643,8 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [sorted-rows](sorted-rows.md): Sorting a result's rows in place spoilt later results
 - [spec-key-set-token-never-expires](spec-key-set-token-never-expires.md): A key set's token without `exp` never expired
 - [spec-otlp-header-is-logged](spec-otlp-header-is-logged.md): A malformed OTLP header was logged with its credential
+- [spec-reused-alias-brings-token](spec-reused-alias-brings-token.md): An alias that is used twice brings a whole table
+- [spec-write-in-with-brings-token](spec-write-in-with-brings-token.md): A write inside `WITH` puts every session's token on the disks
 - [sql-1](sql-1.md): A deep chain of operators killed the node
 - [sql-10](sql-10.md): A public table gave 42501 for a policy that PostgreSQL drops
 - [sql-11](sql-11.md): `CASE` and other fences did not guard

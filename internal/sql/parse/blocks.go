@@ -232,7 +232,7 @@ func (n *numberer) statement(s Statement) {
 			}
 			n.blocks = n.blocks[1:]
 		}
-		for _, inner := range parts.inner() {
+		for _, inner := range parts.Inner() {
 			n.statement(inner)
 		}
 		if len(parts.Handlers()) > 0 {
@@ -245,8 +245,8 @@ func (n *numberer) statement(s Statement) {
 	}
 }
 
-// inner lists the statements inside one in the order of the text, apart from its handlers.
-func (p Parts) inner() []Statement {
+// Inner lists the statements inside one in the order of the text, apart from its handlers.
+func (p Parts) Inner() []Statement {
 	return slices.Concat(p.Body, p.Then, p.ElsIfs, p.Whens, p.Statements, p.Else, p.CaseElse, p.Action)
 }
 
@@ -255,6 +255,6 @@ func Walk(statements []Statement, visit func(kind string, parts Parts)) {
 	for _, s := range statements {
 		kind, parts := s.Unwrap()
 		visit(kind, parts)
-		Walk(append(parts.inner(), parts.Handlers()...), visit)
+		Walk(append(parts.Inner(), parts.Handlers()...), visit)
 	}
 }

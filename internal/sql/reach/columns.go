@@ -11,17 +11,12 @@ import (
 // since a query of one table reads the others' rows.
 type Columns struct {
 	kin map[catalog.TableID][]*catalog.Table
-	has map[columnName]bool
-}
-
-type columnName struct {
-	table catalog.TableID
-	name  string
+	has map[*catalog.Column]bool
 }
 
 // None gives no column.
 func None(cat *catalog.Catalog) Columns {
-	c, parents := Columns{kin: map[catalog.TableID][]*catalog.Table{}, has: map[columnName]bool{}}, map[catalog.TableID][]*catalog.Table{}
+	c, parents := Columns{kin: map[catalog.TableID][]*catalog.Table{}, has: map[*catalog.Column]bool{}}, map[catalog.TableID][]*catalog.Table{}
 	for _, t := range cat.Tables {
 		for _, child := range t.Children {
 			parents[child] = append(parents[child], t)
@@ -37,10 +32,10 @@ func None(cat *catalog.Catalog) Columns {
 
 // Add adds a column of a table.
 func (c Columns) Add(t *catalog.Table, column *catalog.Column) {
-	if c.Has(t, column) {
+	if c.Has(column) {
 		return
 	}
-	c.has[columnName{t.ID, column.Name}] = true
+	c.has[column] = true
 	for _, other := range c.kin[t.ID] {
 		if i := other.ColumnIndex(column.Name); i >= 0 {
 			c.Add(other, other.Columns[i])
@@ -48,14 +43,12 @@ func (c Columns) Add(t *catalog.Table, column *catalog.Column) {
 	}
 }
 
-// Has takes a column of a table.
-func (c Columns) Has(t *catalog.Table, column *catalog.Column) bool {
-	return c.has[columnName{t.ID, column.Name}]
-}
+// Has takes a column of the catalog that None was given.
+func (c Columns) Has(column *catalog.Column) bool { return c.has[column] }
 
 func (c Columns) addWhere(t *catalog.Table, test func(*catalog.Column) bool) {
 	for _, column := range t.Columns {
-		if !column.Dropped && !c.Has(t, column) && test(column) {
+		if !column.Dropped && !c.Has(column) && test(column) {
 			c.Add(t, column)
 		}
 	}
@@ -104,7 +97,7 @@ func Mark(cat *catalog.Catalog, wanted func(*catalog.Table, *catalog.Column) boo
 			unheld, pattern := false, ""
 			switch {
 			case column.Dropped:
-			case !out.Has(t, column):
+			case !out.Has(column):
 				unheld = !wanted(t, column)
 			default:
 				unheld, pattern = !slices.Contains(t.Key, i), patterns[place{t.ID, i}]

@@ -1,135 +1,277 @@
 // Package reach finds the columns that a client's query can read: by a grant, or through a policy, a view or a function.
 //
-// It goes by the names in those texts, and resolves none. When in doubt a column counts. One that it misses costs
-// no right answer, since planning refuses a column that nodes do not hold. See journal/holding-columns.md.
+// It resolves the names in those texts as the planner does, but for every role and search path at once, and with no types.
+// When in doubt a column counts. One that it misses costs no right answer, since planning refuses a column that nodes
+// do not hold. See journal/holding-columns.md.
 package reach
 
 import (
+	"runtime"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
+	"github.com/fanlight/fanlight/internal/sql/parse"
+	"github.com/fanlight/fanlight/internal/sql/resolve"
 )
 
 // Needed gives the columns that some roles may read, those that these are computed from, and the keys.
 func Needed(cat *catalog.Catalog, roles []string) Columns {
-	w := &walk{needed: None(cat), objects: map[string][]any{}, reached: map[any]bool{}}
-	for _, role := range roles {
-		w.clients = append(w.clients, cat.Authority(role))
+	w := newWalk(cat, roles)
+	w.startAtGrants(cat)
+	if !slices.ContainsFunc(cat.Tables, w.lacksColumns) {
+		return w.needed
 	}
-	w.start(cat)
-	for ; len(w.pending) > 0; w.pending = w.pending[1:] {
-		w.visit(w.pending[0])
+	w.startAtFunctions(cat)
+	w.run()
+	for w.queueGenerated(cat); len(w.pending) > 0; w.queueGenerated(cat) {
+		w.run()
 	}
-	for _, t := range cat.Tables {
-		for _, i := range slices.Concat(t.Key, t.PrimaryKey()) {
-			w.needed.Add(t, t.Columns[i])
-		}
-	}
-	for _, t := range cat.Tables {
-		for _, column := range t.Columns {
-			if column.Generated != "" && w.needed.Has(t, column) {
-				inputs := mentionsIn(column.Generated).names
-				w.needed.addWhere(t, func(c *catalog.Column) bool { return inputs[c.Name] })
-			}
-		}
-	}
+	lastOutlines.Store(&w.outlines)
 	return w.needed
 }
 
 // walk goes from what clients may use to all that it names.
 type walk struct {
-	clients []*catalog.Authority
-	needed  Columns
-	// objects has the tables, views and functions by their bare names.
-	objects map[string][]any
-	reached map[any]bool
-	pending []any
+	clients  []*catalog.Authority
+	builtins *resolve.Release
+	needed   Columns
+	// relationsNamed has the tables and views, and routinesNamed the functions and the signatures of all others.
+	relationsNamed, routinesNamed index
+	// reached has those objects, and the readings that have been done.
+	reached  map[any]bool
+	pending  []reading
+	outlines map[text]*outline
+	paths    map[string][]string
 }
 
-func (w *walk) reach(object any) {
-	if !w.reached[object] {
-		w.reached[object], w.pending = true, append(w.pending, object)
+// reading is a text with what its names depend on: the table whose row it sees, or a function's search path.
+type reading struct {
+	text
+	over *catalog.Table
+	path string
+}
+
+// index has each object under its whole name, and under its bare one.
+type index map[name][]any
+
+func (x index) add(o *catalog.Object, object any) {
+	for _, n := range []name{{o.Schema, o.Name}, {"", o.Name}} {
+		x[n] = append(x[n], object)
 	}
 }
 
-func (w *walk) granted(o *catalog.Object) func(*catalog.Column) bool {
-	return func(c *catalog.Column) bool {
-		return slices.ContainsFunc(w.clients, func(a *catalog.Authority) bool { return a.MayColumn("SELECT", o, c) })
+// find gives all that a name may stand for along a search path, which is nil if it may have any schema.
+func (x index) find(n name, path []string) (found []any) {
+	if n.schema != "" || path == nil {
+		return x[n]
 	}
-}
-
-// start leaves out the functions that have their caller's rights. Those add columns only where something else calls them.
-func (w *walk) start(cat *catalog.Catalog) {
-	index := func(o *catalog.Object, object any, usable bool) {
-		w.objects[o.Name] = append(w.objects[o.Name], object)
-		if usable {
-			w.reach(object)
+	for _, schema := range path {
+		if schema != "" {
+			found = append(found, x[name{schema, n.name}]...)
 		}
 	}
-	may := func(privilege string, o *catalog.Object) bool {
-		return slices.ContainsFunc(w.clients, func(a *catalog.Authority) bool { return a.May(privilege, o) })
+	return found
+}
+
+func newWalk(cat *catalog.Catalog, roles []string) *walk {
+	w := &walk{
+		builtins: resolve.ReleaseOf(cat.Release), needed: None(cat), relationsNamed: index{}, routinesNamed: index{},
+		reached: map[any]bool{}, outlines: map[text]*outline{}, paths: map[string][]string{},
+	}
+	for _, role := range roles {
+		w.clients = append(w.clients, cat.Authority(role))
+	}
+	return w
+}
+
+func (w *walk) lacksColumns(t *catalog.Table) bool {
+	return t.Unsupported == "" && slices.ContainsFunc(t.Columns, func(c *catalog.Column) bool { return !c.Dropped && !w.needed.Has(c) })
+}
+
+func (w *walk) may(privilege string, o *catalog.Object) bool {
+	return slices.ContainsFunc(w.clients, func(a *catalog.Authority) bool { return a.May(privilege, o) })
+}
+
+func (w *walk) startAtGrants(cat *catalog.Catalog) {
+	start := func(o *catalog.Object, columns []*catalog.Column, object any) (granted func(*catalog.Column) bool) {
+		whole := w.may("SELECT", o)
+		granted = func(c *catalog.Column) bool {
+			return whole || len(c.Grants) > 0 && slices.ContainsFunc(w.clients, func(a *catalog.Authority) bool { return a.MayColumn("SELECT", o, c) })
+		}
+		if w.relationsNamed.add(o, object); whole || slices.ContainsFunc(columns, granted) {
+			w.reach(object)
+		}
+		return granted
 	}
 	for _, t := range cat.Tables {
-		w.needed.addWhere(t, w.granted(&t.Object))
-		index(&t.Object, t, may("SELECT", &t.Object) || slices.ContainsFunc(t.Columns, w.granted(&t.Object)))
+		w.needed.addWhere(t, start(&t.Object, t.Columns, t))
+		for _, i := range slices.Concat(t.Key, t.PrimaryKey()) {
+			w.needed.Add(t, t.Columns[i])
+		}
 	}
 	for _, v := range cat.Views {
-		index(&v.Object, v, may("SELECT", &v.Object) || slices.ContainsFunc(v.Columns, w.granted(&v.Object)))
+		start(&v.Object, v.Columns, v)
 	}
-	implied := set{}
-	for _, cast := range cat.Casts {
-		implied[cast.Calls.Name] = true
-	}
-	for _, operator := range cat.Operators {
-		implied[operator.Calls.Name] = true
+}
+
+// startAtFunctions leaves out those that have their caller's rights. They add columns only where something else calls them.
+func (w *walk) startAtFunctions(cat *catalog.Catalog) {
+	for _, s := range cat.Signatures {
+		w.routinesNamed.add(&s.Object, s)
 	}
 	for _, f := range cat.Functions {
-		index(&f.Object, f, implied[f.Name] || (f.SecurityDefiner || f.Settings["role"] != "") && may("EXECUTE", &f.Object))
+		if w.routinesNamed.add(&f.Object, f); (f.SecurityDefiner || f.Settings["role"] != "") && w.may("EXECUTE", &f.Object) {
+			w.reach(f)
+		}
+	}
+	for _, cast := range cat.Casts {
+		w.reachRoutine(cast.Calls)
+	}
+	for _, operator := range cat.Operators {
+		w.reachRoutine(operator.Calls)
 	}
 	for _, domain := range cat.Domains {
 		for _, check := range domain.Checks {
-			w.read(mentionsIn(check.Expr))
+			w.pending = append(w.pending, reading{text: expression(check.Expr)})
 		}
 	}
 }
 
-func (w *walk) visit(object any) {
-	switch o := object.(type) {
-	case *catalog.Table:
-		for _, p := range o.Policies {
-			if o.RowSecurity && (p.Command == "ALL" || p.Command == "SELECT") {
-				m := mentionsIn(p.Using)
-				w.needed.addWhere(o, func(c *catalog.Column) bool { return m.names[c.Name] })
-				w.read(m)
+// queueGenerated queues the expressions of the generated columns that have come to be needed.
+func (w *walk) queueGenerated(cat *catalog.Catalog) {
+	for _, t := range cat.Tables {
+		for _, column := range t.Columns {
+			if column.Generated == "" || !w.needed.Has(column) {
+				continue
 			}
-		}
-		for _, column := range o.Columns {
-			if column.Generated != "" {
-				w.read(mentionsIn(column.Generated))
-			}
-		}
-	case *catalog.View:
-		w.read(mentionsIn(o.Query))
-	case *catalog.Function:
-		if o.Language == "sql" || o.Language == "plpgsql" {
-			w.read(mentionsInBody(o))
-		}
-		for _, argument := range o.Args {
-			if argument.Default != "" {
-				w.read(mentionsIn(argument.Default))
+			if r := (reading{text: expression(column.Generated), over: t}); !w.reached[r] {
+				w.pending = append(w.pending, r)
 			}
 		}
 	}
 }
 
-func (w *walk) read(m *mentions) {
-	for name := range m.names {
-		for _, object := range w.objects[name] {
-			w.reach(object)
-			if t, ok := object.(*catalog.Table); ok {
-				whole := m.readsWhole(t)
-				w.needed.addWhere(t, func(c *catalog.Column) bool { return whole || m.names[c.Name] })
+func (w *walk) reachRoutine(f catalog.Reference) {
+	w.reach(w.routinesNamed[name{f.Schema, f.Name}]...)
+}
+
+// reach queues the texts of some objects.
+func (w *walk) reach(objects ...any) {
+	for _, object := range objects {
+		if w.reached[object] {
+			continue
+		}
+		w.reached[object] = true
+		switch o := object.(type) {
+		case *catalog.Table:
+			for _, p := range o.Policies {
+				if o.RowSecurity && p.Using != "" && (p.Command == "ALL" || p.Command == "SELECT") {
+					w.pending = append(w.pending, reading{text: expression(p.Using), over: o})
+				}
+			}
+		case *catalog.View:
+			w.pending = append(w.pending, reading{text: text{sql: o.Query}})
+		case *catalog.Function:
+			w.pending = append(w.pending, reading{text: bodyOf(o), path: pathOf(o)})
+			for _, argument := range o.Args {
+				if argument.Default != "" {
+					w.pending = append(w.pending, reading{text: expression(argument.Default)})
+				}
+			}
+		case *catalog.Signature:
+			if o.Aggregate != nil {
+				w.reachRoutine(o.Aggregate.Step)
+				w.reachRoutine(o.Aggregate.Final)
 			}
 		}
 	}
+}
+
+// pathOf is empty unless a function's body surely runs under the search path that it was given.
+func pathOf(f *catalog.Function) string {
+	path := f.Settings["search_path"]
+	if path == "" || f.HasStandardBody() || strings.Contains(path, "$user") || strings.Contains(strings.ToLower(f.Body), "search_path") {
+		return ""
+	}
+	return path
+}
+
+func (w *walk) schemas(path string) []string {
+	if _, known := w.paths[path]; !known {
+		w.paths[path], _ = parse.Names(path) // One that cannot be read may have any.
+	}
+	return w.paths[path]
+}
+
+// run does the pending readings, and those that they lead to.
+func (w *walk) run() {
+	for len(w.pending) > 0 {
+		readings := w.pending
+		w.pending = nil
+		w.outlineAll(readings)
+		for _, r := range readings {
+			if !w.reached[r] {
+				w.reached[r] = true
+				w.read(r)
+			}
+		}
+	}
+}
+
+// outlineAll parses the new texts on all cores, since a node that takes over as the reader has none of them.
+func (w *walk) outlineAll(readings []reading) {
+	var unknown []text
+	last := lastOutlines.Load()
+	for _, r := range readings {
+		if _, listed := w.outlines[r.text]; listed {
+			continue
+		}
+		if w.outlines[r.text] = nil; last != nil && (*last)[r.text] != nil {
+			w.outlines[r.text] = (*last)[r.text]
+		} else {
+			unknown = append(unknown, r.text)
+		}
+	}
+	var parsers sync.WaitGroup
+	made, workers := make([]*outline, len(unknown)), min(len(unknown), runtime.GOMAXPROCS(0))
+	for first := range workers {
+		parsers.Go(func() {
+			for i := first; i < len(unknown); i += workers {
+				made[i] = unknown[i].outline()
+			}
+		})
+	}
+	parsers.Wait()
+	for i, t := range unknown {
+		w.outlines[t] = made[i]
+	}
+}
+
+func (w *walk) read(r reading) {
+	o, s := w.outlines[r.text], &scope{walk: w, path: r.path}
+	if r.over != nil {
+		s.relations = []*relation{{name: r.over.Name}}
+		s.relations[0].add(r.over, r.over.Columns, nil)
+	}
+	s.resolve(o.uses)
+	for _, n := range o.calls {
+		s.call(n)
+	}
+	if o.buildsText { // Any of its words may name a table, of which it may read all.
+		for word := range (&catalog.Function{Body: r.sql}).Words() {
+			w.reach(w.routinesNamed[name{name: word}]...)
+			if w.relationsNamed[name{name: word}] != nil {
+				w.useAll([]*relation{(&scope{walk: w}).stored(&item{table: name{name: word}})})
+			}
+		}
+	}
+}
+
+// call reaches the functions that a name may stand for, and reports whether there are any.
+func (s *scope) call(n name) bool {
+	own := s.routinesNamed.find(n, s.schemas(s.path))
+	s.reach(own...)
+	return own != nil || s.builtins.Functions[resolve.Name{Schema: catalog.BuiltIn, Name: n.name}] != nil
 }

@@ -29,7 +29,7 @@ func narrowed(cat *catalog.Catalog) *catalog.Catalog {
 		table.Columns = nil
 		for _, c := range t.Columns {
 			column := *c
-			column.Unheld = !needed.Has(t, c)
+			column.Unheld = !needed.Has(c)
 			table.Columns = append(table.Columns, &column)
 		}
 		narrow.Tables = append(narrow.Tables, &table)
@@ -58,7 +58,7 @@ var (
 		{"session @", false}, {"public.session AS @", false}, {"ONLY session @", false}, {`"session" /* , /* token */ * */ @`, false},
 		{"teams, session @", false}, {"teams t JOIN session @ ON true", false}, {"(teams CROSS JOIN public.session @)", false},
 		{"teams t LEFT JOIN teams u ON (true), session @", false}, {"(SELECT 1 AS one) u, session @", false}, {"session", false},
-		{"session * @", true}, {"ONLY (session) @", true}, {"(session CROSS JOIN teams) @", true}, {"(SELECT * FROM session) @", true},
+		{"session * @", false}, {"ONLY (session) @", false}, {"(session CROSS JOIN teams) @", false}, {"(SELECT * FROM session) @", true},
 		{"(TABLE session) @", true}, {"(SELECT DISTINCT ON (id) * FROM session) @", true}, {"(SELECT 1 AS one, x.* FROM session x) @", true},
 		{"session @ (id, x, owner)", true}, {"session @ NATURAL JOIN named", true},
 	}
@@ -67,14 +67,15 @@ var (
 		{"@.owner || (2 * 3)::text", false}, {"@.owner || (SELECT count(*) FROM teams)::text", false},
 		{"@.token", true}, {`'"' || "token"`, true}, {"'--' || TOKEN", true}, {"@.loud", true}, {`U&"t\006fken"`, true},
 		{"to_jsonb(@)::text", true}, {"to_jsonb(@.*)::text", true}, {"@.to_jsonb::text", true}, {"(@ IS DISTINCT FROM NULL)::text", true},
-		{"jsonb_build_array(1, @)::text", true}, {"(NULL IS DISTINCT FROM @)::text", true},
+		{"jsonb_build_array(1, @)::text", true}, {"(NULL IS DISTINCT FROM @)::text", true}, {"trim(both FROM @::text)", true},
 	}
 	routes = []piece{
 		{"CREATE VIEW v AS %s; GRANT SELECT ON v TO authenticated", false},
 		{"CREATE VIEW w AS %s; CREATE VIEW v AS SELECT a FROM w; GRANT SELECT (a) ON v TO authenticated", false},
 		{definer + "sql AS $f$ %s LIMIT 1 $f$;" + caller, false},
 		{definer + "plpgsql AS $f$ BEGIN RETURN (%s LIMIT 1); END $f$;" + caller, false},
-		{definer + "plpgsql AS $f$ DECLARE a text; BEGIN EXECUTE $e$ %s $e$ INTO a; RETURN a; END $f$;" + caller, true},
+		{definer + "plpgsql AS $f$ DECLARE a text; BEGIN EXECUTE $e$ %s $e$ INTO a; RETURN a; END $f$;" + caller, false},
+		{definer + "plpgsql AS $f$ DECLARE a text; BEGIN EXECUTE $e$ %s $e$ || '' INTO a; RETURN a; END $f$;" + caller, true},
 		{"CREATE FUNCTION g() RETURNS text STABLE LANGUAGE sql AS $f$ %s LIMIT 1 $f$;" + definer + "sql AS 'SELECT g()';" + caller, false},
 		{definer + "sql AS $f$ %s LIMIT 1 $f$; ALTER TABLE jobs ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON jobs USING (id = f());" +
 			"CREATE VIEW v WITH (security_invoker) AS SELECT id AS a FROM jobs; GRANT SELECT ON v TO authenticated", false},
@@ -135,7 +136,7 @@ func TestWhatNoClientReachesAddsNoColumn(t *testing.T) {
 		"CREATE VIEW v AS SELECT token FROM session":                                                                              "owner token loud",
 		"CREATE FUNCTION g() RETURNS text LANGUAGE sql AS 'SELECT token FROM session'":                                            "owner token loud",
 		definer + "sql AS 'SELECT token FROM session'; REVOKE EXECUTE ON FUNCTION f FROM PUBLIC":                                  "owner token loud",
-		definer + "sql AS 'DELETE FROM session WHERE token > id; UPDATE session SET token = id; SELECT owner FROM session'":       "token loud",
+		definer + "sql AS 'DELETE FROM session WHERE token > id; UPDATE session SET token = id; SELECT owner FROM session'":       "owner token loud",
 		"GRANT SELECT (id) ON session TO PUBLIC; ALTER TABLE session ENABLE ROW LEVEL SECURITY; " + policy + "SELECT" + usesOwner: "token loud",
 		"GRANT SELECT (id) ON session TO PUBLIC; ALTER TABLE session ENABLE ROW LEVEL SECURITY; " + policy + "DELETE" + usesOwner: "owner token loud",
 	} {

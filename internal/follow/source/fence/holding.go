@@ -41,7 +41,7 @@ func (h *holding) keepHeld(needed reach.Columns, cat, old *catalog.Catalog) {
 	for table, i := range liveColumns(cat) {
 		was, column := tables[table.ID], table.Columns[i]
 		switch held := was != nil && followed(was) && i < len(was.Columns); {
-		case lacked.Has(table, column):
+		case lacked.Has(column):
 		case held && len(was.Key) == 0:
 			needed.Add(table, column)
 		case held && (unread || !h.narrows && h.surplusFor > 0 || was.Copying != 0):
@@ -49,7 +49,7 @@ func (h *holding) keepHeld(needed reach.Columns, cat, old *catalog.Catalog) {
 		}
 	}
 	for table, i := range liveColumns(cat) {
-		if column := table.Columns[i]; cat.Stamp.Narrow && table.Unsupported == "" && passing.Has(table, column) && !needed.Has(table, column) {
+		if column := table.Columns[i]; cat.Stamp.Narrow && table.Unsupported == "" && passing.Has(column) && !needed.Has(column) {
 			needed.Add(table, column)
 			surplus.Columns++
 		}
@@ -71,7 +71,7 @@ func (h *holding) markColumns(cat, old *catalog.Catalog) {
 	// The publisher tells the record what old has left out, but may not have done so yet.
 	untold := slices.DeleteFunc(reach.LeftOutOf(old), func(c reach.LeftOut) bool { return !slices.Contains(h.Patterns, c.Pattern) })
 	reach.Mark(cat, func(table *catalog.Table, column *catalog.Column) bool {
-		return !cat.Stamp.Narrow || table.Unsupported != "" || needed.Has(table, column)
+		return !cat.Stamp.Narrow || table.Unsupported != "" || needed.Has(column)
 	}, append(untold, h.LeftOut...))
 }
 

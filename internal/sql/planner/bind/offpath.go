@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/resolve"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
@@ -61,10 +62,10 @@ func (s *scope) refuseOffPath(c *callee, what string) {
 	var path []string
 	for _, schema := range slices.Concat(s.path, []string{c.Schema}) {
 		if schema != "" {
-			path = append(path, quoted(schema))
+			path = append(path, catalog.Quoted(schema))
 		}
 	}
 	fail(sqlerr.FeatureNotSupported, "%s is that of the extension %s only if the schema %s is on the search path, which your API may add and this role lacks: "+
 		"run ALTER ROLE %s SET search_path = %s, or name the schema that you mean, or cast the arguments",
-		what, c.origin, c.Schema, quoted(s.options.Role), strings.Join(path, ", "))
+		what, c.origin, c.Schema, catalog.Quoted(s.options.Role), strings.Join(path, ", "))
 }

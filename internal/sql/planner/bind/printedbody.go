@@ -2,7 +2,6 @@ package bind
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
@@ -10,30 +9,18 @@ import (
 
 // PostgreSQL runs a standard body from its tree, where a parameter is a number. What it prints for one may not mean that parameter.
 
-// inQuotes matches a string, a name in quotes, or the empty name that a parameter without one is printed as.
-var inQuotes = regexp.MustCompile(`'[^']*'|"(?:[^"]|"")*"`)
-
-// unnamed stands in for the empty name, which does not parse.
-const unnamed = "(a parameter with no name)"
-
 // printedBody gives the parameters the names that they are printed with, and returns a text that parses.
 func (r *routine) printedBody() string {
-	hasUnnamed := false
-	body := inQuotes.ReplaceAllStringFunc(r.Body, func(token string) string {
-		if token != `""` {
-			return token
-		}
-		hasUnnamed = true
-		return `"` + unnamed + `"`
-	})
+	body := r.StandardBody()
+	hasUnnamed := body != r.Body
 	// The printer takes an input's number for a position among all parameters, the outputs too.
 	all := slices.Concat(r.Args, r.Columns)
 	for i, c := range r.variables {
 		at := slices.IndexFunc(all, func(a catalog.Argument) bool { return a.Position == i+1 })
 		refuseIf(at < 0, "a body in the standard's form with an OUT parameter of a row type before an input")
-		c.name = cmp.Or(all[at].Name, unnamed)
+		c.name = cmp.Or(all[at].Name, catalog.Unnamed)
 		repeated := slices.ContainsFunc(r.variables[:i], func(other *column) bool { return other.name == c.name })
-		refuseIf(repeated && (c.name != unnamed || hasUnnamed), "a body in the standard's form whose parameters do not have names of their own")
+		refuseIf(repeated && (c.name != catalog.Unnamed || hasUnnamed), "a body in the standard's form whose parameters do not have names of their own")
 	}
 	return body
 }

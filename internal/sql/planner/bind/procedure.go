@@ -66,11 +66,9 @@ type fetch struct {
 func (s *scope) procedure() expr { return (&interpreter{scope: s}).body() }
 
 func (in *interpreter) body() expr {
-	f, returns := in.routine, "int"
-	if f.ReturnsSet {
-		returns = "SETOF int"
-	}
-	head := fmt.Sprintf("CREATE FUNCTION %s(%s) RETURNS %s", quoted(f.Name), in.takeParameters(), returns)
+	f := in.routine
+	head, _ := f.Head()
+	in.takeParameters()
 	tree := in.bodies[[2]string{head, f.Body}]
 	if tree == nil {
 		in.budget.Spend(len(head) + len(f.Body))

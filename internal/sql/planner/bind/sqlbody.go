@@ -19,15 +19,9 @@ import (
 
 var void = &plan.Const{Value: value.Text("")}
 
-// standard reports whether the body is RETURN or BEGIN ATOMIC, and not quoted text.
-func (r *routine) standard() bool {
-	upper := strings.ToUpper(strings.TrimSpace(r.Body))
-	return r.Language == "sql" && (strings.HasPrefix(upper, "RETURN") || strings.HasPrefix(upper, "BEGIN"))
-}
-
 func (s *scope) sqlStatement() *pg.Node {
 	refuseIf(s.routine.Language != "sql", "language "+s.routine.Language)
-	if !s.routine.standard() {
+	if !s.routine.HasStandardBody() {
 		return s.statement(s.routine.Body)
 	}
 	s.stored, s.bindings = true, s.routine.Bindings

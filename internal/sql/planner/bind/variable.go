@@ -328,10 +328,10 @@ func (in *interpreter) put(number int, c *column) {
 }
 
 // takeParameters makes variables of the arguments and the OUT parameters, in the order in which they
-// were declared. It gives their list as the parser is to see it, which needs no types.
-func (in *interpreter) takeParameters() string {
+// were declared.
+func (in *interpreter) takeParameters() {
 	r := in.routine
-	byPosition, modes := map[int]*column{}, map[int]string{}
+	byPosition := map[int]*column{}
 	for i, arg := range r.Args {
 		byPosition[cmp.Or(arg.Position, i+1)] = r.variables[i]
 	}
@@ -341,27 +341,17 @@ func (in *interpreter) takeParameters() string {
 			break
 		}
 		position := cmp.Or(c.Position, len(r.Args)+i+1)
-		outputs, modes[position] = append(outputs, position), "INOUT "
+		outputs = append(outputs, position)
 		if byPosition[position] == nil {
 			byPosition[position] = &column{name: c.Name, operand: r.collated(in.ofType(c.Type, c.Domain))}
 		}
 	}
 	r.variables, r.parameters = nil, len(byPosition)
-	var list []string
 	for _, position := range slices.Sorted(maps.Keys(byPosition)) {
 		c := byPosition[position]
 		if slices.Contains(outputs, position) {
 			in.outputs = append(in.outputs, len(r.variables))
 		}
 		r.variables, in.declarations = append(r.variables, c), append(in.declarations, declaration{column: *c})
-		list = append(list, modes[position]+quoted(c.name)+" int")
 	}
-	return strings.Join(list, ", ")
-}
-
-func quoted(name string) string {
-	if name == "" {
-		return ""
-	}
-	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
 }
