@@ -37,7 +37,7 @@ type revokeCommand struct {
 func (*revokeCommand) Help() string {
 	return `Closes the connections of some tokens on all nodes, and refuses those tokens from then on. Tokens that
 are issued later work, so end the user's session at your provider first, or give --newer-too. It exits
-with 1 unless most nodes, and all that are in touch, have the change on disk.
+with 1 unless most nodes, and all that are in touch, have the change on disk, and the database too if it is up.
 
 Examples:
 
@@ -103,6 +103,9 @@ func (r revokedReport) String() string {
 	text += fmt.Sprintf("Stored on %s.\n", strings.Join(r.Stored, ", "))
 	if r.Away != nil {
 		text += fmt.Sprintf("Out of touch, and will take it from a peer: %s.\n", strings.Join(r.Away, ", "))
+	}
+	if !r.InDatabase {
+		text += "The database takes it from them once it can.\n"
 	}
 	return text
 }

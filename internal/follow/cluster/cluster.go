@@ -69,10 +69,8 @@ type Cluster struct {
 		sync.Mutex
 		lsn.Timeline
 	}
-	options     setupOptions
+	notes       notes
 	revocations revocations
-	// earlierPeerUntil is counted from started.
-	earlierPeerUntil atomic.Int64
 
 	// ctx ends when the node stops, with the reason as its cause.
 	ctx     context.Context
@@ -125,7 +123,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 	if c.network, err = peer.New(listener, config.Secret, config.AlternateSecret, handler{c}, config.Logger); err != nil {
 		return nil, err
 	}
-	if err = c.loadRevocations(); err != nil {
+	if err = c.loadNotes(); err != nil {
 		return nil, err
 	}
 	timeline, err := c.storedTimeline()
@@ -141,7 +139,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 		return nil, err
 	}
 	var held *replica.Replica
-	if err = errors.Join(c.loadOptions(), c.checkUpgrade(ctx)); err == nil {
+	if err = c.checkUpgrade(ctx); err == nil {
 		held, err = c.recoverAtStart()
 	}
 	if err != nil {
@@ -151,9 +149,9 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 	c.ctx, c.stop = context.WithCancelCause(ctx)
 	c.workers.Go(c.watchReplay)
 	c.stored.Timeline = timeline
-	c.workers.Go(c.keepNotes)
-	c.expectEarlierPeer()
 	c.join(held)
+	c.workers.Go(c.keepNotes)
+	c.workers.Go(c.keepRevocationsInLease)
 	go func() {
 		c.run()
 		c.failure = errors.Join(c.failure, closeDir())
@@ -192,13 +190,14 @@ func (c *Cluster) join(held *replica.Replica) {
 	c.metrics = newMetrics(c)
 	config := member.Config{
 		Address: c.config.Advertise, Join: c.config.Join, Zone: c.config.Zone, Logger: c.config.Logger,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), IdleAfter: c.config.IdleAfter,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), IdleAfter: c.config.IdleAfter, LeastFormat: replica.NarrowFormat,
 	}
 	if held != nil {
 		config.History = held.History()
 		config.Head, _ = held.Head()
 		c.hold(held, nil)
 	}
+	config.Memory, config.OtherSecret = c.recall(config.History)
 	c.member = member.New(config, host{c})
 	c.network.Start()
 }
@@ -242,7 +241,6 @@ func (c *Cluster) run() {
 func (c *Cluster) tick(m *member.Member, now time.Duration) {
 	used := c.usesDatabase
 	m.Tick(now)
-	c.tickRevocations()
 	if c.usesDatabase = m.UsesDatabase(); used && !c.usesDatabase {
 		c.workers.Go(c.database.StandDown)
 	}

@@ -85,5 +85,5 @@ func (c *Cluster) Staleness() time.Duration {
 // the past, or even another database.
 func (c *Cluster) Ready() bool {
 	h := c.holding.Load()
-	return h != nil && h.caughtUp.Load() && c.staleness(h) < staleAfter && !c.revocations.behind.Load() && c.ctx.Err() == nil
+	return h != nil && h.caughtUp.Load() && c.staleness(h) < staleAfter && c.isInformed() && c.ctx.Err() == nil
 }

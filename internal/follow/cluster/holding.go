@@ -154,6 +154,9 @@ func (c *Cluster) apply(h *holding, tables *store.Store) error {
 		} else if slices.ContainsFunc(batches, func(b *chain.Batch) bool { return len(b.Parts) > 0 }) {
 			memory.Postpone()
 		}
+		if err := c.awaitRevocations(h.ctx, last.Last.Position); err != nil {
+			return err
+		}
 		commits, err := applier.Apply(tables, batches)
 		if err != nil {
 			return err

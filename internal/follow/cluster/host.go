@@ -28,8 +28,10 @@ type host struct{ *Cluster }
 func (h host) Send(to string, status member.Status) {
 	status.Format, status.Record = replica.Format, h.database.Timeline()
 	status.Timeline = status.Record.Flat()
-	h.tellOptions(&status)
-	status.Revocations = h.config.Revocations.List().Digest()
+	if !status.Withheld {
+		h.tellOptions(&status)
+		status.Revocations = h.revocations.List().Digest()
+	}
 	h.network.Send(to, status)
 }
 
@@ -110,6 +112,9 @@ func (c *Cluster) execute(call member.Call) (member.Row, error) {
 		return member.Row{}, err
 	}
 	row, err := c.control(ctx, call)
+	if err == nil {
+		c.readRevocationsIn(row.Document)
+	}
 	return member.Row{Version: row.Version, Beat: row.Beat, Document: row.Document, Database: member.Database(database)}, err
 }
 

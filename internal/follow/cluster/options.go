@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
@@ -15,42 +14,34 @@ const (
 	tellOptionsFor = time.Second
 )
 
-type setupOptions struct {
-	// stored is the Number of those on disk.
-	stored int64
-	// tellUntil is counted from the node's start.
-	tellUntil atomic.Int64
-}
-
-func (c *Cluster) loadOptions() error {
-	options, found, err := readNote[source.SetupOptions](c, optionsFile)
-	if found {
-		c.options.stored = options.Number
-		c.database.LearnSetupOptions(options)
-	}
-	return err
-}
-
 func (c *Cluster) storeOptions() error {
-	known := c.database.SetupOptions()
-	if known.Number == c.options.stored {
+	n := &c.notes
+	if !n.settled.Load() {
 		return nil
 	}
-	c.options.stored = known.Number
+	known := c.database.SetupOptions()
+	if known.Number == n.storedOptions {
+		return nil
+	}
+	n.storedOptions = known.Number
 	return c.writeNote(optionsFile, known)
 }
 
-func (c *Cluster) hearOptions(status member.Status) {
-	c.database.LearnSetupOptions(source.SetupOptions{Number: status.OptionsNumber, Record: status.Options})
-	if status.OptionsNumber < c.database.SetupOptions().Number {
-		c.options.tellUntil.Store(int64(time.Since(c.started) + tellOptionsFor))
+func (h host) LearnOptions(status member.Status) (lacks bool) {
+	if status.Options != "" {
+		h.database.LearnSetupOptions(source.SetupOptions{Number: status.OptionsNumber, Record: status.Options})
 	}
+	known := h.database.SetupOptions().Number
+	if status.OptionsNumber < known {
+		h.notes.tellOptionsUntil = time.Since(h.started) + tellOptionsFor
+	}
+	return status.OptionsNumber > known
 }
 
-func (c *Cluster) tellOptions(status *member.Status) {
-	known := c.database.SetupOptions()
+func (h host) tellOptions(status *member.Status) {
+	known := h.database.SetupOptions()
 	status.OptionsNumber = known.Number
-	if int64(time.Since(c.started)) < c.options.tellUntil.Load() {
+	if time.Since(h.started) < h.notes.tellOptionsUntil {
 		status.Options = known.Record
 	}
 }

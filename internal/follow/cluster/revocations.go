@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"context"
+	"crypto/pbkdf2"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -10,200 +12,218 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 	"github.com/fanlight/fanlight/internal/follow/cluster/peer"
+	"github.com/fanlight/fanlight/internal/follow/cluster/revoking"
+	"github.com/fanlight/fanlight/internal/follow/source/queue"
 	"github.com/fanlight/fanlight/internal/format/revocation"
 )
 
-// Revocations spread in two ways. The node that an operator tells passes the entry to its live peers, and waits for their
-// disks. Each status also has the digest of its sender's list, and a node fetches any list that may have what it lacks.
+// Each status has the digest of its sender's list, and a node fetches any list that may have what it lacks. The reader
+// also keeps its list in the lease. The member decides whom to believe, and when the list is current.
 const (
 	revocationsFile = "revocations"
-	// exchangeTimeout is how long a peer has to store an entry, or to send its list.
-	exchangeTimeout = 3 * time.Second
-	// keptDigests allows for the statuses that are on their way while entries come quickly.
-	keptDigests = 256
+	// disownedFile keeps another cluster's list, in case the operator meant it for this one.
+	disownedFile = "foreign-revocations"
+	// A fetch ends if nothing comes for fetchTimeout, or after longestFetch.
+	fetchTimeout, longestFetch = 3 * time.Second, time.Minute
+	// leaseBytesPerSecond bounds what a long list costs the database's log, since each change writes it whole.
+	leaseBytesPerSecond = 2 << 20
+	// keyRounds slows down guessing the secret from the lease, which any login can read.
+	keyRounds    = 100_000
+	informedPoll = 5 * time.Millisecond
 )
 
 type revocations struct {
+	*revoking.Keeper
+	seal     revoking.Seal
+	informed atomic.Pointer[member.Informed]
+	// changed wakes keepRevocationsInLease.
+	changed chan struct{}
+	// document is the control row's last. Only one call is under way at a time.
+	document string
+	// fetching has the peers whose lists are being fetched. It needs the Cluster's mu.
+	fetching map[string]bool
+	disowned atomic.Pointer[revocation.List]
+
 	// writing is held while the list is written, and guards the digest of the one on disk.
 	writing sync.Mutex
 	stored  uint64
-
-	mu sync.Mutex
-	// covered has the digests of lists that have nothing new, the latest last.
-	covered []uint64
-	// fetching has the peers whose lists are being fetched.
-	fetching map[string]bool
-	// missed has those of them, and any that failed, whose news came while the node was not ready. It stays so meanwhile,
-	// since it may have been away for the revocation. behind says whether there are any.
-	missed map[string]bool
-	behind atomic.Bool
-}
-
-func (r *revocations) cover(digest uint64) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if !slices.Contains(r.covered, digest) {
-		r.covered = append(r.covered[max(len(r.covered)-keptDigests, 0):], digest)
-	}
 }
 
 func (c *Cluster) loadRevocations() error {
 	r := &c.revocations
-	r.fetching, r.missed = map[string]bool{}, map[string]bool{}
+	for _, secret := range []string{c.config.Secret, c.config.AlternateSecret} {
+		if secret == "" {
+			continue
+		}
+		key, err := pbkdf2.Key(sha256.New, secret, []byte("fanlight-revocations"), keyRounds, sha256.Size)
+		if err != nil {
+			return err
+		}
+		r.seal = append(r.seal, key)
+	}
+	r.Keeper, r.fetching, r.changed = revoking.New(c.config.Revocations, r.seal), map[string]bool{}, make(chan struct{}, 1)
+	c.config.Revocations.DoubtUnless(c.isSureOfRevocations)
 	entries, found, err := readNote[[]revocation.Entry](c, revocationsFile)
 	if names, _ := c.dir.List(); !found && err == nil && slices.Contains(names, revocationsFile) {
-		c.config.Logger.Error("the list of revocations on disk is damaged. Unless a peer has it, run fanlight revoke again for each", "dir", c.config.Dir)
+		c.config.Logger.Warn("the list of revocations on disk is damaged, and will be replaced", "dir", c.config.Dir)
 	}
-	c.config.Revocations.Merge(entries)
-	r.stored = c.config.Revocations.List().Digest()
+	r.Merge(entries)
+	r.stored = r.List().Digest()
 	return err
 }
 
-// mergeRevocations puts entries in force before it waits for the disk.
-func (c *Cluster) mergeRevocations(entries []revocation.Entry) error {
-	r, register := &c.revocations, c.config.Revocations
-	r.cover(register.List().Digest())
-	register.Merge(entries)
+func (c *Cluster) storeRevocations() error {
+	r := &c.revocations
 	r.writing.Lock()
 	defer r.writing.Unlock()
-	list := register.List()
+	list := r.List()
+	if disowned := r.disowned.Swap(nil); disowned != nil {
+		if err := c.writeNote(disownedFile, disowned.Entries()); err != nil {
+			return err
+		}
+	}
 	if list.Digest() == r.stored {
 		return nil
 	}
-	err := context.Cause(c.ctx) // A node that has stopped has let go of its disk.
-	if err == nil {
-		err = c.writeNote(revocationsFile, list.Entries())
-	}
+	queue.Signal(r.changed)
+	err := c.writeNote(revocationsFile, list.Entries())
 	if err == nil {
 		r.stored = list.Digest()
 	}
 	return err
 }
 
-// hearRevocations has a status passed on by receive. It needs c.mu.
-func (c *Cluster) hearRevocations(status *member.Status, receive func()) {
-	r := &c.revocations
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	digest := status.Revocations
-	news := digest != 0 && digest != c.config.Revocations.List().Digest() && !slices.Contains(r.covered, digest)
-	if !news {
-		delete(r.missed, status.From)
-	} else if !c.Ready() {
-		r.missed[status.From] = true
-		r.behind.Store(true) // The status may prove the tables fresh.
+// mergeRevocations puts entries in force before it waits for the disk.
+func (c *Cluster) mergeRevocations(entries []revocation.Entry) error {
+	c.revocations.Merge(entries)
+	if err := context.Cause(c.ctx); err != nil { // A node that has stopped has let go of its disk.
+		return err
 	}
-	receive()
-	c.forgetAbsentRevokers()
-	if from := status.From; news && !r.fetching[from] && c.member.InTouch(from) {
-		r.fetching[from] = true
-		c.workers.Go(func() { c.fetchRevocations(from, digest) })
-	}
+	return c.storeRevocations()
 }
 
-// forgetAbsentRevokers keeps a node from waiting for a peer that has gone, or is of another cluster. It needs both locks.
-func (c *Cluster) forgetAbsentRevokers() {
+func (c *Cluster) disownRevocations() {
 	r := &c.revocations
-	for address := range r.missed {
-		if !c.member.InTouch(address) {
-			delete(r.missed, address)
+	if list := r.List(); list.Digest() != 0 && c.notes.hasAny {
+		r.disowned.Store(list)
+	}
+	r.Disown()
+}
+
+func (h host) Inform(informed member.Informed) { h.revocations.informed.Store(&informed) }
+
+// isInformed reports whether the node has all revocations, but for any whose command is still waiting for it.
+func (c *Cluster) isInformed() bool {
+	informed := c.revocations.informed.Load()
+	return informed != nil && time.Since(c.started)-informed.AsOf < member.InformedFor
+}
+
+func (c *Cluster) isSureOfRevocations() bool {
+	informed := c.revocations.informed.Load()
+	return informed != nil && time.Since(c.started)-max(informed.AsOf, informed.AgreedAt) < member.InformedFor
+}
+
+// awaitRevocations keeps a node that was paused or cut off from sending its users what was committed after they were revoked.
+func (c *Cluster) awaitRevocations(ctx context.Context, position lsn.Position) error {
+	for c.served.Load() && !c.isInformed() {
+		if informed := c.revocations.informed.Load(); informed != nil && position <= informed.Through {
+			break
+		}
+		if err := wait.Sleep(ctx, informedPoll); err != nil {
+			return err
 		}
 	}
-	r.behind.Store(len(r.missed) > 0)
+	return nil
 }
 
-func (c *Cluster) tickRevocations() {
-	c.revocations.mu.Lock()
-	defer c.revocations.mu.Unlock()
-	c.forgetAbsentRevokers()
-}
-
-// fetchRevocations leaves it to the peer's next status to try again, or to say that nothing is missing.
-func (c *Cluster) fetchRevocations(from string, digest uint64) {
+func (c *Cluster) readRevocationsIn(document string) {
 	r := &c.revocations
-	entries, err := c.exchangeRevocations(c.ctx, from, nil)
-	if err != nil {
-		c.config.Logger.Debug("a peer did not send its revocations", "peer", from, "error", err)
-	} else if err = c.mergeRevocations(entries); err != nil {
-		c.fail(err)
-	} else {
-		r.cover(digest)
+	if document == r.document {
+		return
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	delete(r.fetching, from)
+	r.document = document
+	if err := r.Read(member.RevokedIn(document)); err != nil {
+		c.config.Logger.Warn("the list of revocations in the database is ignored", "error", err)
+	}
+	queue.Signal(r.changed)
 }
 
-// exchangeRevocations has a peer store some entries. For none, it gives the peer's own.
-func (c *Cluster) exchangeRevocations(ctx context.Context, address string, given []revocation.Entry) (entries []revocation.Entry, err error) {
-	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+// keepRevocationsInLease runs until the node stops.
+func (c *Cluster) keepRevocationsInLease() {
+	r := &c.revocations
+	for last := ""; c.ctx.Err() == nil; {
+		select {
+		case <-r.changed:
+		case <-time.After(notesEvery):
+		case <-c.ctx.Done():
+		}
+		leads := false
+		if c.tell(func(m *member.Member, _ time.Duration) { leads = m.Leads() }); !leads || !c.notes.settled.Load() {
+			continue
+		}
+		read, wanted := r.Offer()
+		if wanted == read {
+			continue
+		}
+		c.tell(func(m *member.Member, _ time.Duration) { m.KeepRevoked(read, wanted) })
+		if wanted != last {
+			last = wanted
+			_ = wait.Sleep(c.ctx, time.Duration(len(wanted))*time.Second/leaseBytesPerSecond)
+		}
+	}
+}
+
+// Covers leaves it to the peer's next status to try again.
+func (h host) Covers(from string, digest uint64) bool {
+	r := &h.revocations
+	covered, era := r.Covers(digest)
+	if covered || r.fetching[from] {
+		return covered
+	}
+	r.fetching[from] = true
+	h.workers.Go(func() {
+		defer h.tell(func(*member.Member, time.Duration) { delete(r.fetching, from) })
+		var entries []revocation.Entry
+		if err := h.exchange(h.ctx, from, peer.Revocations, nil, &entries); err != nil {
+			h.config.Logger.Debug("a peer did not send its revocations", "peer", from, "error", err)
+			return
+		}
+		r.Fetched(era, digest, entries)
+	})
+	return false
+}
+
+// exchange sends a peer a question as JSON, and reads its answer.
+func (c *Cluster) exchange(ctx context.Context, address string, kind peer.Kind, question, answer any) error {
+	ctx, cancel := context.WithTimeout(ctx, longestFetch)
 	defer cancel()
-	question, _ := json.Marshal(given) // It holds only strings and times.
-	answer, err := c.network.Open(ctx, address, peer.Request{Kind: peer.Revocations, Question: question}, func(int) {})
-	if err != nil {
-		return nil, err
-	}
-	text, err := io.ReadAll(answer)
+	silence := time.AfterFunc(fetchTimeout, cancel)
+	defer silence.Stop()
+	text, _ := json.Marshal(question) // It holds only strings and times.
+	reply, err := c.network.Open(ctx, address, peer.Request{Kind: kind, Question: text}, func(int) { silence.Reset(fetchTimeout) })
 	if err == nil {
-		err = json.Unmarshal(text, &entries)
+		text, err = io.ReadAll(reply)
 	}
-	return entries, err
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, answer)
 }
 
+// serveRevocations sends the list, or stores the entries of an earlier release's command.
 func (c *Cluster) serveRevocations(question []byte, sender *peer.Sender) error {
 	var given, own []revocation.Entry
 	if err := json.Unmarshal(question, &given); err != nil {
 		return fmt.Errorf("reading a peer's revocations: %w", err)
 	}
 	if given == nil {
-		own = c.config.Revocations.List().Entries()
+		own = c.revocations.List().Entries()
 	} else if err := c.mergeRevocations(given); err != nil {
 		return err
 	}
 	return json.NewEncoder(sender).Encode(own)
-}
-
-// Spread says which nodes have an entry.
-type Spread struct {
-	// Stored have it in force and on disk.
-	Stored []string `json:"stored"`
-	// Away are out of touch, and take it from a peer before they are ready again.
-	Away []string `json:"away,omitempty"`
-	// Failed are in touch and did not confirm it.
-	Failed []string `json:"failed,omitempty"`
-}
-
-// Revoke puts an entry in force on this node and on all peers that can be reached.
-func (c *Cluster) Revoke(ctx context.Context, entry revocation.Entry) Spread {
-	entries, view := []revocation.Entry{entry}, c.Status()
-	errs := make([]error, len(view.Peers))
-	var asking sync.WaitGroup
-	for i, p := range view.Peers {
-		if p.Live {
-			asking.Go(func() { _, errs[i] = c.exchangeRevocations(ctx, p.Address, entries) })
-		}
-	}
-	var spread Spread
-	if err := c.mergeRevocations(entries); err != nil {
-		c.config.Logger.Error("a revocation cannot be stored", "error", err)
-		spread.Failed = []string{view.Address}
-	} else {
-		spread.Stored = []string{view.Address}
-	}
-	asking.Wait()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for i, p := range view.Peers {
-		switch {
-		case p.Live && errs[i] == nil:
-			spread.Stored = append(spread.Stored, p.Address)
-		case p.Live && c.member.InTouch(p.Address):
-			spread.Failed = append(spread.Failed, p.Address)
-		default:
-			spread.Away = append(spread.Away, p.Address)
-		}
-	}
-	return spread
 }

@@ -18,14 +18,9 @@ import (
 type handler struct{ *Cluster }
 
 func (h handler) Receive(status member.Status) {
-	h.hearOptions(status)
-	h.hearFormat(status)
-	if !h.hearTimeline(status) {
-		return
+	if h.hearTimeline(status) {
+		h.tell(func(m *member.Member, now time.Duration) { m.Receive(now, status) })
 	}
-	h.tell(func(m *member.Member, now time.Duration) {
-		h.hearRevocations(&status, func() { m.Receive(now, status) })
-	})
 }
 
 func (h handler) Gone(address string) {
@@ -38,6 +33,9 @@ func (h handler) Serve(ctx context.Context, request peer.Request, sender *peer.S
 	}
 	if request.Kind == peer.Revocations {
 		return h.serveRevocations(request.Question, sender)
+	}
+	if request.Kind == peer.Revoke {
+		return h.serveRevoke(ctx, request.Question, sender)
 	}
 	held := h.holding.Load()
 	if held == nil || held.History() != request.History {

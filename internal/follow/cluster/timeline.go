@@ -2,25 +2,17 @@ package cluster
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io"
-	"io/fs"
 	"reflect"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
-	"github.com/fanlight/fanlight/internal/base/wait"
-	"github.com/fanlight/fanlight/internal/follow/changelog"
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 )
 
 // The timeline is kept apart from the tables, so that a node which gives those up still knows a former primary.
 const (
-	timelineFile  = "timeline"
-	timelineEvery = 100 * time.Millisecond
-	warnEvery     = 10 * time.Second
+	timelineFile = "timeline"
+	warnEvery    = 10 * time.Second
 )
 
 // hearTimeline takes a peer's news of the primary, and reports whether the rest of its status counts.
@@ -30,42 +22,6 @@ const (
 func (c *Cluster) hearTimeline(status member.Status) bool {
 	c.database.LearnTimeline(status.Record)
 	return status.Record.Host != "" || !c.database.Contradicts(status.Timeline.Timeline())
-}
-
-// readNote reads a small file that is kept apart from the tables. One that is damaged counts as none, since peers have it too.
-func readNote[T any](c *Cluster, name string) (note T, found bool, err error) {
-	err = changelog.ReadFile(c.dir, name, func(file io.Reader) error {
-		text, err := io.ReadAll(file)
-		if err == nil && json.Unmarshal(text, &note) != nil {
-			return changelog.ErrCorrupt
-		}
-		return err
-	})
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, changelog.ErrCorrupt) {
-		var none T
-		return none, false, nil
-	} else if err != nil {
-		return note, false, fmt.Errorf("opening %s: %w", c.config.Dir, err)
-	}
-	return note, true, nil
-}
-
-func (c *Cluster) writeNote(name string, note any) error {
-	if err := changelog.WriteFile(c.dir, name, func(file io.Writer) error { return json.NewEncoder(file).Encode(note) }); err != nil {
-		return fmt.Errorf("writing to %s: %w", c.config.Dir, err)
-	}
-	return nil
-}
-
-// keepNotes writes each change of the timeline or of the setup's options to disk, until the node stops.
-func (c *Cluster) keepNotes() {
-	for running := true; running; {
-		running = wait.Sleep(c.ctx, timelineEvery) == nil
-		if err := errors.Join(c.storeTimeline(), c.storeOptions()); err != nil {
-			c.fail(err)
-			return
-		}
-	}
 }
 
 func (c *Cluster) storedTimeline() (lsn.Timeline, error) {

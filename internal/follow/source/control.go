@@ -122,8 +122,9 @@ func (s *Source) update(ctx context.Context, call logCall, change controlChange,
 
 func (s *Source) control(ctx context.Context, sql string, args ...any) (c Control, err error) {
 	err = s.conns.With(ctx, func(conn *pgx.Conn) error {
-		query := func() error {
-			return conn.QueryRow(ctx, sql, args...).Scan(&c.Version, &c.Beat.Term, &c.Beat.Number, &c.Document)
+		query := func() (err error) {
+			c, err = s.lastControl.query(ctx, conn, sql, args)
+			return err
 		}
 		withRow := func() error {
 			if err := query(); !errors.Is(err, pgx.ErrNoRows) {

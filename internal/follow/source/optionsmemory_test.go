@@ -56,6 +56,28 @@ func TestTheOptionsThatWereGivenLastHoldAfterARestore(t *testing.T) {
 	}
 }
 
+func TestTheOptionsOfALaterFirstSetupHoldAfterAReturnToBeforeIt(t *testing.T) {
+	t.Parallel()
+	m := &mirror{t: t, ownerURL: pgtest.Start(t).NewDatabase(t)}
+	must(setup.Install(t.Context(), m.ownerURL, setup.Options{Claims: map[string]string{"app.tenant": "org"}}))(t)
+	node := open(t, Config{URL: m.ownerURL})
+	check(t, node.keepOptions(t.Context()))
+	// It is what a node has read after setup --undo and another setup, which the return has taken back.
+	node.LearnSetupOptions(SetupOptions{Record: m.ask(`(SELECT jsonb_build_array(jsonb_build_object('number', n + 1, 'since', n + 1, 'home', fanlight.here(),
+		'origin', ARRAY[fanlight.here(), n::text], 'lists', '{"left_out": ["public.cards"]}'::jsonb, 'changed', jsonb_build_object('left_out', n + 1)))
+		FROM fanlight.number_at(clock_timestamp()) n)`)})
+	lists := func() string {
+		for range 2 {
+			check(t, node.recallOptions(t.Context(), false))
+			check(t, node.keepOptions(t.Context()))
+		}
+		return m.ask("SELECT concat(fanlight.option('left_out'), fanlight.option('settings'))")
+	}
+	wantEqual(t, "the lists", lists(), "{public.cards}{}")
+	must(setup.Install(t.Context(), m.ownerURL, setup.Options{Claims: map[string]string{"app.tenant": "team"}, LeaveOut: []string{"public.keys"}}))(t)
+	wantEqual(t, "the lists after another setup", lists(), "{public.keys}{app.tenant=team}")
+}
+
 func TestARestoreLeavesOutNoOtherTables(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)

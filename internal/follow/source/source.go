@@ -82,11 +82,12 @@ type Source struct {
 	slotPrefix string
 	conns      *connect.Connections
 	// pool is that of conns.
-	pool      *lender.Pool
-	seals     decode.ClusterSeals
-	denial    grantWatch
-	options   optionsMemory
-	restorers restoreLatch
+	pool        *lender.Pool
+	seals       decode.ClusterSeals
+	denial      grantWatch
+	lastControl controlCache
+	options     optionsMemory
+	restorers   restoreLatch
 	// racedReads has a tableRead's raced for each catalog.TableID.
 	racedReads sync.Map
 	setbacks   setbacks

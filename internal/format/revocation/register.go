@@ -11,6 +11,7 @@ type Register struct {
 	// mu orders the changes.
 	mu     sync.Mutex
 	onNews func([]Entry)
+	isSure atomic.Pointer[func() bool]
 }
 
 var empty List
@@ -21,6 +22,24 @@ func (r *Register) List() *List {
 		return &empty
 	}
 	return r.list.Load()
+}
+
+// DoubtUnless gives the test of whether the list is current. It must not block.
+func (r *Register) DoubtUnless(isSure func() bool) { r.isSure.Store(&isSure) }
+
+// InDoubt reports whether the list may lack an undo, so that nobody should be refused for good.
+func (r *Register) InDoubt() bool {
+	isSure := r.isSure.Load()
+	return isSure != nil && !(*isSure)()
+}
+
+// Narrow replaces the list with a part of it, and gives the former.
+func (r *Register) Narrow(part *List) *List {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	former := r.List()
+	r.list.Store(part)
+	return former
 }
 
 // OnNews has a function called with the entries of each later change, once List has them.

@@ -5,14 +5,11 @@ package revocation
 import (
 	"cmp"
 	"encoding/json"
-	"fmt"
 	"maps"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // Target names the tokens in which a claim has a value, or is a list that holds it.
@@ -28,37 +25,6 @@ func (t Target) String() string {
 		return t.Claim + "=" + t.Value
 	}
 	return t.Claim + "=" + t.Value + " of " + t.Issuer
-}
-
-// Entry is the operator's last word on a target.
-type Entry struct {
-	Target
-	// At is when it was given. Tokens of that second or before are refused.
-	At time.Time `json:"at"`
-	// NewerToo refuses later tokens as well.
-	NewerToo bool `json:"newer_too,omitempty"`
-	// Undone entries are kept, since a node that was away would otherwise bring the revocation back.
-	Undone bool `json:"undone,omitempty"`
-}
-
-// replaces orders all the entries of a target. Of two at one instant, the stricter counts.
-func (e Entry) replaces(other Entry) bool {
-	return cmp.Or(e.At.Compare(other.At), e.strictness()-other.strictness()) > 0
-}
-
-func (e Entry) strictness() int {
-	switch {
-	case e.Undone:
-		return 0
-	case e.NewerToo:
-		return 2
-	default:
-		return 1
-	}
-}
-
-func (e Entry) hash() uint64 {
-	return xxhash.Sum64(fmt.Appendf(nil, "%q %q %q %d %d", e.Issuer, e.Claim, e.Value, e.At.UnixNano(), e.strictness()))
 }
 
 // List never changes. The zero value is empty.
@@ -89,27 +55,37 @@ func (l *List) Find(target Target) (Entry, bool) {
 // Entries gives them all, the oldest first.
 func (l *List) Entries() []Entry {
 	entries := slices.AppendSeq([]Entry{}, maps.Values(l.entries))
-	slices.SortFunc(entries, func(a, b Entry) int { return a.At.Compare(b.At) })
+	slices.SortFunc(entries, func(a, b Entry) int {
+		if order := a.At.Compare(b.At); order != 0 {
+			return order
+		}
+		return cmp.Or(cmp.Compare(a.Issuer, b.Issuer), cmp.Compare(a.Claim, b.Claim), cmp.Compare(a.Value, b.Value))
+	})
 	return entries
 }
 
-// Next dates an operator's word so that it replaces the target's entry, even if that came from a clock that is ahead.
-// A revocation never weakens one that is in force.
+// Next dates an operator's word so that it follows the target's entry, even if that came from a clock that is ahead,
+// and gives the entry that results.
 func (l *List) Next(word Entry, now time.Time) Entry {
 	last := l.entries[word.Target]
-	if word.At = now.UTC(); !word.At.After(last.At) {
-		word.At = last.At.Add(time.Nanosecond)
+	next := Entry{Target: word.Target, At: now.UTC(), NewerToo: word.NewerToo && !word.Undone, Undone: word.Undone}
+	if !next.At.After(last.At) {
+		next.At = last.At.Add(time.Nanosecond)
 	}
-	word.NewerToo = !word.Undone && (word.NewerToo || last.NewerToo)
-	return word
+	return next.join(last)
 }
 
-// With gives the list with the later entry for each target, and those of the given ones that were news.
+// Holds reports whether an entry would be no news.
+func (l *List) Holds(entry Entry) bool {
+	own, found := l.entries[entry.Target]
+	return found && own.join(entry).dates() == own.dates()
+}
+
+// With gives the list joined with some entries, and those of its own that changed.
 func (l *List) With(entries []Entry) (merged *List, news []Entry) {
 	merged = l
 	for _, entry := range entries {
-		old, found := merged.entries[entry.Target]
-		if found && !entry.replaces(old) {
+		if merged.Holds(entry) {
 			continue
 		}
 		if news == nil {
@@ -117,9 +93,11 @@ func (l *List) With(entries []Entry) (merged *List, news []Entry) {
 			maps.Copy(merged.entries, l.entries)
 			maps.Copy(merged.inForce, l.inForce)
 		}
+		old, found := merged.entries[entry.Target]
 		if found {
 			merged.count(old, -1)
 		}
+		entry = entry.join(old)
 		merged.count(entry, 1)
 		merged.entries[entry.Target], news = entry, append(news, entry)
 	}
@@ -141,7 +119,7 @@ func (l *List) Refuses(issuer string, issued time.Time, values func(claim string
 	for claim := range l.inForce {
 		for _, value := range values(claim) {
 			for _, target := range [...]Target{{"", claim, value}, {issuer, claim, value}} {
-				if entry, found := l.Find(target); found && !entry.Undone && (entry.NewerToo || issued.Unix() <= entry.At.Unix()) {
+				if entry, found := l.Find(target); found && !entry.Undone && (entry.NewerToo || issued.Unix() <= max(entry.At.Unix(), entry.IssuedBy)) {
 					return true
 				}
 			}

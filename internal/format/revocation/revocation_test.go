@@ -14,7 +14,7 @@ func TestListsEndAlikeInAnyOrder(t *testing.T) {
 		var entries []Entry
 		for range 1 + r.IntN(30) {
 			e := Entry{Target: Target{Claim: fmt.Sprint("c", r.IntN(2)), Value: fmt.Sprint(r.IntN(3))}, At: time.Unix(r.Int64N(4), 0), Undone: r.IntN(3) == 0}
-			e.NewerToo = !e.Undone && r.IntN(2) == 0
+			e.NewerToo, e.IssuedBy = !e.Undone && r.IntN(2) == 0, r.Int64N(6)
 			entries = append(entries, e)
 		}
 		whole, _ := empty.With(entries)
@@ -28,6 +28,27 @@ func TestListsEndAlikeInAnyOrder(t *testing.T) {
 		}
 		if (news == nil) != (one.Digest() == merged.Digest()) {
 			t.Fatalf("seed %d: the digest does not follow the news %v", seed, news)
+		}
+	}
+}
+
+// Each word is given to a node that knows of only some of those before it.
+func TestOnlyALaterUndoLiftsABan(t *testing.T) {
+	for seed := range uint64(200) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		lists := []*List{&empty, &empty, &empty}
+		var revoked, banned bool
+		for second := range 1 + r.Int64N(8) {
+			word, told := Entry{Undone: r.IntN(3) == 0, NewerToo: r.IntN(3) == 0}, r.IntN(len(lists))
+			if r.IntN(2) == 0 {
+				lists[told], _ = lists[told].With(lists[r.IntN(len(lists))].Entries())
+			}
+			lists[told], _ = lists[told].With([]Entry{lists[told].Next(word, time.Unix(1+second, 0))})
+			revoked, banned = !word.Undone, !word.Undone && (banned || word.NewerToo)
+		}
+		all, _ := lists[0].With(append(lists[1].Entries(), lists[2].Entries()...))
+		if got, _ := all.Find(Target{}); got.Undone == revoked || got.NewerToo != banned {
+			t.Fatalf("seed %d: got %+v, want revoked %t and banned %t", seed, got, revoked, banned)
 		}
 	}
 }

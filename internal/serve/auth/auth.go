@@ -72,6 +72,7 @@ type Verifier struct {
 	named       map[string]*issuer
 	all         []*issuer
 	revocations *revocation.Register
+	early       earlyTokens
 }
 
 // Grant is what a good token gives.
@@ -115,6 +116,9 @@ func (v *Verifier) Verify(ctx context.Context, text string) (Grant, error) {
 	}
 	switch {
 	case err == nil && v.Revoked(grant.Mark):
+		if v.revocations.InDoubt() {
+			return Grant{}, errMayBeForgiven
+		}
 		return grant, ErrRevoked
 	case err == nil:
 		return grant, nil
@@ -158,7 +162,11 @@ func (v *Verifier) verify(ctx context.Context, text string) (grant Grant, err er
 	if err != nil {
 		return grant, err
 	}
-	return signer.grant(role, claims)
+	issued := issuedAt(claims)
+	if grant, err = signer.grant(role, claims); err == nil {
+		v.early.note(grant.Mark, issued)
+	}
+	return grant, err
 }
 
 func (i *issuer) grant(role string, claims jwt.MapClaims) (Grant, error) {

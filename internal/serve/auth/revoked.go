@@ -8,11 +8,15 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/fanlight/fanlight/internal/base/claimpath"
+	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
 
 // ErrRevoked refuses a token that an operator has withdrawn.
 var ErrRevoked = sqlerr.New(sqlerr.InvalidAuthorization, "invalid JWT: the token was revoked")
+
+// errMayBeForgiven is not final, since a client that is told ErrRevoked gives up and erases its saved rows.
+var errMayBeForgiven = &delivery.Refusal{Message: "this node has been out of touch, and cannot tell yet whether the token is revoked"}
 
 // Revoked reports whether a token that Verify took has been revoked since. It takes the grant's Mark.
 func (v *Verifier) Revoked(mark string) bool { return v.RevokedIfSeen(mark, time.Time{}) }

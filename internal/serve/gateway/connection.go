@@ -211,7 +211,12 @@ func (c *connection) close(ctx context.Context, err error) {
 	if c.session != nil {
 		c.followRefreshes(ctx, last)
 	}
-	_, _ = io.CopyN(io.Discard, &c.socket, int64(c.gateway.config.Limits.queryBytes()))
+	if _, err := io.CopyN(io.Discard, &c.socket, int64(c.gateway.config.Limits.queryBytes())); errors.Is(err, io.EOF) {
+		c.awaitOutput()
+	}
+	if c.outputLags() {
+		c.socket.reset() // Nothing could drop what the kernel holds of a closed socket.
+	}
 	c.socket.Close()
 	c.mu.Lock()
 	c.cancelCutoff()

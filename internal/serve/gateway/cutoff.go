@@ -34,6 +34,22 @@ func (c *connection) cutIfLagging() {
 	}
 }
 
+// awaitOutput is for a client that has closed its half of the socket, and may go on reading. It returns once little is left, or nothing moves.
+func (c *connection) awaitOutput() {
+	const firstLook, latestLook = time.Millisecond, 100 * time.Millisecond
+	most, movedAt := int64(0), time.Now()
+	for pause := firstLook; c.outputLags(); pause = min(2*pause, latestLook) {
+		taken, isOpen := c.socket.progress()
+		if taken > most {
+			most, movedAt = taken, time.Now()
+		}
+		if !isOpen || time.Since(movedAt) > c.gateway.config.Limits.Stall {
+			return
+		}
+		time.Sleep(pause)
+	}
+}
+
 // cutAt plans a cutoff, unless one comes sooner. It needs mu.
 func (c *connection) cutAt(expires time.Time) {
 	if !expires.IsZero() && (c.cutoff == nil || expires.Before(c.cutoff.at)) {

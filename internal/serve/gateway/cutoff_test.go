@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"io"
 	"net"
 	"strings"
 	"testing"
@@ -17,9 +18,10 @@ import (
 // lagging is a client that has read none of its steps, and whose token expires soon.
 type lagging struct {
 	*peer
-	session *gt.Session
-	expires time.Time
-	steps   int
+	session    *gt.Session
+	expires    time.Time
+	steps      int
+	halfClosed bool
 }
 
 func newLagging(t *testing.T, steps, bytes int) *lagging {
@@ -47,6 +49,12 @@ func (l *lagging) end() {
 func (l *lagging) expectReset() {
 	l.t.Helper()
 	time.Sleep(time.Until(l.expires))
+	if l.halfClosed {
+		if read, _ := io.Copy(io.Discard, l.conn); read > 1<<20 {
+			l.t.Errorf("the client read %d bytes more", read)
+		}
+		return
+	}
 	ping := ws.MustCompileFrame(ws.MaskFrame(ws.NewBinaryFrame((&protocol.Request{Kind: protocol.RequestPing}).Append(nil))))
 	for deadline := time.Now().Add(gt.Patience); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 		if _, err := l.conn.Write(ping); err != nil {

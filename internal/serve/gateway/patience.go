@@ -1,6 +1,9 @@
 package gateway
 
-import "time"
+import (
+	"syscall"
+	"time"
+)
 
 // A client says nothing while it waits for a pong, and that waits behind all earlier output. So
 // output that is being taken is a sign of life too. That holds only after a good token: a stranger could make their own output.
@@ -38,6 +41,14 @@ func (s *socket) extendForOutput() bool {
 	progress := s.written - untaken - p.taken
 	p.taken += progress
 	return (progress > busyOutputBytes || progress > 0 && untaken > busyOutputBytes) && s.deadlineIn(s.gateway.config.Limits.Stall) == nil
+}
+
+// progress gives how much the client has taken, and whether it can take more.
+func (s *socket) progress() (taken int64, isOpen bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, err := syscall.Getpeername(s.fd) // It fails once the connection was reset or closed.
+	return s.written - s.untaken(), err == nil
 }
 
 // The methods from here on need mu.

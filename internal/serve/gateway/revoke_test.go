@@ -18,6 +18,11 @@ func TestARevocationDropsTheOutputThatWaits(t *testing.T) {
 	for name, before := range map[string]func(*lagging){
 		"at once":       func(*lagging) {},
 		"after a close": (*lagging).end,
+		"after the client's half-close": func(l *lagging) {
+			gt.Check(t, l.conn.(*net.TCPConn).CloseWrite())
+			gt.Expect[gt.Closed](l.session)
+			l.halfClosed = true
+		},
 		"after another user's refresh": func(l *lagging) {
 			l.refresh("bob")
 			gt.Expect[delivery.Identity](l.session)

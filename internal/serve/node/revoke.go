@@ -43,27 +43,30 @@ func (n *node) serveRevoke(w http.ResponseWriter, r *http.Request) {
 		writeFailure(w, err)
 		return
 	}
-	entry := n.revocations.List().Next(word, time.Now())
-	n.audit.Write(&auditlog.Line{Event: auditlog.Revocation, Party: auditlog.Party{Remote: r.RemoteAddr}, Revocation: &entry})
-	spread := n.member.Revoke(r.Context(), entry)
-	spread.Away = append(spread.Away, n.unheard(r.Context(), slices.Concat(spread.Stored, spread.Away, spread.Failed))...)
-	if len(spread.Failed) > 0 || len(spread.Stored) <= len(spread.Away) {
+	told := n.revocations.List().Next(word, time.Now())
+	n.audit.Write(&auditlog.Line{Event: auditlog.Revocation, Party: auditlog.Party{Remote: r.RemoteAddr}, Revocation: &told})
+	entry, spread, confirmed := n.member.Revoke(r.Context(), word, n.namesAt)
+	if !confirmed {
+		lacking := slices.Concat(spread.Failed, spread.Away)
+		if !spread.InDatabase {
+			lacking = append(lacking, "the database")
+		}
 		writeFailure(w, sqlerr.New(codeCannotConnectNow, "the change is stored on [%s], and not on [%s]. Those take it from a peer once they can, unless they run an earlier release",
-			strings.Join(spread.Stored, ", "), strings.Join(slices.Concat(spread.Failed, spread.Away), ", ")))
+			strings.Join(spread.Stored, ", "), strings.Join(lacking, ", ")))
 		return
 	}
 	writeJSON(w, http.StatusOK, Revoked{entry, spread})
 }
 
-// unheard lists the addresses of --join that are not just another name for one of some nodes.
-func (n *node) unheard(ctx context.Context, known []string) []string {
+// namesAt is the cluster's Namer.
+func (n *node) namesAt(ctx context.Context, addresses []string) map[string]string {
 	ctx, cancel := context.WithTimeout(ctx, unheardTimeout)
 	defer cancel()
-	addresses := n.member.Status().Unheard
-	answers := ask[status.Report](ctx, n, addresses, question{})
-	return slices.DeleteFunc(addresses, func(address string) bool {
-		return slices.Contains(known, address) || slices.Contains(known, answers[address].Node.Address)
-	})
+	names := map[string]string{}
+	for address, report := range ask[status.Report](ctx, n, addresses, question{}) {
+		names[address] = report.Node.Address
+	}
+	return names
 }
 
 // checkRevocation also spells "any" issuer as the list does.
@@ -96,6 +99,9 @@ func (n *node) checkRevocation(word *revocation.Entry) error {
 // enforceRevocations has the gateway act on each change of the list.
 func (n *node) enforceRevocations(front *gateway.Gateway) {
 	n.revocations.OnNews(func(news []revocation.Entry) {
+		if wider := n.verifier.Widen(news); wider != nil {
+			go n.revocations.Merge(wider) // It waits for this change to end.
+		}
 		front.Revoke(news)
 		slog.Info("the revocations have changed", "changes", len(news), "in_force", n.revocations.List().InForce())
 	})

@@ -20,7 +20,7 @@ func (m *Member) admit(p *peer, status Status) Status {
 	p.kin = p.kin && status.Incarnation == p.Incarnation || m.database != 0 && status.Database == m.database
 	// A peer that has no reader may merely be behind on the name.
 	p.foreign = !p.kin && m.database != 0 && status.Database != 0 && !status.Orphan && (status.Term == 0 || status.Leading)
-	if p.kin {
+	if p.mate = m.isMate(p, status); p.kin {
 		return status
 	}
 	if status.History != 0 || status.Leading {
@@ -29,6 +29,10 @@ func (m *Member) admit(p *peer, status Status) Status {
 	masked := Status{
 		From: status.From, Incarnation: status.Incarnation, Stamp: status.Stamp, For: status.For, Echo: status.Echo,
 		Database: status.Database, Polling: status.Polling, Guest: status.Guest, Unfit: status.Unfit, Hangs: status.Hangs, Leaving: status.Leaving,
+		Unsettled: status.Unsettled, Withheld: status.Withheld,
+	}
+	if p.mate {
+		masked.Revocations, masked.Roster = status.Revocations, status.Roster
 	}
 	if m.database == 0 || status.Database == 0 {
 		masked.Peers = status.Peers

@@ -59,6 +59,8 @@ func (m *Member) reopen() {
 func (m *Member) hold(history lsn.History, head chain.Mark) {
 	m.hadData = m.hadData || m.history != 0
 	m.history, m.head, m.heads, m.relay.best, m.candidacy.behind = history, head, nil, nil, 0
+	m.informed.Through = 0
+	m.host.Inform(m.informed)
 	m.disk = Disk{Start: head.Position, Durable: head.Position}
 	m.announceSoon()
 }

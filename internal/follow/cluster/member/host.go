@@ -29,6 +29,16 @@ type Host interface {
 	Confirm(lsn.Position)
 	// Prove reports a proof for a position that has been appended. Each is later than the last.
 	Prove(chain.Proof)
+	// Settle says, once, whether the notes that the node started with are this cluster's. If not, the Host drops them.
+	Settle(own bool)
+	// Remember saves what the next start gets as Config.Memory, after any notes that Settle has dropped.
+	Remember(Memory)
+	// LearnOptions takes those of a status, and reports whether the peer has later ones still.
+	LearnOptions(Status) (lacks bool)
+	// Covers reports whether a peer's list of revocations has nothing new. If it may, the Host fetches it.
+	Covers(peer string, digest uint64) bool
+	// Inform says how current the node's revocations are.
+	Inform(Informed)
 	// WakeAfter has Wake called after a time, in place of any such call that is still to come.
 	WakeAfter(time.Duration)
 	// Stop ends the node.

@@ -24,6 +24,27 @@ type lease struct {
 	// Roster lists the nodes whose disks count toward confirming the slot, sorted. It is empty until
 	// the history's first copy has spread.
 	Roster []string `json:"roster"`
+	// Earlier lists the nodes that may run an earlier release, also once they have left the roster. A reader
+	// of such a release drops it, and Revoked too.
+	Earlier []string `json:"earlier"`
+	// Revoked is the list of revocations, as the Host has sealed it.
+	Revoked string `json:"revoked,omitempty"`
+}
+
+// parsedLease spares the parsing of a long document at each heartbeat.
+type parsedLease struct {
+	document string
+	lease    lease
+}
+
+func (p *parsedLease) parse(document string) (l lease, err error) {
+	if document != "" && document == p.document {
+		return p.lease, nil
+	}
+	if l, err = parseLease(document); err == nil {
+		*p = parsedLease{document, l}
+	}
+	return l, err
 }
 
 func parseLease(document string) (lease, error) {
@@ -50,10 +71,13 @@ type call struct {
 	Call
 	// askedAt is in awake time, and begunAt in real time.
 	askedAt, begunAt time.Duration
+	// The node's log then ended at head.
+	history lsn.History
+	head    lsn.Position
 }
 
 func (m *Member) ask(c Call) {
-	m.candidacy.call = &call{c, m.awake, m.now}
+	m.candidacy.call = &call{c, m.awake, m.now, m.history, m.head.Position}
 	m.host.Call(c)
 }
 
@@ -80,13 +104,14 @@ func (m *Member) Answered(now time.Duration, row Row) {
 		return
 	}
 	s.reached, s.keepUntil = true, m.awake+keepFor
-	l, err := parseLease(row.Document)
+	l, err := m.parsed.parse(row.Document)
 	if err != nil {
 		m.host.Stop(err)
 		return
 	}
 	if l.Format == leaseFormat {
 		m.learnHistory(l.History, asked.begunAt)
+		m.readLease(l, asked)
 	}
 	switch {
 	case m.leaving:

@@ -33,6 +33,11 @@ type Config struct {
 	Logger  *slog.Logger
 	// IdleAfter is how long the cluster must have had no client to be idle. With zero it never is.
 	IdleAfter time.Duration
+	// Memory is nil for a disk that no node has used. OtherSecret says that it was saved under a secret which this node lacks.
+	Memory      *Memory
+	OtherSecret bool
+	// LeastFormat is the Format that a peer needs to follow all that this node may log.
+	LeastFormat int
 }
 
 // Member is one node's state. Its methods are not safe for concurrent use. Those that take now want
@@ -75,6 +80,8 @@ type Member struct {
 	distance, remeasureAt time.Duration
 
 	mesh      mesh
+	notes     notes
+	informed  Informed
 	candidacy candidacy
 	relay     relay
 	feed      feed
@@ -83,6 +90,10 @@ type Member struct {
 	reader    *reader // nil unless this node believes that it holds the lease
 	leaving   bool
 	load      Load
+	parsed    parsedLease
+	// leastFormat is Config's. A peer below it was last in touch at earlierAt.
+	leastFormat int
+	earlierAt   time.Duration
 
 	complainAt time.Duration
 }
@@ -96,7 +107,11 @@ func New(config Config, host Host) *Member {
 	m.candidacy = candidacy{contactAt: -silentAfter, unfitUntil: longAgo, polledAt: longAgo, companyAt: longAgo}
 	m.haste, m.mesh.vouchedAt = haste{wantedAt: longAgo}, longAgo
 	m.idle = idleness{after: config.IdleAfter, busyUntil: config.IdleAfter}
-	for _, address := range config.Join {
+	m.leastFormat, m.informed = config.LeastFormat, Informed{AsOf: longAgo, AgreedAt: longAgo}
+	if config.Memory != nil {
+		m.notes = notes{Memory: *config.Memory, unsettled: true, otherSecret: config.OtherSecret}
+	}
+	for _, address := range slices.Concat(config.Join, m.notes.Roster) {
 		m.meet(address)
 	}
 	if len(config.Join) > 0 && !slices.Contains(config.Join, config.Address) {
@@ -112,10 +127,13 @@ func (m *Member) Tick(now time.Duration) {
 	m.watchDisk()
 	m.heads.record(m.awake, m.head.Position)
 	m.tendPeers()
+	m.tendNotes()
+	m.tendRevocations()
 	m.watchUse()
 	m.watchLag()
 	if m.reader != nil {
 		m.tendRoster()
+		m.amendLease()
 		m.watchLinks()
 	}
 	if m.reader != nil {
@@ -211,7 +229,7 @@ type View struct {
 	Roster    []string     `json:"roster,omitempty"`
 	Confirmed lsn.Position `json:"confirmed,omitempty"`
 	Peers     []PeerView   `json:"peers"`
-	// Unheard lists the addresses to join under which no peer has spoken. Each is down, or another name for a node.
+	// Unheard lists the addresses to join, and those of the last roster, under which no peer has spoken. Each is down, or another name for a node.
 	Unheard []string `json:"unheard,omitempty"`
 }
 
@@ -250,7 +268,7 @@ func (m *Member) View() View {
 	for _, p := range m.mesh.peers {
 		if p.Incarnation != 0 && !p.foreign {
 			view.Peers = append(view.Peers, PeerView{p.address, m.live(p), p.History, p.Head, p.Disk.Durable})
-		} else if slices.Contains(m.join, p.address) {
+		} else if m.isListed(p.address) {
 			view.Unheard = append(view.Unheard, p.address)
 		}
 	}

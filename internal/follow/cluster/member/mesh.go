@@ -32,11 +32,18 @@ type Status struct {
 	// Timeline is the part of it that release 0.2.0 sends and reads.
 	Record   lsn.Timeline
 	Timeline lsn.FlatTimeline
-	// OptionsNumber and Options pass in the same way. The second is sent only while some peer lacks it.
+	// OptionsNumber and Options are the Host's too, and count only between kin. The second is sent only while some peer lacks it.
 	OptionsNumber int64
 	Options       string
-	// Revocations is the digest of the sender's list. It passes from Host to Host too.
+	// Revocations is the digest of the sender's list. The Host sets it, and the options, unless they are Withheld.
 	Revocations uint64
+	// Uninformed is the age of the sender's Informed.AsOf, and Cleared its Informed.Through. Only a sender with Informs says them,
+	// or keeps the revocations in the lease.
+	Informs    bool
+	Uninformed time.Duration
+	Cleared    lsn.Position
+	// Unsettled is set until the sender knows whose notes are on its disk.
+	Unsettled bool
 
 	History lsn.History
 	Head    lsn.Position
@@ -50,6 +57,8 @@ type Status struct {
 	Term    uint64
 	Leading bool
 	Version uint64
+	// Founding is set while that reader starts a new history.
+	Founding bool
 	// Orphan is set if the sender hears of no reader, and Polling if it is watching the control row.
 	Orphan, Polling bool
 	// Guest is set if the sender may have a connection to the primary, and is not the reader.
@@ -71,6 +80,8 @@ type Status struct {
 	BusyFor time.Duration
 	// Peers is sent now and then, so that every node comes to know every other.
 	Peers []string
+	// Roster is the sender's saved one, and comes with Peers.
+	Roster []string
 
 	// The rest is about the recipient, as it was in the incarnation For.
 	For uint64
@@ -80,6 +91,8 @@ type Status struct {
 	Vouch chain.Proof
 	// Hurry is the last Stamp that the recipient was asked to vouch for as soon as it can.
 	Hurry time.Duration
+	// Listed says that the recipient is in the sender's saved roster, and Withheld that it is told nothing of the sender's notes.
+	Listed, Withheld bool
 	// The reader tells each node whom to follow, and one that it is next in line. It gives the one after that the standby's address in Backs.
 	Parent  string
 	Standby bool
@@ -106,6 +119,13 @@ type peer struct {
 	// kin is set once the peer's process is known to follow this node's database, and foreign while it
 	// has a reader of another.
 	kin, foreign bool
+	// mate is set if what both remember says that they are of one cluster, and the database has not said otherwise.
+	mate bool
+	// hasLaterOptions is what the Host last said, and awaited a status whose revocations it has yet to cover.
+	hasLaterOptions bool
+	awaited         *tidings
+	// agreedAt is when the peer last had no revocation that this node lacks, by this node's clock.
+	agreedAt time.Duration
 	// gone is set if nothing listens at the address.
 	gone       bool
 	shunUntil  time.Duration
@@ -143,7 +163,7 @@ func (m *Member) peer(address string) *peer {
 
 func (m *Member) meet(address string) {
 	if i, found := m.search(address); !found && address != m.address && address != "" {
-		m.mesh.peers = slices.Insert(m.mesh.peers, i, &peer{address: address, metAt: m.awake, heardAt: longAgo})
+		m.mesh.peers = slices.Insert(m.mesh.peers, i, &peer{address: address, metAt: m.awake, heardAt: longAgo, agreedAt: longAgo})
 	}
 }
 
@@ -204,6 +224,7 @@ func (m *Member) Receive(now time.Duration, status Status) {
 	m.noteQuestion(p, status.Hurry > old.Hurry)
 	m.noteVouch(p)
 	m.noteLeader(p, old)
+	m.hearNotes(p)
 	if status.Incarnation != old.Incarnation || !wasLive && m.live(p) || !wasHeard && m.heard(p) {
 		m.send(p, m.status(true)) // Answering at once makes both ends live within two round trips.
 	}
@@ -226,9 +247,14 @@ func (m *Member) Gone(address string) {
 	}
 }
 
+// isListed reports whether an address stays known however long it is silent.
+func (m *Member) isListed(address string) bool {
+	return slices.Contains(m.join, address) || slices.Contains(m.notes.Roster, address)
+}
+
 func (m *Member) tendPeers() {
 	m.mesh.peers = slices.DeleteFunc(m.mesh.peers, func(p *peer) bool {
-		return m.awake-p.silentSince() > forgetAfter && !slices.Contains(m.join, p.address)
+		return m.awake-p.silentSince() > forgetAfter && !m.isListed(p.address)
 	})
 	for _, p := range m.mesh.peers {
 		if m.awake-max(p.silentSince(), p.redialedAt) > redialAfter {
@@ -283,11 +309,14 @@ func (m *Member) status(withPeers bool) Status {
 		Orphan: m.orphan(), Polling: m.polling(), Guest: m.guest(), Unfit: m.unfit(), Hangs: m.candidacy.hangs, Leaving: m.leaving, Load: m.load,
 		Loading: m.feed.Kind == Fetch || m.feed.partial, RoundTrip: m.candidacy.roundTrip, Cold: m.cold(),
 		Zone: m.zone, Distance: m.distance, Assigned: m.relay.assigned, MayIdle: m.idle.after > 0, BusyFor: m.busyFor(),
+		Unsettled: m.notes.unsettled, Informs: true, Uninformed: m.now - m.informed.AsOf, Cleared: m.informed.Through,
 	}
 	if r := m.reader; r != nil {
 		status.Term, status.Leading, status.Version = r.term, m.leading(), r.row.Version
+		status.Founding = r.created != 0
 	}
 	if withPeers {
+		status.Roster = m.notes.Roster
 		for _, p := range m.mesh.peers {
 			if m.heard(p) && (p.kin || p.Database == 0) {
 				status.Peers = append(status.Peers, p.address)
@@ -299,6 +328,7 @@ func (m *Member) status(withPeers bool) Status {
 
 func (m *Member) send(p *peer, status Status) {
 	status.For, status.Echo, status.Vouch, status.Hurry = p.Incarnation, p.Stamp, p.vouchGiven, p.hurriedAt
+	status.Listed, status.Withheld = slices.Contains(m.notes.Roster, p.address), !m.sharesWith(p)
 	if r := m.reader; r != nil {
 		status.Parent, status.Standby, status.Understudy = r.parents[p.address], p.address == r.standby, p.address == r.understudy
 		if p.address == r.second {

@@ -31,7 +31,12 @@ type reader struct {
 	mayEvict bool
 
 	// created is the history that this node has declared and is to copy.
-	created lsn.History
+	created   lsn.History
+	createdAt time.Duration
+	// officeAt is when the term began.
+	officeAt time.Duration
+	// revoked is the list that the Host wants in the lease, in the place of the one that it has read there.
+	revoked struct{ read, wanted string }
 	// confirmed is the slot's position, as far as is known.
 	confirmed lsn.Position
 	// workingAt is when the slot was last being read, and hopefulAt when somebody last had the data.
@@ -68,7 +73,7 @@ func (m *Member) takeOffice(row Row, l lease) {
 	m.candidacy.standby, m.candidacy.understudy, m.candidacy.backs, m.relay.assigned = false, false, "", ""
 	// Seizing counts as a heartbeat, which leaves the connection to the opening of the log.
 	m.reader = &reader{
-		term: row.Beat.Term, row: row, lease: l, mayEvict: true,
+		term: row.Beat.Term, row: row, lease: l, mayEvict: true, officeAt: m.awake,
 		beatAt: m.awake, begunAt: longAgo, renewedAt: m.awake, workingAt: m.awake, hopefulAt: m.awake, readAt: m.awake, backedAt: m.awake,
 		quorum: quorum{metAt: m.awake}, freeAt: m.awake, inheritUntil: m.awake + inheritFor,
 	}
@@ -182,7 +187,9 @@ func (m *Member) leadFeed() {
 	case history == 0 || history == m.forked:
 		m.newHistory()
 	case history == r.created:
-		m.useSlot(Copy)
+		if !m.awaitsOptions() {
+			m.useSlot(Copy)
+		}
 	case history == m.history && m.reaches(r.confirmed):
 		r.hopefulAt = m.awake
 		if m.inherits() {
@@ -248,6 +255,7 @@ func (m *Member) useSlot(kind FeedKind) {
 	r := m.reader
 	if (m.feed.Kind != kind || m.feed.History != r.lease.History) && r.mayEvict && m.awake >= m.relay.retryAt {
 		r.mayEvict = false
+		m.settle(!m.notes.otherSecret)
 		m.start(Feed{Kind: kind, History: r.lease.History, Generation: r.lease.Generation, Skip: m.heads.before(m.head.Position)})
 		m.feed.firstBeat = r.beatNumber + 1
 	}
@@ -260,8 +268,11 @@ func (m *Member) newHistory() {
 	}
 	if r.wanted == nil || r.wanted.History == r.lease.History {
 		// Histories stay below 2^53, so that any JSON reader keeps them whole.
-		r.created = lsn.History(m.rand.Uint64()>>11 | 1)
-		r.wanted = &lease{Format: leaseFormat, Holder: m.address, History: r.created, Generation: r.lease.Generation + 1}
+		r.created, r.createdAt = lsn.History(m.rand.Uint64()>>11|1), m.awake
+		wanted := r.lease
+		wanted.History, wanted.Generation, wanted.Roster = r.created, r.lease.Generation+1, nil
+		r.wanted = &wanted
+		m.announceSoon()
 	}
 }
 

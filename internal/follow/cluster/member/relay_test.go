@@ -12,7 +12,7 @@ import (
 
 // feedCounter is the Host of a follower, which needs no other method.
 type feedCounter struct {
-	Host
+	noNotes
 	feeds int
 }
 

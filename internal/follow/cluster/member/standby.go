@@ -279,7 +279,7 @@ func (m *Member) consider(row Row, l lease, asked *call) {
 	holder := m.peer(l.Holder)
 	timeout := m.leaseTimeout(l)
 	ours := l
-	ours.Holder = m.address
+	ours.Holder, ours.Earlier = m.address, m.earlierNodes(l, m.awake)
 	switch {
 	case l.Holder == "", row.Beat.Term == s.abandoned,
 		s.standby && row.Beat.Term == s.signTerm && holder != nil && holder.gone,

@@ -10,7 +10,7 @@ import (
 )
 
 // caller is the Host of a node without peers or data.
-type caller struct{ Host }
+type caller struct{ noNotes }
 
 func (caller) Call(Call)  {}
 func (caller) Disk() Disk { return Disk{} }

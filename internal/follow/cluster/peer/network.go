@@ -46,6 +46,8 @@ const (
 	Question
 	// Revocations has the entries in its Question stored, or asks for all. Releases up to 0.3.0 refuse it.
 	Revocations
+	// Revoke has one entry stored, and asks what became of it. Earlier releases refuse it.
+	Revoke
 )
 
 // Request opens a connection.

@@ -68,7 +68,7 @@ func (n *node) checkProof(proof chain.Proof) {
 func (n *node) noteSynced() {
 	history := n.held.History()
 	if n.w.synced[history] == nil {
-		n.w.synced[history] = make([]lsn.Position, len(n.w.machines))
+		n.w.synced[history] = make([]lsn.Position, n.w.primary.place)
 	}
 	_, durable := n.held.Bounds()
 	n.w.synced[history][n.place] = max(n.w.synced[history][n.place], durable)

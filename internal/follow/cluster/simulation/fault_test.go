@@ -84,8 +84,16 @@ var (
 	stalledDisk  = fault{"stalled disk", func(_ *world, m *machine) func() { m.stalled = true; return func() { m.stalled = false } }}
 	starved      = fault{"it gets no log from the primary", func(_ *world, m *machine) func() { m.starved = true; return func() { m.starved = false } }}
 	slowTables   = fault{"slow tables", func(_ *world, m *machine) func() { m.slowTables++; return func() { m.slowTables-- } }}
-	emptyDisk    = fault{"empty disk", func(_ *world, m *machine) func() { m.kill(); m.disk = vfs.NewMemory(); return m.start }}
-	killAll      = fault{"kill all", func(w *world, _ *machine) func() {
+	emptyDisk    = fault{"empty disk", func(_ *world, m *machine) func() {
+		m.kill()
+		m.disk, m.notes = vfs.NewMemory(), notes{}
+		return m.start
+	}}
+	oldDisk = fault{"old disk", func(_ *world, m *machine) func() {
+		backup, notes := m.disk.Clone(), m.notes
+		return func() { m.kill(); m.disk, m.notes = backup, notes; m.start() }
+	}}
+	killAll = fault{"kill all", func(w *world, _ *machine) func() {
 		for _, m := range w.machines {
 			m.cutPower()
 		}
@@ -106,6 +114,7 @@ var (
 			w.primary.crash()
 			w.primary.database = backup
 			w.primary.restart()
+			w.noteLease()
 		}
 	}}
 )
@@ -159,10 +168,7 @@ var harsh = []fault{
 		}
 		return undo
 	}},
-	{"old disk", func(_ *world, m *machine) func() {
-		backup := m.disk.Clone()
-		return func() { m.kill(); m.disk = backup; m.start() }
-	}},
+	oldDisk,
 }
 
 // torment begins faults at random for some time. Each lasts up to longest, and all are over when it returns.

@@ -48,6 +48,9 @@ func (n *node) Feed(next member.Feed) {
 		head := n.held.head.Position
 		n.travel(50, func() { f.onPrimary(1, func() { f.stream(head) }) })
 	case member.Copy:
+		if check := n.w.primary.beforeCopy; check != nil {
+			check(n)
+		}
 		f.onPrimary(copyConnections, f.copy)
 	}
 }

@@ -51,6 +51,11 @@ type machine struct {
 	costly bool
 	// excused is set once a peer may have had reason not to wait for the node: its port was closed, it could take no log, or it left the lease alone.
 	excused bool
+	// notes are on the disk beside the replica, and secret is the cluster's.
+	notes  notes
+	secret string
+	// stranger has its nodes find a copy of the database, in which the lease is another node's.
+	stranger bool
 }
 
 func newMachine(w *world, place int) *machine {
@@ -86,6 +91,7 @@ type node struct {
 	excusedUntil map[string]time.Duration
 	usefulAt     map[string]time.Duration
 	proofs       []chain.Proof
+	noting
 	// wanted is the instant that the engine has just asked to have proved, and wakes counts the member's alarms.
 	wanted   time.Duration
 	wakes    int
@@ -133,11 +139,14 @@ func (m *machine) start() {
 		n.diskFailed(err)
 		return
 	}
+	config.Memory, config.OtherSecret = n.loadNotes()
+	config.LeastFormat = leastFormat
 	n.member = member.New(config, n)
 	n.control = &session{node: n, connections: 1, end: func() { n.evicted = true }}
 	w.every(func() time.Duration { return member.TickEvery }, n.process, func() {
 		n.member.SetLoad(member.Load{Known: true, Ready: n.fresh() && !m.unready, Serving: m.serving, Strained: m.strained, Cut: m.cut})
 		n.member.Tick(n.clock())
+		n.keepNotes()
 	})
 	w.every(func() time.Duration { return w.between(50*ms, 150*ms) << (5 * min(m.slowDisk, 1)) }, n.process, n.sync)
 }
@@ -271,7 +280,7 @@ func (n *node) Prove(proof chain.Proof) {
 
 // fresh is what makes a real node ready.
 func (n *node) fresh() bool {
-	if n.dead || n.held == nil {
+	if n.dead || n.held == nil || n.clock()-n.informed.AsOf >= member.InformedFor {
 		return false
 	}
 	for i := len(n.proofs) - 1; i >= 0 && n.clock()-n.proofs[i].At < second; i-- {
@@ -300,6 +309,7 @@ func (n *node) Send(to string, status member.Status) {
 	if n.unheard {
 		return
 	}
+	n.addNotes(&status)
 	target := n.w.machine(to)
 	if peer := target.node; !peer.dead {
 		n.w.post(n.place, peer.process, func() {
@@ -338,6 +348,9 @@ func (n *node) Call(call member.Call) {
 		if err != nil {
 			n.member.Failed(n.clock(), err)
 		} else {
+			if call.Kind != member.Visit && call.Kind != member.EarlyBeat {
+				n.readLease(row.Document)
+			}
 			row.Distance, row.WatchedFrom = n.machine.distance+ms/5, n.watchedFrom()
 			n.member.Answered(n.clock(), row)
 		}
@@ -352,7 +365,7 @@ func (n *node) Call(call member.Call) {
 		if !n.evicted {
 			n.control.expires = w.now + second
 			if err = p.connect(n.control); err == nil {
-				row, err = p.execute(call)
+				row, err = p.executeFor(n, call)
 			}
 			if call.Kind == member.Visit {
 				n.control.expires = w.now + w.latency // It hangs up before it tells its peers.

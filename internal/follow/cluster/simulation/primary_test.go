@@ -95,6 +95,8 @@ type primary struct {
 	// demand is the most connections that were ever asked for at once.
 	demand int
 	copies int
+	// beforeCopy, if set, checks a node that begins a first copy.
+	beforeCopy func(*node)
 }
 
 func newPrimary(w *world, place int) *primary {
@@ -176,6 +178,18 @@ func (p *primary) disconnect(test func(*session) bool) {
 			s.end()
 		}
 	}
+}
+
+// executeFor gives a stranger a row that stands still, and that it cannot change.
+func (p *primary) executeFor(n *node, call member.Call) (member.Row, error) {
+	if !n.machine.stranger {
+		defer p.w.noteLease()
+		return p.execute(call)
+	}
+	if call.Kind != member.Visit && call.Kind != member.Read {
+		return member.Row{}, member.ErrConflict
+	}
+	return member.Row{Document: p.row.Document, Database: ^p.name}, nil
 }
 
 func (p *primary) execute(call member.Call) (member.Row, error) {

@@ -58,6 +58,7 @@ type world struct {
 	machines []*machine
 	clients  []*client
 	tally    tally
+	operator operator
 	// cuts counts the faults that stop packets from one place to another. The primary's place is last.
 	cuts    map[[2]int]int
 	latency time.Duration

@@ -86,7 +86,7 @@ END $$;
 
 -- Brings back what the database has lost of a node's record, or for NULL of the server's latest copy, and reports whether there was any.
 -- A table stays out unless a setup has since changed that list in this very database.
--- Settings do not come back to a database that stems from another first setup. Another login's copy counts only until this database has a record of its own.
+-- Settings do not come back to a database that stems from another first setup, unless that was undone here since. Another login's copy counts only until this database has a record of its own.
 CREATE OR REPLACE FUNCTION fanlight.recall_options(told jsonb, only_look boolean) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET jit = off AS $$
 DECLARE
@@ -97,12 +97,13 @@ DECLARE
       WHERE CASE WHEN login = fanlight.publisher() THEN true ELSE NOT fanlight.is_here(fanlight.present_record() ->> 'home') END
       UNION ALL SELECT fanlight.read_record(fanlight.comment_on_engine())) copies
     ORDER BY options -> 'number' DESC NULLS LAST LIMIT 1));
+  made_anew boolean := fanlight.is_here(remembered -> 'origin' ->> 0) AND int8in(textout(remembered -> 'origin' ->> 1)) > int8in(textout(origin[2]));
   present jsonb;
   due jsonb;
 BEGIN
   PERFORM fanlight.check_caller();
   IF remembered IS NULL OR remembered -> 'lists' = '{}' AND remembered -> 'changed' = '{}'
-    OR fanlight.is_here(origin[1]) AND remembered -> 'origin' <> to_jsonb(origin)
+    OR fanlight.is_here(origin[1]) AND remembered -> 'origin' <> to_jsonb(origin) AND made_anew IS NOT TRUE
     OR fanlight.is_here(remembered ->> 'home') AND remembered -> 'number' IN (SELECT to_jsonb(number) FROM fanlight.records) THEN
     RETURN false;
   END IF;
@@ -114,7 +115,10 @@ BEGIN
     due := fanlight.leaving_out_both(due, jsonb_build_object('aliases', ARRAY(
       SELECT a FROM jsonb_array_elements(remembered -> 'aliases') a WHERE present #> '{lists,left_out}' ? (a ->> 'pattern'))));
   END IF;
-  IF (remembered -> 'origin' ->> 1 <> origin[2]) IS NOT TRUE THEN
+  IF made_anew THEN -- That setup gave every list, if only as empty.
+    due := fanlight.with_later_settings(due, jsonb_set(remembered, '{changed}'::text[], (
+      SELECT jsonb_object_agg(list, int8in(textout(remembered -> 'origin' ->> 1))) FROM unnest('{settings,fixed_settings,accepted}'::text[]) list) || (remembered -> 'changed')));
+  ELSIF (remembered -> 'origin' ->> 1 <> origin[2]) IS NOT TRUE THEN
     due := fanlight.with_later_settings(due, remembered);
   END IF;
   IF due <> present AND NOT only_look THEN

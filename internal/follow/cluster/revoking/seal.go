@@ -1,0 +1,104 @@
+package revoking
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/klauspost/compress/flate"
+
+	"github.com/fanlight/fanlight/internal/format/revocation"
+)
+
+const (
+	// MaxSealedBytes bounds the lease. 50,000 entries with a UUID each take less than half of it.
+	MaxSealedBytes = 6 << 20
+	// leastBytes has PostgreSQL keep the lease out of line, so that no heartbeat writes it again.
+	leastBytes = 2 << 10
+	sealFormat = 1
+)
+
+// ErrOtherSecret says that a list was sealed by another cluster, or before the secret changed.
+var ErrOtherSecret = errors.New("it was sealed with another cluster secret")
+
+// Seal has the keys of the cluster's secret and of any alternate one. Any login can read the lease, so its list is encrypted.
+type Seal [][]byte
+
+// Mark names the first key, and gives nothing of it away.
+func (s Seal) Mark() string { return mark(s[0]) }
+
+// HasMark reports whether a Mark is that of one of the keys.
+func (s Seal) HasMark(text string) bool {
+	return slices.ContainsFunc(s, func(key []byte) bool { return mark(key) == text })
+}
+
+func mark(key []byte) string { return hex.EncodeToString(derive(key, []byte("mark"))[:8]) }
+
+func derive(key, from []byte) []byte {
+	mac := hmac.New(sha256.New, key)
+	mac.Write(from)
+	return mac.Sum(nil)
+}
+
+func cipherOf(key []byte) cipher.AEAD {
+	block, _ := aes.NewCipher(derive(key, []byte("cipher"))) // The sizes are right.
+	sealer, _ := cipher.NewGCM(block)
+	return sealer
+}
+
+// close gives equal texts for equal lists, so that a new reader need not write. Of a list that is too long it
+// leaves out the undone entries first, and then the oldest.
+func (s Seal) close(list *revocation.List) sealedList {
+	entries := list.Entries()
+	text := s.encrypt(entries)
+	if len(text) <= MaxSealedBytes {
+		return sealedList{text, list, list.Digest()}
+	}
+	newest := slices.Clone(entries[len(entries)-len(entries)/16:])
+	entries = slices.Concat(slices.DeleteFunc(entries[:len(entries)-len(newest)], func(e revocation.Entry) bool { return e.Undone }), newest)
+	for text = s.encrypt(entries); len(text) > MaxSealedBytes; text = s.encrypt(entries) {
+		entries = entries[len(entries)-len(entries)*(MaxSealedBytes*9/10)/len(text):]
+	}
+	part, _ := new(revocation.List).With(entries)
+	return sealedList{text, part, list.Digest()}
+}
+
+func (s Seal) encrypt(entries []revocation.Entry) string {
+	var plain bytes.Buffer
+	packer, _ := flate.NewWriter(&plain, flate.DefaultCompression) // Nothing here can fail.
+	_ = json.NewEncoder(packer).Encode(entries)
+	_ = packer.Close()
+	plain.Write(make([]byte, max(0, leastBytes-plain.Len())))
+	sealer := cipherOf(s[0])
+	nonce := derive(derive(s[0], []byte("nonce")), plain.Bytes())[:sealer.NonceSize()]
+	return base64.RawStdEncoding.EncodeToString(sealer.Seal(append([]byte{sealFormat}, nonce...), nonce, plain.Bytes(), nil))
+}
+
+func (s Seal) open(text string) (entries []revocation.Entry, err error) {
+	if text == "" {
+		return nil, nil
+	}
+	sealed, err := base64.RawStdEncoding.DecodeString(text)
+	if err != nil || len(sealed) < leastBytes || sealed[0] != sealFormat {
+		return nil, errors.New("it is damaged, or of a later release")
+	}
+	for _, key := range s {
+		sealer := cipherOf(key)
+		nonce, body := sealed[1:1+sealer.NonceSize()], sealed[1+sealer.NonceSize():]
+		if plain, err := sealer.Open(nil, nonce, body, nil); err == nil {
+			if err := json.NewDecoder(flate.NewReader(bytes.NewReader(plain))).Decode(&entries); err != nil {
+				return nil, fmt.Errorf("it is damaged: %w", err)
+			}
+			return entries, nil
+		}
+	}
+	return nil, ErrOtherSecret
+}

@@ -1,0 +1,65 @@
+package auth
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/format/revocation"
+)
+
+// A token from an issuer whose clock is ahead looks newer than a revocation that follows it. Only the node that was
+// shown it knows better. So it remembers such tokens for a moment, and has the entry refuse them everywhere.
+const (
+	// earlyFor allows for a revocation that is long on its way.
+	earlyFor      = clockSkew + time.Minute
+	maxEarlyBytes = 8 << 20
+)
+
+type earlyToken struct {
+	mark          string
+	shown, issued time.Time
+}
+
+// earlyTokens has the oldest first.
+type earlyTokens struct {
+	mu     sync.Mutex
+	tokens []earlyToken
+	bytes  int
+}
+
+func (e *earlyTokens) note(mark string, issued time.Time) {
+	now := time.Now()
+	if issued.Unix() <= now.Unix() {
+		return
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.tokens, e.bytes = append(e.tokens, earlyToken{mark, now, issued}), e.bytes+len(mark)
+	for len(e.tokens) > 0 && (e.bytes > maxEarlyBytes || now.Sub(e.tokens[0].shown) > earlyFor) {
+		e.bytes -= len(e.tokens[0].mark)
+		e.tokens[0], e.tokens = earlyToken{}, e.tokens[1:]
+	}
+}
+
+// Widen gives those of some entries that must also refuse a token with a later iat, which this node was shown before them.
+func (v *Verifier) Widen(news []revocation.Entry) (wider []revocation.Entry) {
+	v.early.mu.Lock()
+	tokens := slices.Clone(v.early.tokens)
+	v.early.mu.Unlock()
+	for _, entry := range news {
+		if entry.Undone || entry.NewerToo || time.Since(entry.At) > earlyFor {
+			continue
+		}
+		may, before := revocation.Sift([]revocation.Entry{entry}), max(entry.At.Unix(), entry.IssuedBy)
+		for _, t := range tokens {
+			if t.shown.Before(entry.At) && t.issued.Unix() > max(before, entry.IssuedBy) && may(t.mark) && v.Has(t.mark, entry.Issuer, entry.Claim, entry.Value) {
+				entry.IssuedBy = t.issued.Unix()
+			}
+		}
+		if entry.IssuedBy > before {
+			wider = append(wider, entry)
+		}
+	}
+	return wider
+}

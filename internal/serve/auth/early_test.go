@@ -1,0 +1,49 @@
+package auth
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/format/revocation"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+)
+
+const revokingSecret = "a secret that is long enough for a node"
+
+func TestATokenFromAClockThatIsAheadCannotSignInAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var register revocation.Register
+		config := Config{Issuer: Issuer{Secrets: []string{revokingSecret}}, Revocations: &register}
+		shown, other := verifierOf(t, config), verifierOf(t, config)
+		issue := func(sub string) string {
+			return hs256(t, revokingSecret, fmt.Sprintf(`{"sub":%q,"iat":%d}`, sub, time.Now().Unix()+5))
+		}
+		stolen := issue("ann")
+		if _, err := shown.Verify(t.Context(), stolen); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		news := []revocation.Entry{{Target: revocation.Target{Claim: "sub", Value: "ann"}, At: time.Now()}}
+		register.Merge(append(news, shown.Widen(news)...))
+		if _, err := other.Verify(t.Context(), stolen); !errors.Is(err, ErrRevoked) {
+			t.Errorf("the stolen token got %v", err)
+		}
+		if _, err := other.Verify(t.Context(), issue("ann")); err != nil {
+			t.Errorf("a new token got %v", err)
+		}
+	})
+}
+
+func TestANodeInDoubtRefusesNobodyForGood(t *testing.T) {
+	var register revocation.Register
+	register.Merge([]revocation.Entry{{Target: revocation.Target{Claim: "sub", Value: "ann"}, At: time.Now()}})
+	register.DoubtUnless(func() bool { return false })
+	v := verifierOf(t, Config{Issuer: Issuer{Secrets: []string{revokingSecret}}, Revocations: &register})
+	_, err := v.Verify(t.Context(), hs256(t, revokingSecret, `{"sub":"ann"}`))
+	if _, forNow := errors.AsType[*delivery.Refusal](err); !forNow {
+		t.Errorf("got %v", err)
+	}
+}
