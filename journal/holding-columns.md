@@ -39,7 +39,7 @@ Partitions, heirs and parents hold the columns that they share alike. Otherwise 
 ## Upgrades
 
 A node of 0.3.0 would take an unheld column for one full of NULLs, and as the reader it would forget the mark. So it is relayed no log past the first such catalog. For a rolling upgrade to stay unnoticed,
-the reader drops nothing until it has heard no such node for 30 s [of its own uptime](bugs/restart-strands-earlier-nodes.md), and the stamp then remembers that. `--leave-out` does not wait.
+the reader drops nothing while [the lease lists such a node](bugs/admin-upgraded-node-strands-the-rest.md), and the stamp then remembers that. `--leave-out` does not wait.
 
 ## Wrong guesses
 

@@ -5,6 +5,8 @@ Topic: Clients and sign-in
 A security review of 0.3.0 ended a session at the provider, and rows kept coming until the token expired. A policy that looks the
 session up works, but puts every session on every node's disk.
 
+This is the first design. [The second](revocations-in-the-lease.md) replaced its rules on the database and on a node that was away.
+
 ## Where the list lives
 
 | Option | For | Against |

@@ -1,0 +1,39 @@
+# Whose notes are on a disk
+
+Topic: The cluster
+
+## Problem
+
+A node keeps the setup's options and the revocations beside its tables, since they must outlast a restore. A tester got staging's `--setting` into a real database
+in two ways: from a peer on a restored dump, and from a directory that had served staging. The tables were never at risk, because the database vouches for them. It cannot vouch for what it is meant to have lost.
+
+## Options
+
+Only the last was built. The others failed on paper.
+
+| Option | Fails when |
+|---|---|
+| Seal the notes with the cluster secret | Both clusters have one secret. Or a leaked secret is replaced in one restart, which would lose the cluster's own notes. |
+| Seal them with the database's identity | The database is restored, which is what they are for. |
+| A random name in the lease | A dump carries the lease. If each new history drew a new name, an empty node that came up first would disown all others. |
+| **The history, then the secret and the roster** | See the limits. |
+
+## As built
+
+The file `cluster` has the last history, the last roster and a mark of the secret. `member/notes.go` holds the notes back until one of these is true:
+
+| What the node finds | The notes are |
+|---|---|
+| The database has that history | its own, whatever the secret |
+| A new history is being started, or a node of its roster has the current one | its own if the secret fits |
+| Only strangers have the current history, for 0.7 s | foreign |
+
+Options pass only between kin. Revocations must also pass while the database is down, so they go between *mates* too: nodes of the saved roster with the same history, while one of them has yet to reach the database.
+A node on a copy of a whole disk has the original's history, but is not in the original's roster.
+
+Hearing options later opened a race: after a restore, an empty node could publish a left-out table before a peer had settled its notes. So a first copy waits up to 2 s for such peers.
+
+## Limits
+
+A foreign directory is still believed if it has the same secret, and either joins during a first copy or comes from a cluster whose nodes have the same names.
+One from an earlier release has no mark, so it counts as having the same secret.
