@@ -12,4 +12,4 @@ nobody was served for 36 s, and then everyone got the reset `history`. No answer
 **Cost.** A lone node drops them 30 s after its upgrade. An old node that stays away for longer must still be upgraded before it can follow.
 So must one that needs a checkpoint which only new nodes have. That happened in another such restart, where the old nodes' logs ended with an earlier reader's doubts.
 
-**Test.** `TestANodeThatStartsExpectsAnEarlierPeer`.
+**Test.** [A list in the lease](admin-upgraded-node-strands-the-rest.md) has replaced this fix, and has the test.
