@@ -19,6 +19,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [outbox](outbox.md): The outbox: writes that wait for a signal
 - [poor-link](poor-link.md): Results on a link that keeps breaking, and queries for a day
 - [receipts](receipts.md): Receipts: whether the database still has a write
+- [revocations-in-the-lease](revocations-in-the-lease.md): Revocations in the lease
 - [revoking](revoking.md): Revoking a user's tokens
 - [typescript-client](typescript-client.md): The TypeScript client
 - [watching-one-user](watching-one-user.md): The audit log, inspect and spans
@@ -193,6 +194,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [storms](storms.md): Storms, and sending load where there is room
 - [takeover](takeover.md): Shortening a takeover
 - [warm-standby](warm-standby.md): A warm standby within eight connections
+- [who-is-kin](who-is-kin.md): Whose notes are on a disk
 - [zones](zones.md): Placing the lease, the standby and the relays
 
 ## The stand-in

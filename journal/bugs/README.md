@@ -6,12 +6,21 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [activity](activity.md): A hook in an `Activity` that was shown again had old rows as `live`
 - [address-moves-between-full-servers](address-moves-between-full-servers.md): An address that moves from a nearly full server to a full one goes unseen
 - [admin-autoscaling-stops-most-nodes](admin-autoscaling-stops-most-nodes.md): Turning on autoscaling left one node
+- [admin-backup-from-before-undo-drops-options](admin-backup-from-before-undo-drops-options.md): A return to before `setup --undo` dropped the later options
 - [admin-check-passes-left-out-column](admin-check-passes-left-out-column.md): `check` passes a query that needs a left-out column
+- [admin-copy-changes-options-of-original](admin-copy-changes-options-of-original.md): A restored copy's options were written into the original database
 - [admin-detached-partition-shows-left-out-column](admin-detached-partition-shows-left-out-column.md): A left-out column comes back after a detach, a rename or a restore
 - [admin-far-expiry-hides-from-inspect](admin-far-expiry-hides-from-inspect.md): A far expiry hid a node's connections from `inspect`
+- [admin-foreign-disk-changes-options](admin-foreign-disk-changes-options.md): Another cluster's directory changed the setup's options
+- [admin-foreign-disk-erases-remembered-options](admin-foreign-disk-erases-remembered-options.md): Another cluster's directory made nodes forget `--leave-out`
+- [admin-foreign-disk-lifts-revocation](admin-foreign-disk-lifts-revocation.md): Another cluster's directory lifted a ban
+- [admin-half-closed-socket-outlasts-revocation](admin-half-closed-socket-outlasts-revocation.md): Rows left a half-closed socket after a revocation
 - [admin-haproxy-refuses-large-token](admin-haproxy-refuses-large-token.md): HAProxy's file refused a large token
+- [admin-later-revoke-drops-newer-too](admin-later-revoke-drops-newer-too.md): A plain revocation lifted a ban
 - [admin-nginx-logs-parameters](admin-nginx-logs-parameters.md): nginx logged a query's parameters while a node was down
 - [admin-restore-shows-left-out-column](admin-restore-shows-left-out-column.md): A restore serves the left-out column of a renamed table
+- [admin-revoke-needs-database-after-restart](admin-revoke-needs-database-after-restart.md): A node that restarted while the database was down could not revoke
+- [admin-upgraded-node-strands-the-rest](admin-upgraded-node-strands-the-rest.md): An upgraded node stranded the nodes that came up later
 - [all-fetch](all-fetch.md): One lost disk starts a new history, just after the other nodes have fetched (open)
 - [app-database-vacuum-full-resets](app-database-vacuum-full-resets.md): VACUUM FULL of the database reset readers
 - [app-owner-search-path-refuses-all](app-owner-search-path-refuses-all.md): `setup` and `check` pass, and nodes refuse every query
@@ -264,6 +273,8 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [half-lost](half-lost.md): The slot stands still when half of the nodes are lost
 - [haproxy-refuses-when-all-are-late](haproxy-refuses-when-all-are-late.md): HAProxy's example refused everyone when all nodes were late
 - [hidden-stale](hidden-stale.md): A hidden page's listeners hear of a stale mark late
+- [history-returning-node-ends-forgiven-user](history-returning-node-ends-forgiven-user.md): A node that had missed an undo refused a good token for good
+- [history-revoke-succeeds-on-one-starting-node](history-revoke-succeeds-on-one-starting-node.md): A starting node confirmed a revocation that no peer had
 - [idle-node-keeps-dropped-table](idle-node-keeps-dropped-table.md): An idle node kept a dropped table on its disk
 - [index-hides-materialized-view](index-hides-materialized-view.md): An index does not hide a materialized view
 - [index-waits-for-copy](index-waits-for-copy.md): An index that is built concurrently waits for a copy
@@ -328,6 +339,8 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [known-9](known-9.md): A part of a dump takes one more option where Fanlight is not
 - [known-left-out-column](known-left-out-column.md): A renamed left-out column is held again after a first copy
 - [known-outbox-after-failover](known-outbox-after-failover.md): A confirmed write that a failover lost was gone with no word
+- [known-revocation-forgotten](known-revocation-forgotten.md): Revocations were lost with all disks
+- [known-revocation-late](known-revocation-late.md): Rows went out after a revocation, and an early token signed in again
 - [known-saved-rows-lack-write](known-saved-rows-lack-write.md): After a crash, saved rows lacked a write that had left the outbox
 - [known-unpaired-lists](known-unpaired-lists.md): Two unordered lists did not pair
 - [kotlin-sign-out-misses-writes](kotlin-sign-out-misses-writes.md): A sign-out in Kotlin overlooked unsent writes
@@ -781,4 +794,6 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [windows-9](windows-9.md): `FILTER` did not guard an aggregate's argument
 - [withheld-log-resets](withheld-log-resets.md): An open migration resets its dependents if the physical log cannot be read
 - [write-leaves-its-transaction](write-leaves-its-transaction.md): An offline write committed twice, or by half
+- [zone-cut-off-node-confirms-revocation](zone-cut-off-node-confirms-revocation.md): A node that was cut off confirmed a revocation by itself
+- [zone-first-node-up-ignores-revocation](zone-first-node-up-ignores-revocation.md): The first node up served a revoked token
 - [zone-restarted-standby-resets-roles](zone-restarted-standby-resets-roles.md): A rolling restart reset the readers of row security

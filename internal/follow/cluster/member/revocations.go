@@ -152,7 +152,7 @@ func (m *Member) Judge(stored []string, inDatabase bool, names map[string]string
 		default:
 			v.Away = append(v.Away, p.address)
 			// It may be serving, on the database's side of a cut.
-			unseen = unseen || !stopped && !(m.heard(p) && p.Database == 0) && (p.kin || slices.Contains(roster, p.address))
+			unseen = unseen || !stopped && (!m.heard(p) || p.Database != 0) && (p.kin || slices.Contains(roster, p.address))
 		}
 	}
 	leader := m.leader()
