@@ -26,12 +26,12 @@ test("the client and its hook are under 24 kB compressed", (t) => {
   assert.ok(compressed < 23_800);
 });
 
-test("only a program that imports offline storage has its code, which is under 6 kB compressed", (t) => {
+test("only a program that imports offline storage has its code, which is under 7 kB compressed", (t) => {
   const plain = bundle('export * from "@fanlight/client"');
   const offline = bundle('export * from "@fanlight/client"; export * from "@fanlight/client/offline"');
   const added = gzipSync(offline, { level: 9 }).length - gzipSync(plain, { level: 9 }).length;
   t.diagnostic(`${added} bytes more with gzip`);
-  assert.ok(added < 6000);
+  assert.ok(added < 6500);
   assert.deepEqual([plain.includes("getAllKeys"), offline.includes("getAllKeys")], [false, true]);
 });
 

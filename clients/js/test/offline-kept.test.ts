@@ -224,3 +224,50 @@ test("a kept query outlasts another tab's save, and goes with its error or a sig
   await next.signOut();
   assert.ok(!has("pinned"));
 });
+
+for (const [screen, opens] of [
+  ["boiler", "stale boiler"],
+  ["roof", "loading"],
+] as const) {
+  test(`a kept query's saved rows stand until it has loaded again, and no row that has gone: ${screen}`, async (t) => {
+    const { launch, connect, pass } = await keepThree(t);
+    const { client, list } = await launch();
+    const node = await connect();
+    node.step();
+    for (const [token, title] of [
+      [tokenOf("ann", { tenant: 2 }), "other"],
+      [tokenOf("ann"), screen],
+    ] as const) {
+      client.setToken(token);
+      node.acceptToken();
+      node.step(reset((list as LiveQuery).id, ["1", title]));
+      await pass(1100);
+      node.step();
+      await pass(1100);
+    }
+    client.close();
+    await pass(10);
+    const next = await launch();
+    assert.deepEqual([next.list, next.client.subscribe(numbered(1))].map(shown), [opens, "stale kept1"]);
+  });
+}
+
+test("at the user's limit a kept query goes after the closed ones, and with an event", async (t) => {
+  const { launch, connect, pass } = await device(t);
+  const { client, events } = await launch();
+  const node = await connect();
+  node.step();
+  const done = client.keep(numbered(1));
+  node.step(reset(node.ids.at(-1)!));
+  await done;
+  const meetLimit = async () => {
+    node.step(end(node.ids.at(-1)!, "54000", 0, "the user's queries take too much"));
+    await pass(10);
+    return [
+      client.results.all.map(({ query }) => query.sql.slice(22)),
+      events.filter(({ kind }) => kind === "unsaved").length,
+    ];
+  };
+  assert.deepEqual(await meetLimit(), [["jobs", "jobs WHERE id = $1"], 0]);
+  assert.deepEqual(await meetLimit(), [["jobs"], 1]);
+});

@@ -1,11 +1,13 @@
 // Tabs that share a store, and stores that fail.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { sql } from "../src/index.js";
+import type { LiveQuery } from "../src/livequery.js";
 import type { Store } from "../src/offline/index.js";
-import { ann, device, shown } from "./device.js";
-import { reset } from "./fake.js";
+import { ann, device, notes, shown } from "./device.js";
+import { insert, move, reset, seeded } from "./fake.js";
 
 test("a tab that was never served does not write older rows over newer ones", async (t) => {
   const { launch, connect, pass, has } = await device(t);
@@ -85,17 +87,20 @@ for (const closesQuery of [false, true]) {
   });
 }
 
-test("the last save waits for no read, since a page that is being left gets no answer", async (t) => {
-  const { launch, connect, pass, has, tab, disk } = await device(t);
-  const store: Store = { ...tab(), peek: (key) => disk.get(key) };
-  const { client } = await launch(ann, store);
-  const node = await connect();
-  store.getItem = () => new Promise(() => {});
-  node.step(reset(node.ids[0]!));
-  client.close();
-  await pass(10);
-  assert.deepEqual([has("boiler"), has("gate")], [false, true]);
-});
+for (const kind of ["IndexedDB", "IndexedDB with no localStorage", "the application's"]) {
+  test(`the last save waits for no read, since a page that is being left gets no answer: ${kind}`, async (t) => {
+    const { launch, connect, pass, has, tab, disk } = await device(t);
+    const store: Store = tab();
+    if (kind !== "the application's") store.peek = (key) => (kind === "IndexedDB" ? disk.get(key) : undefined);
+    const { client } = await launch(ann, store);
+    const node = await connect();
+    store.getItem = () => new Promise(() => {});
+    node.step(reset(node.ids[0]!));
+    client.close();
+    await pass(10);
+    assert.deepEqual([has("boiler"), has("gate")], [false, true]);
+  });
+}
 
 test("rows that were saved with no era are erased", async (t) => {
   const { launch, has, disk } = await device(t);
@@ -103,7 +108,7 @@ test("rows that were saved with no era are erased", async (t) => {
   assert.deepEqual([shown((await launch()).list), has("boiler")], ["loading", false]);
 });
 
-test("rows are not shown once a later save has begun, though that was cut short", async (t) => {
+test("rows are not shown once a later save has begun, though that was cut short and had many others", async (t) => {
   const { launch, connect, pass, tab } = await device(t);
   const store = tab();
   const { client } = await launch(ann, {
@@ -111,10 +116,68 @@ test("rows are not shown once a later save has begun, though that was cut short"
     setItem: (key, value) => key.includes("/rows/") || store.setItem(key, value),
   });
   const node = await connect();
-  node.step(reset(node.ids[0]!));
+  node.step(reset(node.ids[0]!, ["2", "x".repeat(30_000)]));
   client.close();
   await pass(10);
-  assert.equal(shown((await launch()).list), "loading");
+  const next = await launch();
+  assert.deepEqual([next.list, next.client.subscribe(notes)].map(shown), ["loading", "stale gate"]);
+});
+
+for (const seed of [1, 2, 3]) {
+  test(`whichever saves are cut short, the next start has the last rows: seed ${seed}`, async (t) => {
+    const { launch, connect, pass, tab } = await device(t);
+    const random = seeded(seed);
+    let last = "stale boiler";
+    for (let run = 0; run < 15; run++) {
+      const store = tab();
+      const { client, list } = await launch(ann, store);
+      assert.equal(shown(list), last);
+      const node = await connect();
+      const id = node.ids[client.results.all.indexOf(list as LiveQuery)]!;
+      for (let steps = random(6); steps >= 0; steps--) {
+        if (steps === 0 && random(4))
+          store.setItem = (key, value) => key.includes("/rows/") || tab().setItem(key, value);
+        const [from, to] = [random(list.result.rows.length), random(list.result.rows.length)];
+        node.step([insert(id, to, ["1", `${run}`]), move(id, from, to), move(id, from, to, `~${run}`)][random(3)]!);
+        if (steps > 0 && random(2)) await pass(1100);
+      }
+      last = shown(list).replace("live", "stale");
+      client.close();
+      await pass(10);
+    }
+  });
+}
+
+test("a tab that closes just after another has saved later rows leaves those", async (t) => {
+  const { launch, connect, pass, has, tab, disk } = await device(t);
+  const start = async () => ({
+    ...(await launch(ann, { ...tab(), peek: (key) => disk.get(key) })),
+    node: await connect(),
+  });
+  const [behind, ahead] = [await start(), await start()];
+  behind.node.stepTo(5);
+  await pass(100);
+  behind.node.stepTo(6);
+  ahead.node.stepTo(7, reset(ahead.node.ids[0]!));
+  await pass(100);
+  behind.client.close();
+  await pass(10);
+  assert.deepEqual([has("boiler"), has("gate")], [false, true]);
+});
+
+test("the rows that 0.3.0 saved open whole, and move at the first save", async (t) => {
+  const { launch, connect, pass, disk } = await device(t);
+  disk.clear();
+  const stored = JSON.parse(readFileSync("test/stored/0.3.0.json", "utf8"));
+  for (const [key, value] of Object.entries<string>(stored)) disk.set(key, value);
+  for (const moved of [false, true]) {
+    const { client, list } = await launch();
+    assert.deepEqual([list, client.subscribe(notes)].map(shown), ["stale boiler", "stale gate"]);
+    assert.equal(Object.keys(stored).filter((key) => disk.has(key)).length, moved ? 1 : 3);
+    (await connect()).step();
+    await pass(100);
+    client.close();
+  }
 });
 
 test("rows that have not changed outlast a save that was cut short", async (t) => {

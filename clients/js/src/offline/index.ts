@@ -1,8 +1,8 @@
 import type { OfflineStorage } from "../storage.js";
+import { nobody } from "./era.js";
 import { indexedDBStore } from "./indexeddb.js";
 import { ResultKeeper } from "./keep.js";
 import { Shelf, type Store } from "./shelf.js";
-import { nobody } from "./signout.js";
 
 export type { OfflineStorage, Store };
 

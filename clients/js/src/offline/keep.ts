@@ -10,10 +10,11 @@ import type { Item, Progress, Step } from "../records.js";
 import type { Statement } from "../requests.js";
 import type { Results } from "../results.js";
 import { clearTimer, setTimer, type Timer } from "../time.js";
+import { anybody } from "./era.js";
 import { Pins } from "./pins.js";
-import { isCurrent, keyOf, resultOf, Saver, statementKey } from "./saver.js";
-import type { Pin, SavedResult, Shelf, Snapshot } from "./shelf.js";
-import { anybody } from "./signout.js";
+import { isCurrent, resultOf, Saver, statementKey } from "./saver.js";
+import type { Pin, Shelf } from "./shelf.js";
+import { keyOf, type SavedResult, type Snapshot } from "./snapshot.js";
 
 /** How long a connection waits for a store. */
 const restoreLimitMs = 3000;
@@ -31,16 +32,21 @@ class KeptQuery extends LiveQuery {
     private readonly results: Results,
     { sql, params }: Statement,
     private readonly pins: Pins,
+    private readonly report: (error: Error) => void,
   ) {
     super(results, { sql, params, key: "", rowMaker: () => () => null }, 0n);
   }
 
-  /** The application hears nothing of it. */
+  /** The application hears only of the end of one that is pinned. */
   override apply(item: Item, before: bigint): undefined {
     super.apply(item, before);
     if (item.kind !== "end") return;
     const pinned = this.pins.has(statementKey(this));
-    if (pinned && this.retry === undefined) void this.pins.set(this.query, 0);
+    if (pinned && this.retry === undefined) {
+      void this.pins.set(this.query, 0);
+      // It comes amid a step.
+      void Promise.resolve(new Error(`a kept query has ended: ${item.error.message}`)).then(this.report);
+    }
     if (!pinned && item.error.code === nodeFull) this.discard();
   }
 
@@ -89,7 +95,7 @@ export class ResultKeeper implements Keeper {
     private readonly signedOut: () => void,
   ) {
     const current = () => [...this.#kept.values(), ...results.all.filter((one) => one.watched)];
-    this.#saver = new Saver(results, shelf, current, this.#report);
+    this.#saver = new Saver(results, shelf, this.#pins, current, this.#report);
     shelf.open((user) => this.#hearSignOut(user));
   }
 
@@ -131,7 +137,7 @@ export class ResultKeeper implements Keeper {
       if (isOpen && this.#pins.has(key) && !this.#kept.has(key)) this.#ask(subscription.query);
       return;
     }
-    const kept = new KeptQuery(this.results, subscription.query, this.#pins);
+    const kept = new KeptQuery(this.results, subscription.query, this.#pins, this.#report);
     this.#discard(key);
     this.#kept.set(key, kept);
     this.#handOver(subscription, kept);
@@ -171,11 +177,12 @@ export class ResultKeeper implements Keeper {
 
   makeRoom(subscription: LiveQuery, { code, message }: FanlightError): boolean {
     const crowded = code === nodeFull || (code === overLimit && sharedLimit.test(message));
-    if (!subscription.watched || !crowded) return false;
+    const { watched } = subscription;
+    if (!crowded || !(watched || this.#pins.has(statementKey(subscription)))) return false;
     // One that was asked before the last ones went has yet to try the room that they left.
     if (!subscription.held && subscription.id <= this.#roomMadeAt) return true;
     const loose = this.#unpinned();
-    const spare = loose.length > 0 ? loose : [...this.#kept.keys()];
+    const spare = loose.length > 0 || !watched ? loose : [...this.#kept.keys()];
     const older = spare.slice(0, Math.ceil(spare.length / 2));
     if (older.length === 0) return false;
     for (const key of older) this.#discard(key);
@@ -264,6 +271,7 @@ export class ResultKeeper implements Keeper {
     if (!this.#started || !claims || this.#signedOutElsewhere) return;
     for (const resume of this.#pinning.splice(0)) resume();
     const revocations = this.#revocations;
+    this.#saver.loading++;
     this.#restored = new Promise((resolve) => {
       const limit = setTimer(resolve, restoreLimitMs);
       void Promise.all([this.shelf.loadPins(claims), this.shelf.load(claims)])
@@ -275,6 +283,7 @@ export class ResultKeeper implements Keeper {
         )
         .catch(this.#report)
         .finally(() => {
+          this.#saver.loading--;
           clearTimer(limit);
           resolve();
         });
@@ -294,6 +303,7 @@ export class ResultKeeper implements Keeper {
     const { results } = this;
     const own = mayShow({ ...snapshot.place, claims: snapshot.claims }, results.claims);
     if (!own) return;
+    this.#saver.found(snapshot);
     // A position that a node has served never goes back.
     if (results.servedHistory || this.connection.session || results.all.some(({ held }) => held)) {
       this.#askAgain(snapshot);
@@ -318,7 +328,7 @@ export class ResultKeeper implements Keeper {
   }
 
   #ask(statement: Statement): KeptQuery {
-    const kept = new KeptQuery(this.results, statement, this.#pins);
+    const kept = new KeptQuery(this.results, statement, this.#pins, this.#report);
     this.results.request(kept);
     this.#kept.set(statementKey(kept), kept);
     return kept;

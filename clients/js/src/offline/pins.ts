@@ -1,6 +1,6 @@
 import type { Statement } from "../requests.js";
-import { keyOf } from "./saver.js";
-import type { Pin, SavedResult } from "./shelf.js";
+import type { Pin } from "./shelf.js";
+import { keyOf, type SavedResult } from "./snapshot.js";
 
 /** The queries that `client.keep` holds for the present claims. */
 export class Pins {

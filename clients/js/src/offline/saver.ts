@@ -1,9 +1,10 @@
 import type { LiveQuery } from "../livequery.js";
 import { nowhere, type Place } from "../records.js";
-import type { Statement } from "../requests.js";
 import type { Results } from "../results.js";
 import { clearTimer, setTimer, type Timer } from "../time.js";
-import type { SavedResult, Shelf } from "./shelf.js";
+import type { Pins } from "./pins.js";
+import type { Shelf } from "./shelf.js";
+import { keyOf, type SavedResult, type Snapshot } from "./snapshot.js";
 
 /** The least time between two saves. */
 const saveEveryMs = 1000;
@@ -11,23 +12,30 @@ const saveEveryMs = 1000;
 const restFactor = 10;
 /** How often rows that have not changed are looked for in the store, and given a later position. */
 const placeEveryMs = 5000;
+/** How long a snapshot may stand for the sake of its queries that are loading again. */
+const awaitRowsMs = 60_000;
 /** A browser's signs that the page may never run again. */
 const leaveEvents = ["visibilitychange", "pagehide"];
 
-export const keyOf = ({ sql, params }: Statement): string => JSON.stringify([sql, params]);
 export const statementKey = ({ query }: LiveQuery): string => keyOf(query);
 
 /** Whether a subscription has rows that are right at the client's position. */
 export const isCurrent = (subscription: LiveQuery): boolean => !!subscription.held && !subscription.lacks(2n ** 64n);
 
-/** The node's own cells, which no parser or application has touched. They are the subscription's, and change with it. */
+/** The node's own cells, which no parser or application has touched. */
 export const resultOf = ({ query, held }: LiveQuery): SavedResult => ({
   sql: query.sql,
   params: query.params,
   cursor: held!.cursor,
   columns: held!.columns,
-  rows: held!.cells,
+  rows: [...held!.cells],
 });
+
+/** Whether a result still has every row that was saved. */
+function hasAll(now: SavedResult, saved: SavedResult): boolean {
+  const texts = new Set(now.rows.map((row) => JSON.stringify(row)));
+  return saved.rows.every((row) => texts.has(JSON.stringify(row)));
+}
 
 /** Decides when a client's results are written. It runs only between batches, so they are at one position. */
 export class Saver {
@@ -43,11 +51,17 @@ export class Saver {
   #since = nowhere;
   #placeAt = -Infinity;
   #heardAt = -Infinity;
+  /** The last snapshot that this tab has loaded or saved, and since when that has waited for rows. */
+  #earlier: Snapshot | undefined;
+  #waitingSince: number | undefined;
+  /** How many loads are under way. A save would replace what they are about to find. */
+  loading = 0;
 
   /** `current` gives the subscriptions, in the order in which to restore them. */
   constructor(
     private readonly results: Results,
     private readonly shelf: Shelf,
+    private readonly pins: Pins,
     private readonly current: () => LiveQuery[],
     private readonly report: (error: unknown) => void,
   ) {}
@@ -65,6 +79,13 @@ export class Saver {
   /** The shelf no longer has what was saved. */
   forget(): void {
     this.#saved = [];
+    this.#earlier = undefined;
+  }
+
+  found(snapshot: Snapshot): void {
+    this.#saved = [];
+    this.#earlier = snapshot;
+    this.#waitingSince = undefined;
   }
 
   /** Saves nothing more until the next `plan`. */
@@ -89,7 +110,7 @@ export class Saver {
   #save(last: boolean): void {
     const due = !!this.#timer;
     this.#rest();
-    if (!this.results.owned || !this.#begun) return;
+    if (!this.results.owned || !this.#begun || this.loading > 0) return;
     const started = performance.now();
     const { place, claims } = this.results;
     const distinct = [
@@ -100,6 +121,7 @@ export class Saver {
       ).values(),
     ];
     const results = distinct.map(resultOf);
+    if (this.#awaitsRows(results)) return;
     const parts = distinct.flatMap(({ held }) => [held!.cursor, held!.share()]);
     const state = [claims, place.history, ...parts];
     const changed = state.length !== this.#saved.length || state.some((part, i) => part !== this.#saved[i]);
@@ -109,16 +131,47 @@ export class Saver {
     if (changed) this.#since = place;
     const written =
       changed || (last && mayReplace)
-        ? this.shelf.save({ claims, place, results }, this.#since, mayReplace || (last && due))
+        ? this.shelf.save({ claims, place, results }, this.#since, mayReplace || (last && due), last)
         : this.shelf.advance(claims, place).then((stands) => {
             if (stands || !mayReplace) return;
             this.forget();
             this.flush();
           });
     this.#saved = state;
+    this.#earlier = { claims, place, results };
     this.#place = place;
     this.#placeAt = started;
     this.#notBefore = started + Math.max(saveEveryMs, restFactor * (performance.now() - started));
+    this.#follow(written);
+  }
+
+  /**
+   * Lets the earlier snapshot stand while queries that it has are loading, since rows of two positions cannot be saved
+   * together. Those that have lost a row meanwhile are taken out of it, which only a pinned query is worth.
+   */
+  #awaitsRows(results: readonly SavedResult[]): boolean {
+    const earlier = this.#earlier;
+    const answered = new Map(results.map((result) => [keyOf(result), result]));
+    const loading = new Set(this.results.all.flatMap((one) => (one.held ? [] : statementKey(one))));
+    const saved = earlier?.claims === this.results.claims ? earlier.results : [];
+    const missing = saved.map(keyOf).filter((key) => loading.has(key) && !answered.has(key));
+    this.#waitingSince = missing.length > 0 ? (this.#waitingSince ?? performance.now()) : undefined;
+    if (!earlier || !(performance.now() - this.#waitingSince! < awaitRowsMs)) return false;
+    const standing = saved.filter((result) => {
+      const now = answered.get(keyOf(result));
+      return now ? hasAll(now, result) : loading.has(keyOf(result));
+    });
+    if (standing.length < saved.length) {
+      if (!missing.some((key) => this.pins.has(key))) return false;
+      this.#earlier = { ...earlier, results: standing };
+      this.#follow(this.shelf.save(this.#earlier, earlier.place, true, true));
+    }
+    this.#saved = [];
+    this.#notBefore = performance.now() + saveEveryMs;
+    return true;
+  }
+
+  #follow(written: Promise<void>): void {
     this.#writes++;
     void written
       .catch((error) => {

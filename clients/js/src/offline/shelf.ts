@@ -1,11 +1,12 @@
-import type { Cell } from "../bytes.js";
 import type { Claims } from "../claims.js";
 import { crc32 } from "../hash.js";
 import { mayShow } from "../origin.js";
 import { digest, ownerOf, userOf } from "../owner.js";
-import type { Column, Place } from "../records.js";
+import type { Place } from "../records.js";
 import type { Statement } from "../requests.js";
-import { announceEra, anybody, eraAfter, follows, listenForEras, nobody, whoLeft } from "./signout.js";
+import { anybody, eraAfter, follows, nobody, whoLeft } from "./era.js";
+import { announce, listen, type Notice } from "./notices.js";
+import { type Difference, differences, printResult, readResults, type SavedResult, type Snapshot } from "./snapshot.js";
 
 type Entry = [key: string, value: string];
 
@@ -15,7 +16,7 @@ export interface Store {
   setItem(key: string, value: string): unknown;
   removeItem(key: string): unknown;
   getAllKeys(): readonly string[] | Promise<readonly string[]>;
-  /** @internal Gives an era at once, if it can. A page that is being left has no time for a read. */
+  /** @internal Gives an era at once, or `undefined` if it never can. A page that is being left has no time for a read. */
   peek?(key: string): string | null | undefined;
   /** @internal Looks and writes in one step, so that tabs which open an empty store together agree. */
   setIfMissing?(key: string, value: string): unknown;
@@ -23,31 +24,16 @@ export interface Store {
   setItems?(entries: Entry[]): unknown;
 }
 
-export interface SavedResult extends Statement {
-  cursor: Uint8Array;
-  columns: readonly Column[];
-  rows: Cell[][];
-  /** Its pin, in a snapshot from before pins had entries of their own. */
-  keptUntil?: number;
-}
-
 /** A query that `client.keep` holds until a time, in milliseconds since 1970. */
 export interface Pin extends Statement {
   until: number;
-}
-
-/** Results that are all right at one place. */
-export interface Snapshot {
-  claims: Claims;
-  place: Place;
-  results: SavedResult[];
 }
 
 const format = 1;
 /** How many security contexts keep their rows. Those saved longest ago go. */
 const maxOwners = 4;
 
-/** The last work that each store was given. A sign-out must come after the saves before it, and before the next load. */
+/** The last work that each store has yet to finish. A sign-out must come after the saves before it, and before the next load. */
 const queues = new WeakMap<Store, Promise<unknown>>();
 
 type PrintedPlace = [history: string, position: string, commitMicros: number];
@@ -62,6 +48,8 @@ interface PlaceEntry {
   checksum: number;
   place: PrintedPlace;
   since?: PrintedPlace;
+  /** The results, as they differ from the snapshot with an earlier checksum. */
+  ahead?: { of: number | undefined; results: Difference[] } | undefined;
 }
 
 const checksum = (text: string) => crc32(new TextEncoder().encode(text));
@@ -88,7 +76,7 @@ const isAsLate = (claims: Claims, place: Place, other: Place) =>
  *
  * - `rows/OWNER` is a whole snapshot behind its checksum. It is one entry, so no crash or other tab can leave two positions.
  * - `place/OWNER` says when and by which user that was last saved, and a later place at which the snapshot with that checksum still held.
- *   Any snapshot from before its `since` is outdated.
+ *   Any snapshot from before its `since` is outdated, unless the entry has the differences from that one.
  * - `pin/OWNER/QUERY` is a pin. It is apart from the rows, which may not have come yet, and which any tab replaces.
  * - `era` changes when all is erased. Snapshots of another era do not count, and a shelf of another writes no more.
  *   It is never empty, so a store that the browser has wiped is of no shelf's era.
@@ -110,8 +98,11 @@ export class Shelf {
   /** The owners whose rows it has loaded or saved. */
   readonly #used = new Set<string>();
   #saves = 0;
-  /** That of the last snapshot that was loaded or saved. */
+  /** Those of the last snapshot that was loaded or saved. */
   #checksum: number | undefined;
+  #results: SavedResult[] = [];
+  /** By owner, since where the rows of the latest save by any tab have been so. */
+  readonly #latest = new Map<string, Place>();
 
   constructor(
     private readonly store: Store,
@@ -145,60 +136,83 @@ export class Shelf {
     if (this.#heard) await this.#inEra().catch(() => {});
   }
 
-  hear(era?: string): void {
-    if (!era) void this.look();
-    else if (follows(era, this.#heard)) this.#enter(era);
+  hear(notice?: Notice): void {
+    if (!notice) void this.look();
+    else if (follows(notice.era, this.#heard)) this.#enter(notice.era);
+    else if (notice.saved && notice.era === this.#era) this.#latest.set(notice.saved.owner, notice.saved.since);
   }
 
   /** What is damaged, or of another format, counts as nothing. */
   load(claims: Claims): Promise<Snapshot | undefined> {
-    const owner = this.#ownerOf(claims);
     return this.#inTurn(async () => {
-      if (!owner || !(await this.#inEra())) return undefined;
-      const [entry, later] = await Promise.all([this.#get(`rows/${owner}`), this.#getPlace(owner)]);
+      if (!this.#ownerOf(claims) || !(await this.#inEra())) return undefined;
+      let owner = this.#ownerOf(claims);
+      let [entry, later] = await Promise.all([this.#get(`rows/${owner}`), this.#getPlace(owner)]);
+      if (!entry && !later && this.cluster) {
+        // Version 0.3.0 named no cluster. Its rows serve until the next save.
+        owner = ownerOf(claims);
+        later = await this.#getPlace(owner);
+        if (!later?.urls) entry = await this.#get(`rows/${owner}`);
+      }
       const text = entry.slice(entry.indexOf(" ") + 1);
-      if (!text || Number.parseInt(entry, 10) !== checksum(text)) return undefined;
+      const sum = Number.parseInt(entry, 10);
+      if (!text || sum !== checksum(text)) return undefined;
       const saved = JSON.parse(text);
       if (saved.format !== format || saved.era !== this.#era) return undefined;
-      this.#checksum = Number.parseInt(entry, 10);
+      this.#checksum = sum;
+      this.#results = readResults(saved.results);
       this.#used.add(owner);
-      const place = parsePlace(later?.checksum === this.#checksum ? later.place : saved.place);
-      if (later?.since && !isAsLate(claims, place, parsePlace(later.since))) return undefined; // A later save was cut short.
-      return {
-        claims,
-        place,
-        results: saved.results.map((result: SavedResult) => ({ ...result, cursor: Uint8Array.from(result.cursor) })),
-      };
+      // A later save may have been cut short.
+      if (later?.ahead?.of === sum && later.checksum !== sum) {
+        return { claims, place: parsePlace(later.place), results: readResults(later.ahead.results, this.#results) };
+      }
+      const place = parsePlace(later?.checksum === sum ? later.place : saved.place);
+      if (later?.since && !isAsLate(claims, place, parsePlace(later.since))) return undefined;
+      return { claims, place, results: this.#results };
     });
   }
 
   /**
-   * It reads the snapshot before it returns. If that cannot be saved the earlier one goes, since it may hold revoked rows.
-   * Its rows have been the same `since` a place. Unless it is `news`, it first looks at what other tabs have done.
+   * If a snapshot cannot be saved the earlier one goes, since it may hold revoked rows. Its rows have been the same `since`
+   * a place. Unless it is `news`, it first looks at what other tabs have done. The `last` may get no answer from the store.
    */
-  async save({ claims, place, results }: Snapshot, since: Place, news: boolean): Promise<void> {
+  async save({ claims, place, results }: Snapshot, since: Place, news: boolean, last = false): Promise<void> {
     const owner = this.#ownerOf(claims);
     if (!owner) return;
     this.#used.add(owner);
-    const plain = results.map((result) => ({ ...result, cursor: [...result.cursor] }));
-    const fields = `"format":${format},"place":${JSON.stringify(printPlace(place))},"results":${JSON.stringify(plain)}`;
+    const fields = `"format":${format},"place":${JSON.stringify(printPlace(place))},"results":${JSON.stringify(results.map(printResult))}`;
     const number = ++this.#saves;
     const put = async () => {
       if (number < this.#saves && this.store.peek) return; // A later one may have gone ahead.
       const text = `{"era":${JSON.stringify(this.#era)},${fields}}`;
+      const ahead = { of: this.#checksum, results: differences(results, this.#results) };
       this.#checksum = checksum(text);
-      const placed = this.#placeEntry(claims, place, since);
+      this.#results = results;
+      announce({ era: this.#era!, saved: { owner, since } });
       const rows: Entry = [`rows/${owner}`, `${this.#checksum} ${text}`];
-      // The place goes ahead, to outdate earlier rows if these are cut short. It goes with them too, as another tab's may be there by then.
-      await Promise.all([this.#set(...placed), this.store.setItems ? this.#setAll(rows, placed) : this.#set(...rows)]);
+      // The place goes ahead, in case the rows are cut short. It goes with them too, as another tab's may be there by then.
+      await Promise.all([
+        this.#set(...this.#placeEntry(claims, place, since, ahead)),
+        this.store.setItems ? this.#setAll(rows, this.#placeEntry(claims, place, since)) : this.#set(...rows),
+      ]);
     };
-    const atOnce = news && this.#era && this.store.peek?.(`${this.#prefix}era`) === this.#era ? put() : undefined;
+    const rival = this.#latest.get(owner);
+    const leads = news && !(rival?.history === place.history && rival.position > place.position);
+    const atOnce = leads && this.#mayWriteAtOnce(last) ? put() : undefined;
     atOnce?.catch(() => {}); // It is awaited in its turn.
     await this.#write(owner, !!atOnce, async () => {
-      if (!news && (await this.#isOvertaken(claims, place))) return;
+      if (!leads && (await this.#isOvertaken(claims, place))) return;
       await (atOnce ?? put());
       await this.#evict(claims, place);
     });
+  }
+
+  /** Whether the era is known to stand, without a read. If it has no copy, notices must do for a last save. */
+  #mayWriteAtOnce(last: boolean): boolean {
+    const { store } = this;
+    if (!this.#era || this.#heard !== this.#era) return false;
+    const copy = store.peek?.(`${this.#prefix}era`);
+    return copy === undefined ? last && (!!store.peek || !queues.has(store)) : copy === this.#era;
   }
 
   /** Says that the last snapshot still holds at a later place, if the store still has that one. */
@@ -257,7 +271,7 @@ export class Shelf {
   clear(user: string): Promise<void> {
     return this.#inTurn(async () => {
       const era = eraAfter(await this.#get("era").catch(() => ""), user);
-      announceEra(era);
+      announce({ era });
       // The first makes room in a full store. The second removes what another tab wrote meanwhile.
       await this.#eraseAll();
       await this.#set("era", era);
@@ -278,7 +292,9 @@ export class Shelf {
 
   #inTurn<T>(work: () => Promise<T>): Promise<T> {
     const done = (queues.get(this.store) ?? Promise.resolve()).then(work, work);
+    const finish = () => queues.get(this.store) === done && queues.delete(this.store);
     queues.set(this.store, done);
+    done.then(finish, finish);
     return done;
   }
 
@@ -311,7 +327,7 @@ export class Shelf {
     if (!this.#heard) {
       this.#heard = era;
       // A server has no store, and so never listens.
-      if (this.#signedOut) this.#stopListening ??= listenForEras(this);
+      if (this.#signedOut) this.#stopListening ??= listen(this);
       if (isLater) this.#signedOut?.(era.split(" ")[3] ?? anybody);
     } else if (era && era !== this.#read && !follows(this.#heard, era)) {
       this.#enter(era);
@@ -347,7 +363,7 @@ export class Shelf {
     return parse(await this.#get(`place/${owner}`));
   }
 
-  #placeEntry(claims: Claims, place: Place, since = place): Entry {
+  #placeEntry(claims: Claims, place: Place, since = place, ahead?: PlaceEntry["ahead"]): Entry {
     const entry = {
       at: Date.now(),
       user: userOf(claims, this.cluster),
@@ -356,7 +372,7 @@ export class Shelf {
       checksum: this.#checksum,
       place: printPlace(place),
     };
-    return [`place/${this.#ownerOf(claims)}`, JSON.stringify({ ...entry, since: printPlace(since) })];
+    return [`place/${this.#ownerOf(claims)}`, JSON.stringify({ ...entry, since: printPlace(since), ahead })];
   }
 
   async #pinKeys(owner: string): Promise<string[]> {
