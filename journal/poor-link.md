@@ -12,7 +12,7 @@ A result comes in one batch, and a client applies all of a batch or none. On a l
 | Resume with an empty cursor and a summary of what arrived | It needs no change in nodes. But a bad cursor resets every subscription of the connection, so the others would lose their replay. |
 | Let a subscribe carry that summary | Chosen. The node already makes [patches](offline.md#patches), and the engine knows nothing of it. |
 
-The rows that arrived never show. They are only something for a patch to refer to, and its digest proves the whole. A patch that is cut off in turn lacks its recipe, so the client cannot tell where its rows go. It need not: it appends them, and the node looks for pieces at every offset.
+The rows that arrived never show. They are only something for a patch to refer to, and its digest proves the whole. A patch that is cut off in turn lacks its recipe, so the client [guesses where its rows go](bugs/field-cut-off-result-never-arrives.md), and the node looks for pieces at every offset.
 
 An older node closes for good at a field that it does not know, and a load balancer may lead to one at any connection. So such a subscribe waits one round trip for the pong's flag. No other request waits.
 

@@ -60,7 +60,7 @@ func TestThePackageInstallsFromAGitURLAndFromItsTarball(t *testing.T) {
 	for _, source := range []string{"./fanlight-client-*.tgz", `"git+file://$PWD/../fanlight"`} {
 		sh.Run("npm install jest@30.5.2 react@19.3.1 vue@3.5.49 " + source)
 		sh.Run("npx jest")
-		sh.Run(fmt.Sprintf("%q --noEmit --strict --skipLibCheck --module node16 required.cts imported.mts", filepath.Join(js, "node_modules/.bin/tsc")))
+		sh.Run(fmt.Sprintf("%q --noEmit --strict --module node16 required.cts imported.mts", filepath.Join(js, "node_modules/.bin/tsc")))
 		sh.Run("npm uninstall @fanlight/client")
 	}
 }

@@ -213,16 +213,22 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [fence-write-passes-ending-policy](fence-write-passes-ending-policy.md): A write passed a migration that was logged and had not ended
 - [field-adopted-write-shows-over-later-one](field-adopted-write-shows-over-later-one.md): An adopted write showed over a later one
 - [field-clock-step-calls-write-lost](field-clock-step-calls-write-lost.md): A committed write was called lost after the clock was put forward
+- [field-cut-off-result-never-arrives](field-cut-off-result-never-arrives.md): A result that was cut off never arrived, if a few rows changed
+- [field-dead-spare-bars-its-node](field-dead-spare-bars-its-node.md): A dead spare link kept a client from its only healthy node
 - [field-discard-erases-other-databases-writes](field-discard-erases-other-databases-writes.md): A sign-out erased another database's saved writes
 - [field-discarded-client-outlives-sign-out](field-discarded-client-outlives-sign-out.md): Clients that React threw away connected, and sent after a sign-out
+- [field-early-save-drops-kept-queries](field-early-save-drops-kept-queries.md): A save replaced kept rows before they had loaded again
 - [field-frozen-tab-stops-outbox](field-frozen-tab-stops-outbox.md): A tab that was frozen while it sent stopped the outbox
 - [field-idle-frozen-tab-hangs-write](field-idle-frozen-tab-hangs-write.md): An idle frozen tab hung the other tabs' writes
 - [field-inner-rollback-keeps-half](field-inner-rollback-keeps-half.md): A savepoint called `nested` kept half of a transaction under `applyOnce`
+- [field-keep-offline-is-forgotten](field-keep-offline-is-forgotten.md): A `keep` that was called offline was forgotten at a restart
+- [field-kept-query-ends-first-in-silence](field-kept-query-ends-first-in-silence.md): At the user's limit, a kept query went first and in silence
 - [field-late-callback-ends-server](field-late-callback-ends-server.md): A late statement with a callback ended the application's server
 - [field-patch-with-parameters-does-not-show](field-patch-with-parameters-does-not-show.md): A waiting write was missing where its patch read the parameters
 - [field-photos-freeze-each-start](field-photos-freeze-each-start.md): Waiting photos froze a page at each start
 - [field-refusal-in-full-store-stops-outbox](field-refusal-in-full-store-stops-outbox.md): A refusal in a full store stopped the outbox
 - [field-refused-write-stays-in-total](field-refused-write-stays-in-total.md): A refused write stayed in a total
+- [field-second-opinion-blocks-browser](field-second-opinion-blocks-browser.md): A second opinion held up a browser's failover for 15 s
 - [field-zoned-date-is-written-hours-off](field-zoned-date-is-written-hours-off.md): An offline write stored a time that was hours off
 - [final-sigma](final-sigma.md): A sigma was taken for final where PostgreSQL does not
 - [flaky-1](flaky-1.md): flaky-1: an old first result was handed over as live
@@ -417,6 +423,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [ops-setup-fails-a-dump](ops-setup-fails-a-dump.md): Running the setup again fails a dump
 - [ops-upgrade-before-setup](ops-upgrade-before-setup.md): Nodes that are upgraded before the setup look well until none can read
 - [ops-upgrade-forgets-kept-queries](ops-upgrade-forgets-kept-queries.md): An upgrade of the client forgot its kept queries
+- [ops-upgrade-hides-saved-rows-of-030](ops-upgrade-hides-saved-rows-of-030.md): Rows that 0.3.0 had saved did not open after an upgrade
 - [ops-upgrade-keeps-old-description](ops-upgrade-keeps-old-description.md): An upgrade kept the old release's description
 - [ops-upgrade-resets-everyone](ops-upgrade-resets-everyone.md): A rolling upgrade from 0.2.0 reset everyone
 - [ops-upgraded-node-takes-oldest-minor](ops-upgraded-node-takes-oldest-minor.md): Amid an upgrade, a node took the server for its first minor release
@@ -516,6 +523,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [reader-large-migration-resets-policies](reader-large-migration-resets-policies.md): Under an owner's login, one large migration reset readers of tables with row security
 - [reassigned-setup](reassigned-setup.md): After `REASSIGN OWNED`, the setup's errors led nowhere
 - [receipt-outlives-savepoint](receipt-outlives-savepoint.md): A wait resolved for a write whose savepoint was rolled back
+- [recheck-reload-drops-saved-rows](recheck-reload-drops-saved-rows.md): A reload just after a change left no saved rows
 - [record-column-after-takeover](record-column-after-takeover.md): A new column reset readers after a dropped one and a takeover
 - [record-column-comes-and-goes](record-column-comes-and-goes.md): A column that came and went had its table copied
 - [record-distant-switchover](record-distant-switchover.md): A clean switchover is missed at a round trip of 80 ms
@@ -732,6 +740,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [trial-chart-admin-tls-fails-probes](trial-chart-admin-tls-fails-probes.md): With TLS on the admin port, the chart's probes failed
 - [trial-chart-misreads-values](trial-chart-misreads-values.md): The chart misread an empty value, a list and zero
 - [trial-claim-path-ignored](trial-claim-path-ignored.md): A claim's path in another spelling found nothing, in silence
+- [trial-declarations-do-not-compile](trial-declarations-do-not-compile.md): The package's types failed without `skipLibCheck`
 - [trial-image-lacks-locale](trial-image-lacks-locale.md): The image had no locales
 - [trial-revoke-takes-unknown-issuer](trial-revoke-takes-unknown-issuer.md): `revoke` took a misspelt issuer
 - [trial-slow-plan-refuses-execute](trial-slow-plan-refuses-execute.md): A query that took long to plan lost its EXECUTE

@@ -8,6 +8,6 @@
 
 **Fix.** Unchanged rows replace another tab's only within a second of hearing a node. Otherwise only their position is saved, and only if the store still has them.
 
-**Limit.** Within that second the older rows can still win, since a page that is being left cannot wait for a read.
+**A second fix.** Within that second the older rows could still win, since a page that is being left cannot wait for a read. So each save is announced to the other tabs, and one that is behind it gives way. A mark in the store, to be compared when loading, would have left no rows at all.
 
-**Test.** "a tab that has heard no node lately…" in `clients/js/test/offline-store.test.ts`.
+**Test.** "a tab that has heard no node lately…" and "a tab that closes just after another…" in `clients/js/test/offline-store.test.ts`.

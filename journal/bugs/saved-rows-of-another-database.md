@@ -10,6 +10,6 @@
 
 **The option that lost.** The URLs could have been the default `name`. But a name has its own era, so a sign-out in one workspace would have left the others' rows on the device, and `storage.clear()` has no client to take URLs from.
 
-**Cost.** A changed list of URLs costs one load, and so does the upgrade: nothing tells which cluster 0.3.0's rows came from. They go at the user's next save. `name: ""` still opens them.
+**Cost.** A changed list of URLs costs one load. Nothing tells which cluster 0.3.0's rows came from, so [they serve for any](ops-upgrade-hides-saved-rows-of-030.md) until the user's next save.
 
 **Test.** `clients/js/test/device.test.ts` runs one device through random users, workspaces and sign-outs. It fails if the URLs are left out.

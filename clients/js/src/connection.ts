@@ -220,6 +220,7 @@ export class Connection {
     if (ending.why !== "left") nodes.failed(node, served, ending.why === "silent", retryAfterMs);
     else if (ending.to) this.begin(ending.to);
     else nodes.preferred = node;
+    lookout?.makeWay();
     const spare = lookout?.link;
     if (spare) {
       this.dialing.add(spare);

@@ -5,7 +5,7 @@ import type { FanlightError } from "./errors.js";
 import type { LiveQuery, QueryKeeper } from "./livequery.js";
 import type { Progress, Step } from "./records.js";
 
-/** @internal Saves and restores one client's results. */
+/** Saves and restores one client's results. */
 export interface Keeper extends QueryKeeper {
   /** A connection waits for this, since its hello names what was restored. It never rejects. */
   readonly restored: Promise<void> | undefined;

@@ -16,7 +16,7 @@ export class Link {
   /** How long it took to open. */
   dialMs = 0;
   private readonly socket: WebSocket;
-  private readonly timer: Timer;
+  private timer: Timer | undefined;
 
   constructor(
     Socket: WebSocketClass,
@@ -33,7 +33,13 @@ export class Link {
     };
     this.socket.onmessage = (event) => this.handlers.received?.(event.data);
     this.socket.onclose = this.socket.onerror = () => this.break(`the connection to ${node.url} failed`);
-    this.timer = setTimer(() => this.break(`${node.url} is silent`, true), limitMs);
+    this.limit(limitMs);
+  }
+
+  /** Has it break unless it is kept within a time. */
+  limit(ms: number): void {
+    clearTimer(this.timer);
+    this.timer = setTimer(() => this.break(`${this.node.url} is silent`, true), ms);
   }
 
   /** Hands an open link on, for as long as it lasts. */

@@ -10,7 +10,7 @@ import { HeldRows } from "./rows.js";
 import { type Change, loading, type Result, type Subscription } from "./subscription.js";
 import { clearTimer, setTimer, type Timer } from "./time.js";
 
-/** @internal What a subscription tells the keeper of saved rows. */
+/** What a subscription tells the keeper of saved rows. */
 export interface QueryKeeper {
   /** May take over from a subscription that is being closed, whose id is then 0. */
   keep(subscription: LiveQuery): void;
@@ -20,7 +20,7 @@ export interface QueryKeeper {
   ended(): void;
 }
 
-/** @internal What a subscription needs of its client. */
+/** What a subscription needs of its client. */
 export interface Registry {
   readonly place: Place;
   /** That of rows which arrive now. */
@@ -37,13 +37,13 @@ export interface Registry {
   remove(subscription: LiveQuery): void;
 }
 
-/** @internal The client's side of a subscription. Its listeners hear nothing until `notify`. */
+/** The client's side of a subscription. Its listeners hear nothing until `notify`. */
 export class LiveQuery implements Subscription<unknown> {
   id = 0;
   /** Whether the application has it. */
   readonly watched: boolean = true;
   held: HeldRows | undefined;
-  /** Rows of resets that were cut off. They never show, but a patch may refer to them, and its digest proves the whole. */
+  /** The held rows, with those of resets that were cut off. They never show, but a patch may refer to them, and its digest proves the whole. */
   begun: (Arrived & { origin: Origin }) | undefined;
   /** Set while a refusal is waited out. */
   retry: Timer | undefined;
@@ -88,7 +88,7 @@ export class LiveQuery implements Subscription<unknown> {
 
   /** The rows that a summary describes. */
   get known(): Cell[][] {
-    return (this.held?.cells ?? []).concat(this.begun?.rows ?? []);
+    return this.begun?.rows ?? this.held?.cells ?? [];
   }
 
   get position(): Position {
@@ -160,6 +160,7 @@ export class LiveQuery implements Subscription<unknown> {
           this.after = 0n;
           return { subscription: this, kind: "reset", reason };
         }
+        this.begun = undefined;
         this.held?.apply(item.edits, this.registry.origin);
       } catch (error) {
         // The application's parser failed. That must not hold up its other subscriptions.

@@ -18,6 +18,9 @@ const maxHedgeMs = 10_000;
 /** How long an attempt may take. It may be in a busy node's queue, where starting again would only add work. */
 const maxAttemptMs = 45_000;
 
+/** A node that has failed this often is no better than one whose attempt hangs, which the network may have lost. */
+const failuresPerAttempt = 4;
+
 /** What a client remembers about one URL. Times are on the monotonic clock. */
 export class Node {
   /** The URL as it is dialled. */
@@ -78,13 +81,14 @@ export class Nodes {
     return firstHedgeMs * (this.served ? 1 : 3) * 2 ** this.dialing;
   }
 
-  /**
-   * How long the next attempt may take. A browser opens one WebSocket to an address at a time (RFC 6455, 4.1).
-   * So with one URL, an attempt that a balancer has sent to a paused node must make way for the next.
-   */
+  /** Whether each attempt waits for the last. A browser opens one WebSocket to an address at a time (RFC 6455, 4.1). */
+  get inTurn(): boolean {
+    return this.all.every(({ name }) => name === this.all[0]!.name) && "isSecureContext" in globalThis;
+  }
+
+  /** How long the next attempt may take. One that a balancer has sent to a paused node may have to make way for the next. */
   get limitMs(): number {
-    const inTurn = this.all.length === 1 && "isSecureContext" in globalThis;
-    return inTurn ? Math.min(3 * this.hedgeMs * 2 ** this.timeouts, maxAttemptMs) : maxAttemptMs;
+    return this.inTurn ? Math.min(3 * this.hedgeMs * 2 ** this.timeouts, maxAttemptMs) : maxAttemptMs;
   }
 
   /** The node to try, and in how long. Ties are broken at random. */
@@ -94,9 +98,10 @@ export class Nodes {
     if (preferred) return [preferred, 0];
     const at = performance.now();
     const wait = (node: Node) => Math.max(this.due, node.notBefore, node.refusedUntil, at) - at;
+    const load = (node: Node) => node.dialing + Math.floor(node.failures / failuresPerAttempt);
     const [best] = [this.backup ?? [], shuffled(this.all)]
       .flat()
-      .sort((a, b) => a.dialing - b.dialing || wait(a) - wait(b) || a.failures - b.failures);
+      .sort((a, b) => load(a) - load(b) || wait(a) - wait(b) || a.failures - b.failures);
     return [best!, wait(best!)];
   }
 

@@ -28,7 +28,6 @@ export interface Mutation {
   run(): Receipt | Position | Promise<Receipt | Position>;
 }
 
-/** @internal */
 export interface Patch {
   readonly sql: string;
   readonly shape: string | undefined;
@@ -142,7 +141,7 @@ function relate(real: Rows, shown: Rows, guess: Step, arrived: Step): "apart" | 
   return sameInAnyOrder(over, under) ? "apart" : "conflicts";
 }
 
-/** @internal What one subscription or hook shows of its query's patches. */
+/** What one subscription or hook shows of its query's patches. */
 export class Overlay {
   /** The rows that each patch first met, oldest first. */
   readonly #before = new Map<Patch, Met>();

@@ -12,7 +12,7 @@ import type { RowOptions } from "./query.js";
 import { type Arrived, type Item, nowhere, type Place, type Progress, type Step } from "./records.js";
 import * as requests from "./requests.js";
 import { type Change, loading, type Result } from "./subscription.js";
-import { applyPatch, summarize } from "./summary.js";
+import { applyPatch, splice, summarize } from "./summary.js";
 import { type Moment, now } from "./time.js";
 
 /** How long attempts may fail before loading results say why. A failover takes less, and should not show. */
@@ -48,11 +48,11 @@ export class Results implements Registry {
   private lastID = 0;
   /** Whether the node takes a summary with a subscribe. It is not known before a connection's first pong. */
   private continues: boolean | undefined;
-  /** @internal Set if the client has a `storage`. */
+  /** Set if the client has a `storage`. */
   keeper: Keeper | undefined;
   /** Hears that rows which are no longer kept current may be another user's, another history's or a failed write's. */
   onOutdated: (() => void) | undefined;
-  /** @internal Those of the writes under way, oldest first. */
+  /** Those of the writes under way, oldest first. */
   patches: readonly Patch[] = [];
   onPatched: (() => void) | undefined;
   /** When the first attempt failed, unless a node has served the client since. */
@@ -201,9 +201,12 @@ export class Results implements Registry {
     for (const [id, { rows, count }] of arrived) {
       const subscription = this.byID.get(id);
       if (!subscription || rows.length === 0) continue;
-      const { begun = { rows: [], count } } = subscription;
-      const most = Math.max(count, begun.count);
-      subscription.begun = { rows: [...begun.rows, ...rows].slice(-2 * most), count: most, origin: this.origin };
+      const most = Math.max(count, subscription.begun?.count ?? subscription.known.length);
+      subscription.begun = {
+        rows: splice(subscription.known, rows).slice(-2 * most),
+        count: most,
+        origin: this.origin,
+      };
     }
   }
 

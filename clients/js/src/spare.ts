@@ -19,6 +19,8 @@ const consultEveryMs = 60_000;
 /** If the node that it asks has gone since the offer, it tries up to so many. */
 const consultTries = 3;
 const retryMs = 100;
+/** How long a spare that is taken has to answer, beside as long as it took to open. Its node is not dialled meanwhile. */
+const answerWithinMs = 1400;
 
 /** What one session has against the loss of its node. Times are on the monotonic clock. */
 export class Lookout {
@@ -90,7 +92,14 @@ export class Lookout {
   /** Has the spare open like a new link, once its node has answered anew. It may have been lost together with the other one. */
   take(taker: LinkHandlers): void {
     this.taker = taker;
-    if (this.pinged) this.ask(ping(0n));
+    if (!this.pinged) return;
+    this.link?.limit(answerWithinMs + Math.min(this.link.dialMs, answerWithinMs));
+    this.ask(ping(0n));
+  }
+
+  /** Closes a spare that has yet to open, if a browser would hold other attempts back for it. It may lead to the lost node. */
+  makeWay(): void {
+    if (!this.pinged && this.nodes.inTurn) this.close();
   }
 
   close(): void {
@@ -119,7 +128,7 @@ export class Lookout {
       const record = recordIn(message);
       if (record?.kind === "warning") return this.warned?.();
       const pong = record?.kind === "pong";
-      if (pong) this.link?.keep(handlers);
+      if (pong && !this.taker) this.link?.keep(handlers);
       if (pong && (--this.owed || !this.taker)) this.asks = this.triesLeft = 0;
       else if (pong && record.standing & readyFlag) this.taker?.opened?.();
       else broke(new Error("the node of the spare link is not ready"));

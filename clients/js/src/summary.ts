@@ -10,10 +10,46 @@ const maxPieces = 256;
 const pieceMultiplier = 0x9e3779b1;
 const digestBytes = 16;
 
+const pieceRowsOf = (rows: readonly Cell[][]) => Math.ceil(rows.length / maxPieces);
+
+/**
+ * Guesses at a result, from the rows that a summary described and those of a reset that was cut off. A piece that was
+ * sent again has most of its rows still, which tell where it goes. If it were only appended, each seam would spoil a piece.
+ */
+export function splice(known: readonly Cell[][], sent: readonly Cell[][]): Cell[][] {
+  const size = pieceRowsOf(known);
+  const [olds, news] = [known, sent].map((rows) => rows.map((row) => JSON.stringify(row))) as [string[], string[]];
+  const places = new Map(olds.map((text, at) => [text, at]));
+  const pieces = new Map<number, Cell[][]>();
+  /** The last piece that was sent again, its old rows after the last that was found, and the rows that came since. */
+  let piece: Cell[][] = [];
+  let rest: Cell[][] = [];
+  let unplaced: Cell[][] = [];
+  for (const [i, row] of sent.entries()) {
+    const at = places.get(news[i]!) ?? Number.NaN;
+    // A row whose neighbours differ may have moved.
+    if (![-1, 1].some((side) => news[i + side] && news[i + side] === olds[at + side])) {
+      unplaced.push(row);
+      continue;
+    }
+    const number = Math.floor(at / size);
+    piece.push(...unplaced.splice(0, rest.length));
+    piece = pieces.get(number) ?? [];
+    pieces.set(number, piece);
+    for (const one of [...unplaced, row]) piece.push(one);
+    rest = known.slice(at + 1, (number + 1) * size);
+    unplaced = [];
+  }
+  piece.push(...rest.map((row, i) => unplaced[i] ?? row));
+  const stands = (row: Cell[], at: number) =>
+    pieces.has(Math.floor(at / size)) ? (pieces.get(at / size) ?? []) : [row];
+  return [...known.flatMap(stands), ...unplaced.slice(rest.length)];
+}
+
 /** Gives the number of rows, and a hash of each piece of them. */
 export function summarize(rows: readonly Cell[][]): Uint8Array | undefined {
   if (rows.length === 0) return undefined;
-  const pieceRows = Math.ceil(rows.length / maxPieces);
+  const pieceRows = pieceRowsOf(rows);
   const out = new Writer().uint(rows.length);
   const row = new Writer();
   for (let at = 0; at < rows.length; at += pieceRows) {

@@ -4,7 +4,8 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { sql } from "../src/index.js";
 import { continuesFlag, readyFlag } from "../src/records.js";
-import { fakeWorld, patch, recipe, reset, tokenOf } from "./fake.js";
+import { splice } from "../src/summary.js";
+import { fakeWorld, patch, recipe, reset, seeded, tokenOf } from "./fake.js";
 
 const [boiler, roof] = [
   ["1", "boiler"],
@@ -50,5 +51,41 @@ for (const other of ["an older node", "another user"]) {
     assert.deepEqual([node.summarized, node.ids.length], [false, 1]);
     node.step(reset(node.ids[0]!, roof));
     assert.deepEqual(shown(), ["live", "roof"]);
+  });
+}
+
+/** Gives the rows that a node sends, which looks for each piece at every offset. */
+function lacking(result: string[][], known: string[][]): string[][] {
+  const size = Math.ceil(known.length / 256);
+  const pieces = new Map<string, string[][][]>();
+  for (let at = 0; at < known.length; at += size) {
+    pieces.set(`${known[at]}`, [...(pieces.get(`${known[at]}`) ?? []), known.slice(at, at + size)]);
+  }
+  const sent: string[][] = [];
+  for (let at = 0; at < result.length; ) {
+    const piece = pieces.get(`${result[at]}`)?.find((rows) => rows.every((row, i) => row === result[at + i]));
+    if (!piece) sent.push(result[at]!);
+    at += piece?.length ?? 1;
+  }
+  return sent;
+}
+
+for (const seed of [1, 2, 3, 4, 5, 6]) {
+  test(`a result arrives while some rows change, come, go and move between connections: seed ${seed}`, () => {
+    const random = seeded(seed * 7919);
+    const result = Array.from({ length: 10_000 }, (_, i) => [`${i}`, ""]);
+    const [rowsPerConnection, changes] = seed % 2 ? [1500, 10] : [750, 3];
+    let known: string[][] = [];
+    let connections = 1;
+    for (let sent = result; sent.length > rowsPerConnection; sent = lacking(result, known)) {
+      known = splice(known, sent.slice(0, rowsPerConnection)) as string[][];
+      assert.ok(++connections < 25_000 / rowsPerConnection, `${sent.length} rows are left`);
+      for (let i = 0; i < changes; i++) {
+        const [at, fresh] = [random(result.length), [`${connections}`, `${i}`]];
+        const kind = seed < 3 ? 0 : random(4);
+        if (kind === 3) result.splice(random(result.length), 0, ...result.splice(at, 1));
+        else result.splice(at, kind === 1 ? 0 : 1, ...(kind === 2 ? [] : [fresh]));
+      }
+    }
   });
 }

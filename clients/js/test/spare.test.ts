@@ -98,3 +98,40 @@ test("a client that closes leaves no spare", async (t) => {
   client.close();
   assert.equal(spare.closed, true);
 });
+
+test("a spare that was lost does not bar its node while all others fail", async (t) => {
+  const { world, own, spare } = await trio(t, true, { url: ["ws://a", "ws://b"] });
+  own.onclose();
+  for (let ms = 0; ms < 6000; ms += 10) {
+    await world.pass(10);
+    for (const socket of world.sockets) if (socket.url === "ws://a" && !socket.closed) socket.onclose();
+  }
+  assert.deepEqual([spare.closed, world.sockets.some(({ url, closed }) => url === "ws://b" && !closed)], [true, true]);
+});
+
+test("an attempt that hangs does not bar its node while all others fail", async (t) => {
+  const world = fakeWorld(t);
+  world.client({ url: ["ws://b", "ws://a"] }).subscribe(sql`SELECT 1`);
+  for (let ms = 0; ms < 42_000; ms += 100) {
+    await world.pass(100);
+    for (const socket of world.sockets) if (socket.url === "ws://a" && !socket.closed) socket.onclose();
+  }
+  assert.ok(world.sockets.filter(({ url }) => url === "ws://b").length > 1);
+});
+
+for (const url of [["ws://a"], ["ws://a/one", "ws://a/two"]]) {
+  test(`in a browser, a second opinion that does not open makes way for the next attempt: ${url}`, async (t) => {
+    Object.assign(globalThis, { isSecureContext: true });
+    t.after(() => Reflect.deleteProperty(globalThis, "isSecureContext"));
+    const world = fakeWorld(t);
+    world.client({ url, spare: false }).subscribe(sql`SELECT 1`);
+    const own = await world.connect();
+    own.step();
+    own.offer(nameOf("inner"), nameOf("peer"), false);
+    await world.pass(3300);
+    assert.deepEqual(
+      world.sockets.map(({ closed }) => closed),
+      [true, true, false],
+    );
+  });
+}
