@@ -8,7 +8,7 @@ Topic: Testing and measuring
 | Under a `LIMIT`, a window computes the result's columns for spare rows. | Not so in four shapes of query, before and after commits: `TestNoColumnIsComputedForARowPastTheLimit`. |
 | `DISTINCT ON` in a definer's function chooses by a hidden key. | Not so: `TestHiddenValuesDecideNoOrderOfAListThatIsTakenApart`. It did [choose differently for two readers](bugs/core-with-read-twice-mixes-rows.md). |
 | `'[0'::int[]` gives `2202E` for `22P02`. | Fixed: `TestTheFirstErrorIsPostgreSQLs`. |
-| On PostgreSQL 15, two malformed intervals are read otherwise. | Not tried. |
+| On PostgreSQL 15, two malformed intervals are read otherwise. | [Fixed](bugs/known-intervals-on-15.md). |
 | `54001` refuses some nested helpers with loops. | A documented limit. Not tried again. |
 | Other code counts on the order of conditions. | [A join's conditions did](bugs/refix-fallible-where-quotes-hidden-row.md). |
 

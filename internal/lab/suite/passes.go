@@ -78,7 +78,7 @@ var suites = map[string][]*pass{
 		name: "oldest", postgres: "FANLIGHT_TEST_OLDEST_POSTGRES_BIN",
 		tests: []selection{
 			all("e2e/host|internal/follow/source(/.*)?"),
-			pick("internal/sql/builtin", "EveryCharacter|EverydayText"),
+			pick("internal/sql/builtin", "EveryCharacter|EverydayText|MalformedIntervals"),
 			pick("e2e/faults", "TakenAndGivenBack"),
 		},
 	}, {

@@ -3,7 +3,6 @@ package value
 import (
 	"errors"
 	"math"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,8 +22,34 @@ type intervalParser struct {
 	allNegative bool
 }
 
-// strayWords matches what older releases pass over: ago before the end, and a unit without a number.
-var strayWords = regexp.MustCompile(`(?i)ago\s+\S|\d\s*[a-z]+\s+[a-z]|^\s*[a-z]+\s+[-+.\d]`)
+// hasStrayWord finds what releases before 17 pass over, or read in another way: ago before the end, a unit without
+// a number, and the words that only dates have.
+func hasStrayWord(fields []momentField) bool {
+	if !slices.ContainsFunc(fields, func(f momentField) bool { return f.shape != wordShape }) {
+		return false
+	}
+	for i, f := range fields {
+		switch _, _, isUnit := LookupUnit(f.text); {
+		case f.shape != wordShape:
+		case isUnit:
+			if i == 0 || fields[i-1].shape == wordShape {
+				return true
+			}
+		case f.text == "ago":
+			if i < len(fields)-1 {
+				return true
+			}
+		case isLabel(f.text) || slices.Contains([]string{"mm", "at", "on"}, f.text):
+			return true
+		}
+	}
+	return false
+}
+
+// isLabel reports whether a word names a field that no interval has.
+func isLabel(word string) bool {
+	return momentWords[word].kind == labelWord || slices.Contains([]string{"timezone", "j", "jd", "julian"}, word)
+}
 
 func (s *Style) parseInterval(text string, typmod int32) (Value, error) {
 	p := intervalParser{typmod: typmod, seen: map[string]bool{}}
@@ -38,6 +63,9 @@ func (s *Style) parseInterval(text string, typmod int32) (Value, error) {
 			}
 			return Infinity(KindInterval, last.number), nil
 		}
+		if isISO := text[0] == 'P' && !strings.ContainsAny(text, " :"); !s.Since(17) && !isISO && hasStrayWord(fields) {
+			return Null, sqlerr.Unsupported("the interval %s, before PostgreSQL 17,", Literal(text))
+		}
 		signed := func(f momentField) bool { return startsWithOne(f.text, "+-") }
 		p.allNegative = s.Intervals == StandardIntervals && fields[0].text[0] == '-' && !slices.ContainsFunc(fields[1:], signed)
 		err = p.readFields(fields)
@@ -47,8 +75,6 @@ func (s *Style) parseInterval(text string, typmod int32) (Value, error) {
 		err = p.readISO8601(text[1:])
 	}
 	switch {
-	case errors.Is(err, errTimeFormat) && !s.Since(17) && strayWords.MatchString(text):
-		return Null, sqlerr.Unsupported("the interval %s, before PostgreSQL 17,", Literal(text))
 	case errors.Is(err, errTimeField) || err == nil && !p.fits():
 		return Null, sqlerr.New(intervalFieldOverflow, "interval field value out of range: %s", Excerpt(text))
 	case err != nil:
@@ -106,7 +132,7 @@ func (p *intervalParser) readFields(fields []momentField) (err error) {
 			unit, awaited = named, true
 		case f.text == "mm":
 			unit, awaited = "minute", true
-		case momentWords[f.text].kind == labelWord || slices.Contains([]string{"timezone", "j", "jd", "julian"}, f.text):
+		case isLabel(f.text):
 			unit, awaited = noUnit, true
 		case f.text == "ago" && i == len(fields)-1:
 			unit, ago = noUnit, true
