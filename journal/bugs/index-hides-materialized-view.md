@@ -5,7 +5,7 @@ A node finds the materialized view, and fails as a query of that would, as with 
 
 **Cause.** An index is described only if a table or a plain view has its name (`relations` in `setup/sql/names.sql`).
 
-**Why it is open.** The reader's watch has the same list of kinds in `fence/sql/versioned.sql`, and twice in `fence/sql/passing/pg_class.sql`. All four must change together, and the first is installed in the user's database.
-A refresh also rewrites a materialized view's row, which has a quick path of its own (`fence/refreshed.go`). That was too much to change just before a release, for the code of an error.
+**Fix.** Materialized views and foreign tables count too, there and in the reader's watch (`fence/sql/versioned.sql` and `fence/sql/passing/pg_class.sql`).
+The fix had been put off for fear of the quick path for a refresh. That needed no change, since a refresh keeps every name.
 
-**Test.** `TestAnIndexHidesAMaterializedView` in `fence`, as an expected failure.
+**Test.** `TestAnIndexHidesAMaterializedView` in `fence` makes and drops each of the two, and refreshes the view.

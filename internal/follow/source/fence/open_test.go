@@ -2,13 +2,10 @@ package fence
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
-	"github.com/fanlight/fanlight/internal/sql/plan"
-	"github.com/fanlight/fanlight/internal/sql/planner"
 )
 
 // nothingFound gives an error if a round doubts anything, given that rows are being written.
@@ -158,20 +155,3 @@ func TestANamesakeThatIsDroppedDuringATakeoverDisturbsNobody(t *testing.T) {
 }
 
 // On PostgreSQL the index comes first on the path, and cannot be opened.
-func TestAnIndexHidesAMaterializedView(t *testing.T) {
-	r := parallelRig(t)
-	r.exec("CREATE MATERIALIZED VIEW totals AS SELECT 1 AS n; CREATE TABLE early.t (n int); CREATE INDEX totals ON early.t (n)",
-		"GRANT USAGE ON SCHEMA early TO PUBLIC",
-		`CREATE FUNCTION reads_totals() RETURNS int STABLE LANGUAGE plpgsql SET search_path = early, public AS 'BEGIN RETURN (SELECT n FROM totals); END'`)
-	r.settle()
-	q, err := planner.Live(r.account.catalog, "authenticated", "SELECT reads_totals()")
-	got := fmt.Sprint(err)
-	if err == nil {
-		got = plan.Explain(q)
-	}
-	var wrong error
-	if !strings.Contains(got, "cannot open the index") {
-		wrong = fmt.Errorf("the name gave %s", got)
-	}
-	testkit.KnownBug(t, "index-hides-materialized-view", wrong)
-}

@@ -3,7 +3,7 @@
 WITH relations AS MATERIALIZED (
   SELECT oid, xmin, relname, relkind, relnamespace FROM pg_class r WHERE NOT UNNAMED{r}
 ), readable AS MATERIALIZED (
-  SELECT relname FROM relations WHERE relkind IN ('r', 'p', 'v')
+  SELECT relname FROM relations WHERE relkind IN ('r', 'p', 'v', 'm', 'f')
 ), temporary AS MATERIALIZED (
   SELECT oid FROM pg_namespace WHERE starts_with(nspname, 'pg_temp')
 ), rows (kind, name, relation, id, version) AS (

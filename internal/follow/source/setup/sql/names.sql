@@ -234,7 +234,7 @@ BEGIN
         ELSE 'system relation' END) ORDER BY c.oid)
       FROM pg_class c JOIN fanlight.named_schemas n ON n.oid = relnamespace
       WHERE c.oid >= 16384 AND CASE
-        WHEN relkind IN ('i', 'I') THEN relname IN (SELECT relname FROM pg_class WHERE relkind IN ('r', 'p', 'v') AND relpersistence <> 't')
+        WHEN relkind IN ('i', 'I') THEN relname IN (SELECT relname FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND relpersistence <> 't')
         ELSE NOT is_users OR relkind IN ('S', 'c') END),
     'collations', (
       SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', collname, 'nondeterministic', nullif(NOT collisdeterministic, false),

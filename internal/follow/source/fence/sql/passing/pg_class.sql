@@ -2,10 +2,10 @@
 -- present object is are its old versions.
 SELECT kind, name FROM (
   SELECT 'name' AS kind, relname AS name, range_agg(int8range(relnamespace::int8, relnamespace::int8 + 1)) AS own
-  FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v') AND relpersistence <> 't' GROUP BY relname
+  FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f') AND relpersistence <> 't' GROUP BY relname
   UNION ALL SELECT 'missingrelation', name, own FROM (SOUGHT{pg_class_relname_nsp_index: pg_class.relname: TABLE words}) dead,
     LATERAL (SELECT coalesce(range_agg(int8range(relnamespace::int8, relnamespace::int8 + 1)), '{}') AS own FROM pg_class WHERE relname = name
-      HAVING bool_or(oid >= 16384 AND relkind IN ('r', 'p', 'v') AND relpersistence <> 't') IS NOT TRUE) present
+      HAVING bool_or(oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f') AND relpersistence <> 't') IS NOT TRUE) present
   WHERE EXISTS (SELECT FROM untemporary
     WHERE DEAD_ROWS{pg_class_relname_nsp_index: SELECT count(*) FROM pg_class WHERE relname >= '' AND relnamespace BETWEEN low AND high} <> 0) OFFSET 0) n
 WHERE CASE WHEN DEAD_ROWS{pg_class_relname_nsp_index: SELECT count(*) FROM pg_class WHERE relname = name} <> 0 THEN EXISTS (
