@@ -343,6 +343,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [known-7](known-7.md): A table that had a left-out name between two looks is published
 - [known-8](known-8.md): A dump with grants fails on a server without the nodes' role
 - [known-9](known-9.md): A part of a dump takes one more option where Fanlight is not
+- [known-differential-rest](known-differential-rest.md): Fresh seeds of the differential tests still differ now and then
 - [known-intervals-on-15](known-intervals-on-15.md): Malformed intervals were read otherwise on PostgreSQL 15
 - [known-left-out-column](known-left-out-column.md): A renamed left-out column is held again after a first copy
 - [known-outbox-after-failover](known-outbox-after-failover.md): A confirmed write that a failover lost was gone with no word

@@ -204,3 +204,14 @@ func TestAnUnreadArgumentBesideALongOneLeavesTheRowsRight(t *testing.T) {
 	answersAs(t, schema, sql, "SELECT twice(13 * n, 1 / (n - 1)) FROM t ORDER BY id")
 	testkit.KnownBug(t, "known-28", failureOtherThan(t, "22012", schema, sql))
 }
+
+func TestAStrictFunctionThatIsNotExpandedComputesNoConstantForNull(t *testing.T) {
+	failAlike(t, deniedSchema+`;
+		CREATE FUNCTION unread(a int) RETURNS int STABLE STRICT LANGUAGE sql AS 'SELECT 1 / 0';
+		CREATE FUNCTION lax(a int) RETURNS int STABLE STRICT LANGUAGE sql AS 'SELECT coalesce(a, 1) + 1 / 0';
+		CREATE FUNCTION queried(a int) RETURNS int STABLE STRICT LANGUAGE sql AS 'SELECT a + 1 / 0 FROM t';
+		CREATE FUNCTION denied(a int) RETURNS int STABLE STRICT LANGUAGE sql AS 'SELECT count(*)::int + a FROM vault';
+		CREATE FUNCTION expanded(a int) RETURNS int STABLE STRICT LANGUAGE sql AS 'SELECT a + 1 / 0'`,
+		"SELECT unread(nullif(n, n)) FROM t", "SELECT lax(nullif(n, n)) FROM t", "SELECT queried(nullif(n, n)) FROM t", "SELECT denied(nullif(n, n)) FROM t",
+		"SELECT expanded(nullif(n, n)) FROM t", "SELECT unread(n) FROM t", "SELECT lax(n) FROM t", "SELECT queried(n) FROM t", "SELECT denied(n) FROM t")
+}

@@ -46,6 +46,12 @@ func (r *routine) countUses() {
 	}
 }
 
+// staysStrictCall reports whether PostgreSQL surely does not expand a strict function, and so computes none of its constants for NULL.
+func (s *scope) staysStrictCall() bool {
+	r := s.routine
+	return r.Strict && (!s.selectsExpression() || r.lax || slices.ContainsFunc(r.variables, func(c *column) bool { return r.uses[c] == 0 }))
+}
+
 // skipped is the result of a strict function for a NULL argument.
 func (s *scope) skipped(body expr) expr {
 	r := s.routine
