@@ -87,6 +87,7 @@ type Client struct {
 	askingAgain   bool
 	expiry        *time.Timer // nil until watchExpiry needs it
 	tokens        tokens
+	viewer        viewer
 	link          *link            // nil unless a hello has been sent on an open connection
 	feeds         map[*Client]bool // the connections of Changes
 	offline       bool
@@ -126,6 +127,7 @@ func start(config Config, prepare func(*Client)) (*Client, error) {
 		subscriptions: map[uint32]*Subscription{},
 		feeds:         map[*Client]bool{},
 		tokens:        tokens{current: config.Token, setAt: time.Now()},
+		viewer:        viewer{latest: config.Token, origin: config.Token},
 	}
 	prepare(c)
 	go c.run(ctx)

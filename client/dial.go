@@ -98,7 +98,7 @@ func (c *Client) dial(ctx context.Context, n *node) (*link, error) {
 		last = last.Add(since)
 		return since
 	}
-	dialer := ws.Dialer{NetDial: c.config.Dial, TLSConfig: c.tls, WrapConn: func(conn net.Conn) net.Conn {
+	dialer := ws.Dialer{NetDial: c.config.Dial, WrapConn: func(conn net.Conn) net.Conn {
 		l.timing.TCP = lap()
 		// A failed handshake gives its error again at the first write.
 		if secure, ok := conn.(*tls.Conn); ok && c.shakeHands(ctx, secure) == nil {
@@ -106,6 +106,11 @@ func (c *Client) dial(ctx context.Context, n *node) (*link, error) {
 		}
 		return conn
 	}}
+	dialer.TLSClient = func(conn net.Conn, host string) net.Conn {
+		config := c.tls.Clone()
+		config.ServerName, l.wire = cmp.Or(config.ServerName, host), &wire{Conn: conn}
+		return tls.Client(l.wire, config)
+	}
 	conn, buffered, _, err := dialer.Dial(ctx, n.address)
 	if err != nil {
 		return nil, err

@@ -20,9 +20,10 @@ func (f freshness) left(now time.Time) time.Duration {
 	return protocol.MarkAfter - since(f.asOf, now)
 }
 
+// covers needs both clocks to agree. A step of the wall clock ages then, and not a proof that is dated after the step.
 func (f freshness) covers(then time.Time) bool {
 	now := time.Now()
-	return since(f.asOf, now) <= since(then, now)
+	return !f.asOf.Before(then) && since(f.asOf, now) <= since(then, now)
 }
 
 // nodeClock translates readings of a node's monotonic clock to local times that are never too late,
@@ -110,9 +111,7 @@ func (c *Client) markStaleness(now time.Time) time.Duration {
 	if !stale {
 		c.doubtPositions()
 	}
-	for _, s := range c.subscriptions {
-		s.notify()
-	}
+	c.notifyAll()
 	c.mu.Unlock()
 	if stale {
 		c.emit(Event{Kind: EventStale})

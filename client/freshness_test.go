@@ -3,6 +3,7 @@ package client
 import (
 	"testing"
 	"time"
+	"unsafe"
 )
 
 func TestNodeClockIsNeverOptimistic(t *testing.T) {
@@ -23,5 +24,27 @@ func TestNodeClockIsNeverOptimistic(t *testing.T) {
 		if early := start.Add(ping.arrived).Sub(clock.local(reading)); early < 0 || early > ping.atMostTooEarly {
 			t.Errorf("%s: the estimate is %s early", ping.name, early)
 		}
+	}
+}
+
+// beforeStep gives a time as it would have been read before the wall clock was put forward.
+func beforeStep(t time.Time, step time.Duration) time.Time {
+	type readings struct{ wall, monotonic int64 }
+	t = t.Add(-step)
+	(*readings)(unsafe.Pointer(&t)).monotonic += int64(step)
+	return t
+}
+
+func TestAStepOfTheWallClockMakesNoProofFollowALaterCall(t *testing.T) {
+	now := time.Now()
+	called := beforeStep(now, 5*time.Second)
+	if !called.Equal(now) || called.Round(0).Equal(now.Round(0)) {
+		t.Fatal("time.Time has another layout")
+	}
+	if (freshness{asOf: now.Add(-time.Second)}).covers(called) {
+		t.Error("a proof from before the call covers it")
+	}
+	if !(freshness{asOf: now}).covers(called) {
+		t.Error("a proof from the time of the call does not cover it")
 	}
 }

@@ -23,6 +23,8 @@ type link struct {
 	// dialed is how long it took to open, also if that was ahead of time and so is not in timing.
 	dialed time.Duration
 	conn   net.Conn
+	// wire is below conn's TLS, and nil without.
+	wire *wire
 	// early has the bytes that arrived with the handshake's answer, or that unread kept.
 	early    []byte
 	buffered *bufio.Reader
@@ -33,6 +35,20 @@ type link struct {
 	queued  bytes.Buffer
 	writing bool
 	cause   error
+}
+
+// wire notes when bytes arrive. TLS shows none until a record of up to 16 KiB is whole, so a slow link would seem silent.
+type wire struct {
+	net.Conn
+	arrived time.Time
+}
+
+func (w *wire) Read(p []byte) (int, error) {
+	n, err := w.Conn.Read(p)
+	if n > 0 {
+		w.arrived = time.Now()
+	}
+	return n, err
 }
 
 // messages reads the link's messages from source, which is its conn or a wrapper of it.

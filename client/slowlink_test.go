@@ -2,7 +2,11 @@ package client_test
 
 import (
 	"context"
+	"crypto/tls"
+	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -95,4 +99,50 @@ func TestAnIdleClientStaysLiveOnASlowLink(t *testing.T) {
 			})
 		})
 	}
+}
+
+// trickle writes a byte every gap.
+type trickle struct {
+	net.Conn
+	gap time.Duration
+}
+
+func (c *trickle) Write(p []byte) (int, error) {
+	for i := range p {
+		time.Sleep(c.gap)
+		if _, err := c.Conn.Write(p[i : i+1]); err != nil {
+			return i, err
+		}
+	}
+	return len(p), nil
+}
+
+func TestANodeIsNotSilentWhileARecordOfTLSIsArriving(t *testing.T) {
+	certified := httptest.NewTLSServer(http.NotFoundHandler())
+	certified.Close()
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		go func() {
+			slow := &trickle{Conn: far}
+			conn := tls.Server(slow, &tls.Config{Certificates: certified.TLS.Certificates, SessionTicketsDisabled: true})
+			if _, err := ws.Upgrade(conn); err != nil {
+				return
+			}
+			slow.gap = 200 * time.Millisecond
+			go func() { _, _ = io.Copy(io.Discard, conn) }()
+			_ = protocol.WriteBatch(conn, new(encode.Encoder).AppendProgress(make([]byte, protocol.Headroom), gt.History, 1, 0, clock))
+		}()
+		events := make(chan client.EventKind, 100)
+		c, err := client.New(client.Config{
+			URLs: []string{"wss://a"}, Token: "token", TLS: &tls.Config{InsecureSkipVerify: true},
+			Dial:    func(context.Context, string, string) (net.Conn, error) { return near, nil },
+			OnEvent: func(e *client.Event) { events <- e.Kind },
+		})
+		gt.Check(t, err)
+		if first := <-events; first != client.EventConnected {
+			t.Errorf("the first event is %v", first)
+		}
+		c.Close()
+		time.Sleep(time.Minute)
+	})
 }

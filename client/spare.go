@@ -245,6 +245,8 @@ func (sp *spare) take(ctx context.Context) (*link, error) {
 	sp.wanted = true
 	if sp.link != nil {
 		sp.ask(&protocol.Request{Kind: protocol.RequestPing})
+		// The network may have forgotten the link, and its node is not dialled while this waits.
+		defer time.AfterFunc(max(minPatience, patientTrips*sp.link.dialed), sp.close).Stop()
 	}
 	sp.mu.Unlock()
 	if <-sp.done; sp.err != nil {

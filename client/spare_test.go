@@ -26,9 +26,10 @@ type trio struct {
 	// These are set before the client starts.
 	grants, busy bool
 	trip         time.Duration
-	gone         string
 
-	mu     sync.Mutex
+	mu sync.Mutex
+	// gone has the names of the nodes that refuse connections.
+	gone   string
 	silent map[string]bool
 	// accuses has b warn its spares.
 	accuses bool
@@ -48,7 +49,8 @@ func (w *trio) start(t *testing.T, config client.Config) {
 	w.zero, w.silent = time.Now().Add(-clock), map[string]bool{}
 	config.URLs, config.Token = []string{"ws://a", "ws://b", "ws://c"}, "token"
 	config.Dial = func(_ context.Context, _, address string) (net.Conn, error) {
-		if address == w.gone+":80" {
+		var gone bool
+		if w.change(func() { gone = strings.Contains(w.gone, address[:1]) }); gone {
 			return nil, net.ErrClosed
 		}
 		near, far := net.Pipe()
@@ -252,5 +254,17 @@ func TestASpareIsTakenOnlyOnceAllItsPongsHaveCome(t *testing.T) {
 		time.Sleep(time.Millisecond)
 		w.breakFirst()
 		w.expect(t, 200*time.Millisecond, 2, "a", "b")
+	})
+}
+
+func TestASpareThatTheNetworkHasForgottenDoesNotBarItsNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &trio{grants: true, trip: 10 * time.Millisecond}
+		w.start(t, client.Config{})
+		w.change(func() { w.silent["b"], w.gone = true, "ac" })
+		w.breakFirst()
+		time.Sleep(500 * time.Millisecond)
+		w.change(func() { w.silent["b"] = false })
+		w.expect(t, 5*time.Second, 3, "a", "b")
 	})
 }

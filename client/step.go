@@ -19,6 +19,7 @@ func (c *Client) advance(record *protocol.Record) error {
 	moved := record.History != c.history || record.Position != c.position
 	before, leaves := c.position, c.history != 0 && record.History != c.history
 	c.history, c.position, c.commitMicros = record.History, record.Position, record.CommitMicros
+	c.setViewer(c.viewer.latest, c.tokens.judged)
 	for i := range record.Items {
 		c.applyItem(&record.Items[i], before)
 	}

@@ -96,7 +96,7 @@ func (s *Subscription) result() Result {
 	if s.err != nil {
 		return Result{State: Failed, Err: s.err}
 	}
-	if !s.held() {
+	if !s.held() || !s.client.mayShow() {
 		return Result{State: Loading}
 	}
 	if s.staleAt != 0 {

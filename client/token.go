@@ -47,7 +47,7 @@ type tokens struct {
 
 // SetToken replaces the token, also on the open connection, and outranks one that Config.RefreshToken
 // is still fetching. Results are reset only if its claims differ in more than exp, iat, nbf and jti,
-// or if a query or a policy reads those.
+// or if a query or a policy reads those. They are Loading meanwhile, unless a node is serving the same user.
 func (c *Client) SetToken(token string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -64,6 +64,7 @@ func (c *Client) setToken(token string) {
 		return
 	}
 	t.current, t.setAt = token, time.Now()
+	c.setViewer(token, c.viewer.origin)
 	if t.replaced != nil {
 		close(t.replaced)
 		t.replaced = nil
@@ -111,6 +112,9 @@ func (c *Client) mendToken(e *Error) bool {
 	t := &c.tokens
 	if e.Code != string(sqlerr.InvalidAuthorization) {
 		return false
+	}
+	if strings.HasSuffix(e.Message, protocol.RevokedEnding) {
+		c.setViewer(c.viewer.latest, "")
 	}
 	// The refusal may be about any token that the link has not answered, too.
 	if t.current != t.judged || slices.ContainsFunc(t.unanswered, func(sent string) bool { return sent != t.current }) {

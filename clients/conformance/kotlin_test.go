@@ -87,6 +87,7 @@ func (c command) inPairs() string {
 	add := func(name, text string) { words = append(words, name, base64.StdEncoding.EncodeToString([]byte(text))) }
 	for name, text := range map[string]string{
 		"do": c.Do, "token": c.Token, "merge": strconv.FormatBool(c.Merge), "sql": c.SQL, "position": c.Position, "receipt": c.Receipt,
+		"store": c.Store, "name": c.Name, "text": c.Text,
 	} {
 		add(name, text)
 	}

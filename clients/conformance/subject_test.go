@@ -22,6 +22,7 @@ import (
 // command is a call of the library. A subscription's SQL is also its name.
 type command struct {
 	// Do is start, subscribe, close, show, waitFor, waitForWrite, receiptSql, setToken, giveToken, disconnect or reconnect.
+	// device_test.go has more.
 	Do   string   `json:"do"`
 	URLs []string `json:"urls,omitempty"`
 	// Token is empty in start if the library must ask for tokens, and in giveToken if asking fails.
@@ -31,6 +32,11 @@ type command struct {
 	Params   []*string `json:"params,omitempty"`
 	Position string    `json:"position,omitempty"`
 	Receipt  string    `json:"receipt,omitempty"`
+	// Store is the folder of a client that saves rows and writes, and Name the name of its database.
+	Store string `json:"store,omitempty"`
+	Name  string `json:"name,omitempty"`
+	// Text is a write's arguments, the outcome of its attempt, or a claim that counts for its writer.
+	Text string `json:"text,omitempty"`
 }
 
 // report is something that the library did. Results show only their first column.

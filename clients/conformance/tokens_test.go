@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/format/revocation"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
 )
@@ -83,5 +85,41 @@ func TestTokenIsRefreshedBeforeItExpires(t *testing.T) {
 			t.Errorf("got %v", who)
 		}
 		s.expectNone(drops)
+	})
+}
+
+func (s *subject) awaitLoading(name string) {
+	s.t.Helper()
+	testkit.Eventually(s.t, name+" is loading", func() bool { return strings.HasPrefix(s.show(name), "loading") })
+}
+
+func TestOtherClaimsTakeTheRowsAwayWhileNoNodeServes(t *testing.T) {
+	each(t, func(t *testing.T, s *subject) {
+		n := gt.Start(t)
+		s.hold(n, n.URL)
+		s.do(command{Do: "disconnect"})
+		s.do(command{Do: "setToken", Token: gt.Token(t, "ann", "iat", 1, "jti", "next")})
+		if got := s.show("q"); !strings.HasSuffix(got, "[a]") {
+			t.Errorf("a mere refresh leaves %s", got)
+		}
+		s.do(command{Do: "setToken", Token: gt.Token(t, "ann", "tenant", 2)})
+		s.awaitLoading("q")
+	})
+}
+
+func revoke(n *gt.Node, user string) {
+	n.Revocations.Merge([]revocation.Entry{{Target: revocation.Target{Claim: "sub", Value: user}, At: time.Now(), NewerToo: true}})
+}
+
+func TestARevocationTakesTheRowsAwayThoughNoOtherTokenComes(t *testing.T) {
+	each(t, func(t *testing.T, s *subject) {
+		n := gt.Start(t)
+		s.do(command{Do: "start", URLs: []string{n.URL}})
+		s.subscribe("q")
+		s.giveTokens(gt.Token(t, "ann"))
+		n.Session().Answer(0x10, "a")
+		s.expect(steps, "0/10 q:reset[a]")
+		revoke(n, "ann")
+		s.awaitLoading("q")
 	})
 }

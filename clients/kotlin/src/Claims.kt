@@ -22,8 +22,15 @@ internal class Claims(token: String) {
     /** Names those within which a node lets earlier output keep coming after a refresh. */
     val holder = digest(listOf(user, all["role"]))
 
-    /** Names as whom writes are made. By default all claims count, but those of one sign-in. */
-    fun writer(counted: Set<String>?): String = digest(listOf(user, lasting.filterKeys { counted?.contains(it) ?: (it !in sessionClaims) }))
+    /**
+     * Names as whom writes are made. By default all claims count, but those of one sign-in. So they do if a name finds
+     * nothing, since it may be a slip for the one that matters.
+     */
+    fun writer(counted: Set<String>?): String {
+        val listed = counted?.takeIf { paths -> paths.all { claimsAt(lasting, it).isNotEmpty() } }
+        val nested = (listed.orEmpty() - lasting.keys).sorted().map { claimsAt(lasting, it) }
+        return digest(listOf(user, lasting.filterKeys { listed?.contains(it) ?: (it !in sessionClaims) }) + nested)
+    }
 
     private companion object {
         val sessionClaims = "aal acr aio amr at_hash auth_time c_hash event_id fva nonce origin_jti rh session_id session_state sid uti".split(" ")
@@ -32,6 +39,20 @@ internal class Claims(token: String) {
         fun payload(token: String): Map<String, Any?> {
             val parsed = runCatching { JsonReader(String(Base64.getUrlDecoder().decode(token.split(".")[1]))).value() }.getOrNull()
             return (parsed as? Map<*, *>)?.mapKeys { it.key as String } ?: mapOf("not a JWT" to token)
+        }
+    }
+}
+
+/** Follows a name as a node does: a JSON pointer, or keys between dots or slashes, which may also be part of a key. */
+private fun claimsAt(claims: Any?, path: String): List<Any?> {
+    val pointer = path.startsWith("/")
+    val members = (claims as? List<*>)?.mapIndexed { index, item -> "$index" to item } ?: (claims as? Map<*, *>)?.map { "${it.key}" to it.value }
+    return members.orEmpty().flatMap { (name, value) ->
+        val step = if (pointer) "/" + name.replace("~", "~0").replace("/", "~1") else name
+        when {
+            path == step -> listOf(value)
+            path.startsWith("$step/") || !pointer && path.startsWith("$step.") -> claimsAt(value, path.drop(step.length + if (pointer) 0 else 1))
+            else -> emptyList()
         }
     }
 }

@@ -6,10 +6,12 @@ import kotlinx.coroutines.ExperimentalCoroutinesApi
 import kotlinx.coroutines.SupervisorJob
 import kotlinx.coroutines.async
 import kotlinx.coroutines.flow.Flow
+import kotlinx.coroutines.flow.combine
 import kotlinx.coroutines.flow.distinctUntilChanged
 import kotlinx.coroutines.flow.map
 import kotlinx.coroutines.launch
 import kotlinx.coroutines.withContext
+import okhttp3.Dispatcher
 import okhttp3.OkHttpClient
 import java.util.concurrent.TimeUnit
 
@@ -27,7 +29,8 @@ import java.util.concurrent.TimeUnit
  * @param name takes the place of the URLs, to say which database the saved rows and writes are of.
  * @param keepClosed how many closed queries stay subscribed and saved, so that their screens open offline too.
  * @param writes the kinds of write by name. They need a [store].
- * @param writerClaims the claims that count for whose a write is, beside `iss` and `sub`. By default all do, but those of one sign-in.
+ * @param writerClaims the claims that count for whose a write is, beside `iss` and `sub`, such as `app_metadata.tenant`. By default
+ *   all do, but those of one sign-in. So they do for a token that lacks a listed one.
  * @param merge lets one step cover several commits. It saved 21% of the bytes, and is off because it hides single commits and made
  *   the p99 four times as long. Turn it on for a slow link or a very hot result. See journal/merge.md.
  * @param onEvent hears each event, in order. No later step is applied until it returns.
@@ -38,7 +41,7 @@ public class Client(
     refreshToken: (suspend () -> String)? = null,
     lastToken: String? = null,
     private val store: Store? = null,
-    name: String = urls.sorted().joinToString(" "),
+    name: String = nameOf(urls),
     keepClosed: Int = 16,
     writes: Map<String, Write> = emptyMap(),
     writerClaims: Set<String>? = null,
@@ -57,7 +60,7 @@ public class Client(
     @OptIn(ExperimentalCoroutinesApi::class) // It is stable from version 1.9 on.
     private val dispatcher = Dispatchers.Default.limitedParallelism(1)
     internal val scope = CoroutineScope(SupervisorJob() + dispatcher)
-    private val connection = Connection(this, withoutTimeouts(http), Nodes(urls), merge)
+    private val connection = Connection(this, forLinks(http), Nodes(urls), merge)
     internal val tokens = Tokens(scope, refreshToken, ::send)
     internal val results = Results(this, if (store == null) 0 else keepClosed)
     internal val freshness = Freshness(this)
@@ -71,7 +74,7 @@ public class Client(
 
     internal val link get() = connection.link
 
-    public val outbox: Outbox = Outbox(this, store, digest(name), writes.keys, writerClaims)
+    public val outbox: Outbox = Outbox(this, store, digest(name), named = name != nameOf(urls), writes.keys, writerClaims)
 
     /** Where all of the client's results stand. It is zero until it has any. */
     public val position: Position get() = results.place.position
@@ -85,6 +88,7 @@ public class Client(
         if (!token.isNullOrEmpty()) tokens.set(token) else if (!lastToken.isNullOrEmpty()) tokens.assume(lastToken)
         connection.start()
         sender.start()
+        launch(markingThread) { freshness.markWhileHeldUp() }
         freshness.watch()
     }
 
@@ -102,7 +106,9 @@ public class Client(
 
     /** Gives several of the client's results at one position, so that none shows a transaction which another lacks. */
     public fun together(vararg subscriptions: Subscription): Flow<List<Result>> =
-        results.version.map { confined { subscriptions.map { it.result.value } } }.distinctUntilChanged()
+        results.version.map { confined { subscriptions.map { it.result.value } } }
+            .combine(freshness.overdue) { all, overdue -> if (overdue) all.map(Result::marked) else all }
+            .distinctUntilChanged()
 
     /**
      * Returns when every result includes the write that a receipt names: see [RECEIPT_SQL]. It throws a [WriteException] if
@@ -134,7 +140,10 @@ public class Client(
     }
 
     /** Saves the results, and ends the client and its subscriptions. */
-    override fun close(): Unit = post { end(closedError()) }
+    override fun close() {
+        shelf?.closing()
+        post { end(closedError()) }
+    }
 
     /** Closes the client, and erases every user's saved rows. Writes are never dropped without a word: see [Unsent]. */
     public suspend fun signOut(unsent: Unsent = Unsent.KEEP_AND_THROW) {
@@ -161,6 +170,12 @@ public class Client(
         runCatching { onEvent(event) }.onFailure { post { throw it } }
     }
 
+    /** A revoked user's rows go at once, since no later token may ever come to be refused. */
+    internal fun forgetRows() {
+        results.dropRows()
+        shelf?.eraseOwn()
+    }
+
     internal fun fail(cause: FanlightException) {
         end(cause)
         shelf?.eraseOwn()
@@ -183,8 +198,11 @@ public class Client(
     }
 }
 
-/** The client times its attempts and links itself. */
-private fun withoutTimeouts(http: OkHttpClient) = http.newBuilder()
+private fun nameOf(urls: List<String>) = urls.sorted().joinToString(" ")
+
+/** The client times its attempts and links itself. An open link would take one of a shared dispatcher's 64 places for good. */
+private fun forLinks(http: OkHttpClient) = http.newBuilder()
+    .dispatcher(Dispatcher())
     .connectTimeout(0, TimeUnit.SECONDS)
     .readTimeout(0, TimeUnit.SECONDS)
     .writeTimeout(0, TimeUnit.SECONDS)

@@ -21,7 +21,9 @@ internal class Connection(private val client: Client, private val http: OkHttpCl
 
     /** Set after a step that did not fit, since a replay would only bring it again. */
     private var wantReset = false
-    private var unanswered = 0
+
+    /** How many links have fallen silent of late. OkHttp shows only whole messages, so a very slow link looks like a silent node. */
+    private var silences = 0
 
     /** Connects at once, unless there is a link. */
     fun start() {
@@ -61,8 +63,9 @@ internal class Connection(private val client: Client, private val http: OkHttpCl
     private suspend fun serve(opened: Link): Link? {
         val looks = Looks(client, http, nodes, opened)
         link = opened
+        val session = Session(client, opened, looks, silences)
         val error = try {
-            Session(client, opened, looks, unanswered).serve {
+            session.serve {
                 client.results.greet(client.tokens.forHello(), merge, wantReset)
                 client.waits.greet()
             }
@@ -72,14 +75,13 @@ internal class Connection(private val client: Client, private val http: OkHttpCl
         if (link === opened) drop()
         if (!currentCoroutineContext().isActive) looks.better?.close()
         currentCoroutineContext().ensureActive()
+        silences = session.silences + if (error is Silence) 1 else 0
         if (opened.served) {
-            unanswered = 0
             wantReset = error is Violation
             client.tokens.refusals = 0
             nodes.forget()
-        } else if (error is Silence) {
-            unanswered++
         }
+        if (error is FanlightException && error.isRevocation) client.forgetRows()
         if (error is FanlightException && error.retryAfterMs == 0L && !client.tokens.mend(error)) throw error.also { looks.better?.close() }
         val better = looks.better?.takeIf { client.tokens.current != "" }
         if (better == null) {

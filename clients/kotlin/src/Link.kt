@@ -47,7 +47,11 @@ internal class Link private constructor(val node: Node) {
 
         override fun onMessage(webSocket: WebSocket, text: String) = end(Violation("a message is text"))
 
-        override fun onClosing(webSocket: WebSocket, code: Int, reason: String) = end(IOException("the node closed the connection"))
+        /** Without an answer OkHttp keeps the writer's thread for good, since its reader has ended. */
+        override fun onClosing(webSocket: WebSocket, code: Int, reason: String) {
+            webSocket.close(NORMAL_CLOSURE, null)
+            end(IOException("the node closed the connection"))
+        }
 
         override fun onFailure(webSocket: WebSocket, t: Throwable, response: Response?) = end(IOException("no connection to ${node.url}: $t", t))
     }
@@ -80,6 +84,7 @@ internal class Link private constructor(val node: Node) {
     companion object {
         /** Each has up to 32 KiB. Past them, the socket is not read. */
         private const val QUEUED_MESSAGES = 64
+        private const val NORMAL_CLOSURE = 1000
 
         /** Closes the link if [check] throws, or if the caller is cancelled. */
         suspend fun open(http: OkHttpClient, node: Node, check: suspend (Link) -> Unit = {}): Link {

@@ -5,6 +5,7 @@ import kotlinx.coroutines.async
 import kotlinx.coroutines.flow.MutableStateFlow
 import kotlinx.coroutines.flow.StateFlow
 import kotlinx.coroutines.flow.asStateFlow
+import kotlinx.coroutines.flow.first
 import kotlinx.coroutines.launch
 import kotlinx.coroutines.sync.Mutex
 import kotlinx.coroutines.sync.withLock
@@ -15,10 +16,17 @@ public class Outbox internal constructor(
     private val client: Client,
     private val store: Store?,
     private val cluster: String,
+    named: Boolean,
     private val kinds: Set<String>,
     private val writerClaims: Set<String>?,
 ) {
     private val turn = Mutex()
+
+    /** Writes under another name are of another database, and none of this client's business. */
+    private val database = cluster.takeIf { named }
+
+    /** The writes that a node has confirmed, and whether each still shows. They stay in the store until its rows have them. */
+    private val confirmed = mutableMapOf<String, Boolean>()
 
     /** Those of the person [user] by their ids, with null for one that cannot be read. */
     private var entries = mutableMapOf<String, Entry?>()
@@ -51,7 +59,7 @@ public class Outbox internal constructor(
 
     /** Has the [held] writes shown and sent under the present claims and URLs. */
     public suspend fun adopt(): Unit = edit { claims ->
-        for (entry in entries.values.filterNotNull().sortedBy { it.order }) put(entry.copy(owner = ownerOf(claims)))
+        for (entry in entries.values.filterNotNull().sortedBy { it.order }) put(entry.copy(owner = ownerOf(claims), database = database))
     }
 
     /** One that was made before the client ended is saved, even if its turn comes after that. */
@@ -61,7 +69,7 @@ public class Outbox internal constructor(
         return edit { claims ->
             check(entries.size < MAX_WRITES) { "the outbox is full: its limit is $MAX_WRITES writes" }
             val write = SavedWrite("$WRITES${claims.user}-${randomHex()}", name, args, System.currentTimeMillis())
-            put(Entry(ownerOf(claims), nextOrder(), newKey(claims), write))
+            put(Entry(ownerOf(claims), nextOrder(), newKey(claims), write, database))
             write.id
         }
     }
@@ -70,17 +78,33 @@ public class Outbox internal constructor(
     internal suspend fun settle(sent: Entry, answer: Answer?, error: Exception? = null): Unit = edit {
         val entry = entries[sent.write.id]?.takeIf { it.key == sent.key } ?: return@edit
         when (answer) {
-            is Answer.Applied -> remove(entry.write.id)
-            is Answer.Refused -> put(entry.copy(write = entry.write.copy(refusal = answer.copy(receipt = null), error = null)))
+            is Answer.Applied -> {
+                val position = client.position
+                confirmed[entry.write.id] = client.results.heldUpBefore(position)
+                client.scope.launch { runCatching { retire(entry.write.id, position) } } // One that is left is sent again at the next start.
+            }
+            is Answer.Refused -> {
+                val refused = entry.copy(write = entry.write.copy(refusal = answer.copy(receipt = null), error = null))
+                // Only sending makes room in a full store, so that must go on. At the next start the server refuses it again.
+                runCatching { put(refused) }.onFailure { entries[entry.write.id] = refused }
+            }
             null -> entries[entry.write.id] = entry.copy(write = entry.write.copy(error = error))
         }
+    }
+
+    private suspend fun retire(id: String, position: Position) {
+        client.results.version.first { !client.results.heldUpBefore(position) }
+        confirmed[id] = false
+        publish()
+        client.shelf?.awaitSave()
+        turn.withLock { remove(id) }
     }
 
     /** Gives how many are left. If the client never knew its user, those of all count. */
     internal suspend fun leave(discard: Boolean): Int {
         val writer = lastWriter ?: return onDisk { store().keys().count { it.startsWith(WRITES) } }
         return edit(writer) {
-            if (discard) for (id in entries.keys.toList()) remove(id)
+            for (id in entries.keys.filter { discard || it in confirmed }) remove(id)
             entries.size
         }
     }
@@ -122,9 +146,20 @@ public class Outbox internal constructor(
     private suspend fun load(person: String) {
         entries = onDisk {
             val ids = store().keys().filter { it.startsWith("$WRITES$person-") }
-            ids.mapNotNull { id -> store().get(id)?.let { id to Entry.decode(id, it) } }.toMap(mutableMapOf())
+            ids.mapNotNull { id -> read(id)?.let { id to Entry.decode(id, it) } }
+                .filter { (_, entry) -> (entry?.database ?: database) == database }
+                .toMap(mutableMapOf())
         }
         user = person
+    }
+
+    /** One value that a working store cannot give must not stop all others, so it counts as damaged. */
+    private fun read(id: String): ByteArray? {
+        repeat(READ_TRIES) {
+            runCatching { return store().get(id) }
+            store().get(WRITES) // If the whole store fails, so does the load, which is then repeated.
+        }
+        return ByteArray(0)
     }
 
     private suspend fun put(entry: Entry) {
@@ -135,6 +170,7 @@ public class Outbox internal constructor(
     private suspend fun remove(id: String) {
         onDisk { store().remove(id) }
         entries.remove(id)
+        confirmed.remove(id)
     }
 
     private fun own(claims: Claims): List<Entry> {
@@ -145,12 +181,13 @@ public class Outbox internal constructor(
     private fun publish() {
         val claims = client.tokens.claims?.takeIf { it.user == user }
         val own = claims?.let(::own).orEmpty()
-        shown.value = own.map { it.write }
-        others.value = if (claims == null) 0 else entries.size - own.size
-        first.value = own.find { it.write.refusal == null }?.let { it.copy(write = it.write.copy(error = null)) }
+        shown.value = own.map { it.write }.filter { confirmed[it.id] != false }
+        others.value = if (claims == null) 0 else (entries.keys - confirmed.keys - own.map { it.write.id }.toSet()).size
+        first.value = own.find { it.write.refusal == null && it.write.id !in confirmed }?.let { it.copy(write = it.write.copy(error = null)) }
     }
 
-    private fun nextOrder() = (entries.values.maxOfOrNull { it?.order ?: 0 } ?: 0) + 1
+    /** The clock puts it after those that cannot be read just now. */
+    private fun nextOrder() = maxOf(entries.values.maxOfOrNull { it?.order ?: 0 } ?: 0, System.currentTimeMillis()) + 1
 
     /** Every key of one user begins alike, so that a server can turn away one that comes with the next user's cookie. */
     private fun newKey(claims: Claims) = sha256(checkNotNull(claims.sub) { "a write needs a token with a sub" }.toByteArray()).take(32) + "-" + randomHex()
@@ -158,6 +195,7 @@ public class Outbox internal constructor(
     private companion object {
         const val WRITES = "write-"
         const val MAX_WRITES = 2000
+        const val READ_TRIES = 5
         val random = SecureRandom()
 
         fun randomHex() = ByteArray(16).also(random::nextBytes).toHexString()

@@ -1,5 +1,10 @@
 package fanlight
 
+import java.time.ZonedDateTime
+import java.time.temporal.Temporal
+import java.time.temporal.TemporalAmount
+import java.util.UUID
+
 internal data class Statement(val sql: String, val params: List<String?>)
 
 internal fun Writer.statement(statement: Statement) {
@@ -19,7 +24,8 @@ internal fun parameter(value: Any?): String? = if (value is ByteArray) "\u0000" 
 private fun text(value: Any): String = when (value) {
     is ByteArray -> "\\x" + value.toHexString()
     is Collection<*> -> value.joinToString(",", "{", "}", transform = ::element)
-    is CharSequence, is Number, is Boolean, is Enum<*>, is java.util.UUID, is java.time.temporal.Temporal -> value.toString()
+    is ZonedDateTime -> value.toOffsetDateTime().toString() // Its own text ends in the zone's name.
+    is CharSequence, is Number, is Boolean, is Enum<*>, is UUID, is Temporal, is TemporalAmount -> value.toString()
     else -> throw IllegalArgumentException("a ${value.javaClass.name} cannot be a parameter: give its text")
 }
 

@@ -3,6 +3,7 @@ package fanlight
 import kotlinx.coroutines.delay
 import kotlinx.coroutines.flow.MutableStateFlow
 import kotlinx.coroutines.launch
+import java.util.concurrent.ConcurrentHashMap
 
 internal fun closedError() = FanlightException("08003", "it has been closed")
 
@@ -22,6 +23,12 @@ internal class Results(private val client: Client, private val keepClosed: Int) 
     private val byId = LinkedHashMap<Long, LiveQuery>()
     private var lastId = 0L
 
+    /** The one thing here that any thread may read. */
+    val open: MutableSet<Subscription> = ConcurrentHashMap.newKeySet()
+
+    /** The last id that was given out when closed queries last gave way. */
+    private var roomMadeAt = 0L
+
     /** Those with no subscription, oldest first. */
     private val closed = ArrayDeque<LiveQuery>()
 
@@ -35,10 +42,13 @@ internal class Results(private val client: Client, private val keepClosed: Int) 
     val all: Collection<LiveQuery> get() = byId.values
 
     fun open(subscription: Subscription, statement: Statement, after: Position) {
+        // Only a screen that is open already may go on with the rows of earlier claims until the node has answered.
+        if (origin?.context != client.tokens.claims?.context) closed.filter { it.statement == statement }.forEach(::forget)
         val kept = closed.find { after == Position.ZERO && it.statement == statement }?.also(closed::remove)
         val query = kept ?: LiveQuery(statement, after)
         query.subscription = subscription
         subscription.query = query
+        open.add(subscription)
         val error = client.error
         if (error != null) return end(query, error)
         if (kept == null) request(query)
@@ -49,6 +59,7 @@ internal class Results(private val client: Client, private val keepClosed: Int) 
         val query = subscription.query ?: return
         subscription.query = null
         query.subscription = null
+        open.remove(subscription)
         subscription.shown.value = Result(State.ERROR, error = closedError())
         if (query.held != null && keepClosed > 0 && closed.none { it.statement == query.statement }) closed.add(query) else forget(query)
         trim()
@@ -73,6 +84,7 @@ internal class Results(private val client: Client, private val keepClosed: Int) 
         forget(query)
         query.subscription?.run {
             this.query = null
+            open.remove(this)
             shown.value = Result(State.ERROR, error = error)
         }
     }
@@ -115,7 +127,10 @@ internal class Results(private val client: Client, private val keepClosed: Int) 
 
     /** Drops the rows if they may not show. Results that are on their way have ids that no longer count. */
     fun judgeOrigin() {
-        if (origin == null || mayShow(origin)) return
+        if (origin != null && !mayShow(origin)) dropRows()
+    }
+
+    fun dropRows() {
         origin = null
         for (query in all.toList()) restart(query)
         publish(all)
@@ -169,7 +184,7 @@ internal class Results(private val client: Client, private val keepClosed: Int) 
             for (query in all.filter { it.held != null || it in outcomes }) restart(query)
             return publish(all)
         }
-        val changes = outcomes.mapNotNull { (query, outcome) -> apply(query, outcome.first, outcome.second) }
+        val changes = outcomes.mapNotNull { (query, outcome) -> if (byId[query.id] === query) apply(query, outcome.first, outcome.second) else null }
         if (outcomes.isNotEmpty()) publish(outcomes.keys)
         client.shelf?.touch(onlyPosition = outcomes.isEmpty())
         if (leaves) client.waits.interrupt()
@@ -200,12 +215,13 @@ internal class Results(private val client: Client, private val keepClosed: Int) 
     /** An item that says nothing new to the application gives no change. */
     private fun apply(query: LiveQuery, item: Item, held: Held?): Change? {
         val wasFrozen = query.held?.frozenAt != null
+        val madeRoom = item is Item.End && makeRoom(query, item.error)
         query.held = held
         var reason: String? = null
         val kind = when (item) {
             is Item.Update -> Change.Kind.UPDATE
             is Item.Stale -> Change.Kind.STALE.takeUnless { wasFrozen }
-            is Item.End -> refuseOrEnd(query, item.error)
+            is Item.End -> if (madeRoom) Change.Kind.REFUSED.also { request(query) } else refuseOrEnd(query, item.error)
             is Item.Reset -> {
                 // After a refusal, the node takes it for new.
                 reason = if (item.reason == "initial" && query.history != 0L && query.history != place.history) "history" else item.reason
@@ -215,6 +231,18 @@ internal class Results(private val client: Client, private val keepClosed: Int) 
             }
         }
         return Change(query.subscription ?: return null, kind ?: return null, reason)
+    }
+
+    /** Closed queries must not cost an open one its place. Gives whether that should ask again. */
+    private fun makeRoom(query: LiveQuery, error: FanlightException): Boolean {
+        val crowded = error.code == NODE_FULL || error.code == OVER_LIMIT && sharedLimit.containsMatchIn(error.message.orEmpty())
+        if (query.subscription == null || !crowded) return false
+        // One that was asked before the last ones went has yet to try the room that they left.
+        if (query.held == null && query.id <= roomMadeAt) return true
+        if (closed.isEmpty()) return false
+        closed.take((closed.size + 1) / 2).forEach(::forget)
+        roomMadeAt = lastId
+        return true
     }
 
     private fun refuseOrEnd(query: LiveQuery, error: FanlightException): Change.Kind {
@@ -239,5 +267,14 @@ internal class Results(private val client: Client, private val keepClosed: Int) 
             }
         }
         version.value++
+    }
+
+    /** Whether an open result stands still before a position, as one does whose table is being copied. */
+    fun heldUpBefore(position: Position) = all.any { it.subscription != null && (it.held?.frozenAt ?: position) < position }
+
+    private companion object {
+        const val NODE_FULL = "53000"
+        const val OVER_LIMIT = "54000"
+        val sharedLimit = Regex("^the (limit is|user's queries) ")
     }
 }

@@ -11,6 +11,7 @@ import kotlinx.coroutines.launch
 import kotlinx.coroutines.withTimeout
 import kotlinx.coroutines.withTimeoutOrNull
 import java.io.IOException
+import java.util.concurrent.ExecutionException
 
 /**
  * Sends the outbox's writes. The next goes only once a node has seen the last one's receipt. Sent sooner, it could
@@ -40,9 +41,9 @@ internal class Sender(private val client: Client, private val writes: Map<String
             try {
                 client.outbox.settle(entry, attempt(entry))
                 return
-            } catch (error: Exception) {
+            } catch (error: Throwable) {
                 currentCoroutineContext().ensureActive()
-                runCatching { client.outbox.settle(entry, null, error) }
+                runCatching { client.outbox.settle(entry, null, error as? Exception ?: ExecutionException(error)) }
             }
             wake.await(jitter(minOf(MIN_REST_MS shl minOf(failures++, 8), MAX_REST_MS)))
         }

@@ -8,13 +8,17 @@ import kotlinx.coroutines.launch
 import kotlinx.coroutines.yield
 import java.io.IOException
 
-/** The life of one link. [unanswered] counts the hellos in a row after which a node fell silent. */
-internal class Session(private val client: Client, private val link: Link, private val looks: Looks, private val unanswered: Int) {
+/** The life of one link. Each of the earlier links that fell silent doubles the patience. */
+internal class Session(private val client: Client, private val link: Link, private val looks: Looks, private val earlierSilences: Int) {
     private val decoder = Decoder(client.results.place)
     private val clock = NodeClock()
     private val news = Signal()
     private val opened = now()
     private var freshAsOf = 0L
+
+    /** They are forgotten once a link has lasted. */
+    val silences get() = if (link.heard - opened < SETTLED_MS) earlierSilences else 0
+
     private var pinged = NEVER
     private var awaitingPong = false
     private var renewed = NEVER
@@ -133,18 +137,19 @@ internal class Session(private val client: Client, private val link: Link, priva
 
     private fun patience(): Long {
         val slowness = minOf(link.connectingMs, roundTrip?.times(PATIENT_TRIPS) ?: Long.MAX_VALUE)
-        return maxOf(slowness, if (link.served) PATIENCE_MS else minOf(PATIENCE_MS shl minOf(unanswered, 8), MAX_PATIENCE_MS))
+        return maxOf(slowness, minOf(PATIENCE_MS shl minOf(silences, 8), MAX_PATIENCE_MS))
     }
 
     /** Asks for progress if the results are about to turn stale. It gives the time until they next need a look. */
     private fun renew(leftMs: Long): Long {
         val ahead = RENEW_AHEAD_MS + (roundTrip?.takeIf { it > RENEW_AHEAD_MS } ?: 0)
         if (leftMs > ahead) return leftMs - ahead
-        if (link.served && now() - renewed >= RENEW_EVERY_MS) {
+        if (!link.served) return leftMs
+        if (now() - renewed >= RENEW_EVERY_MS) {
             renewed = now()
             link.send(Requests.await(client.position))
         }
-        return leftMs
+        return minOf(leftMs, renewed + RENEW_EVERY_MS - now())
     }
 
     /** "Staleness" and "Failures" in docs/reference/protocol.md give the reasons. */
@@ -152,6 +157,7 @@ internal class Session(private val client: Client, private val link: Link, priva
         const val QUIET_MS = 1400L
         const val PATIENCE_MS = 1400L
         const val MAX_PATIENCE_MS = 30_000L
+        const val SETTLED_MS = 60_000L
         const val PATIENT_TRIPS = 4
         const val LAST_LOOK_MS = 20L
         const val PING_EVERY_MS = 20_000L

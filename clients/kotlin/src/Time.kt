@@ -10,12 +10,18 @@ internal const val NEVER = Long.MIN_VALUE / 4
 /** Milliseconds that never go back, and that go on while a phone sleeps, as the monotonic clock does not. */
 internal fun now(): Long = Clock.read()
 
+/** How much of [now] the monotonic clock did not count. */
+internal fun sleptMs(): Long = Clock.slept
+
 private object Clock {
     /** A smaller gain of the wall clock is the jitter of reading two clocks. */
     const val LEAST_SLEEP_MS = 20
 
     private var skew = System.currentTimeMillis() - monotonic()
-    private var slept = 0L
+
+    @Volatile
+    var slept = 0L
+        private set
 
     private fun monotonic() = Math.floorDiv(System.nanoTime(), 1_000_000L)
 

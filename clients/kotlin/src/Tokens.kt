@@ -8,6 +8,8 @@ import java.io.IOException
 
 internal const val BAD_TOKEN = "28000"
 
+internal val FanlightException.isRevocation get() = code == BAD_TOKEN && message?.endsWith("token was revoked") == true
+
 /** The token to sign in with, and what nodes have said of it. */
 internal class Tokens(private val scope: CoroutineScope, private val source: (suspend () -> String)?, private val send: (ByteArray) -> Boolean) {
     /** It is empty while there is none that is worth sending. */
@@ -90,7 +92,7 @@ internal class Tokens(private val scope: CoroutineScope, private val source: (su
                 if (!done.isActive) return@launch
                 lateFetches = 0
                 set(token)
-            } catch (error: Exception) {
+            } catch (error: Throwable) {
                 done.completeExceptionally(IOException("get a token: $error", error))
             }
         }

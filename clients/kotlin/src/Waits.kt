@@ -13,7 +13,10 @@ internal class Waits(private val client: Client) {
     private class Inquiry(val id: Long, val link: Link, val history: Long, val stage: Stage, var outcome: Int?)
 
     private class Waiter(var position: Position, val receipt: String?, val pastMigrations: Boolean) {
-        val called = now()
+        private val calledAwake = now() - sleptMs()
+
+        /** A sleep may be only a step of the wall clock, which must not make an earlier proof seem to follow the call. */
+        val called get() = calledAwake + sleptMs()
         val done = CompletableDeferred<Unit>()
         var inquiry: Inquiry? = null
     }
@@ -73,8 +76,7 @@ internal class Waits(private val client: Client) {
         }
     }
 
-    private fun hasReached(waiter: Waiter) = client.position >= waiter.position &&
-        !(waiter.pastMigrations && client.results.all.any { it.subscription != null && (it.held?.frozenAt ?: waiter.position) < waiter.position })
+    private fun hasReached(waiter: Waiter) = client.position >= waiter.position && !(waiter.pastMigrations && client.results.heldUpBefore(waiter.position))
 
     private fun stageOf(waiter: Waiter) = when {
         !client.freshness.covers(waiter.called) -> Stage.EARLY

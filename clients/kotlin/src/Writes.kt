@@ -47,8 +47,8 @@ public class UnsentWritesException internal constructor(public val count: Int) :
 /** What a sign-out does with the user's writes that are still in the outbox. */
 public enum class Unsent { KEEP_AND_THROW, KEEP, DISCARD }
 
-/** A write as the store has it. Only under the same [owner] is it shown or sent. */
-internal data class Entry(val owner: String, val order: Long, val key: String, val write: SavedWrite) {
+/** A write as the store has it. Only under the same [owner] is it shown or sent. [database] stands for its client's name, if that had one. */
+internal data class Entry(val owner: String, val order: Long, val key: String, val write: SavedWrite, val database: String?) {
     fun encode() = seal {
         string(owner)
         uint(order)
@@ -58,11 +58,15 @@ internal data class Entry(val owner: String, val order: Long, val key: String, v
         int(write.madeAtMs)
         cell(write.refusal?.message)
         cell(write.refusal?.code)
+        cell(database)
     }
 
     companion object {
         fun decode(id: String, value: ByteArray) = unseal(value) {
-            Entry(string(), uint().toLong(), string(), SavedWrite(id, string(), string(), int(), cell()?.let { Answer.Refused(it, cell()) }))
+            val (owner, order, key) = Triple(string(), uint().toLong(), string())
+            val write = SavedWrite(id, string(), string(), int())
+            val (refusal, code) = cell() to cell()
+            Entry(owner, order, key, write.copy(refusal = refusal?.let { Answer.Refused(it, code) }), if (isEmpty) null else cell())
         }
     }
 }

@@ -2,11 +2,14 @@
 // so this one takes a connection for each client, on the port that it prints. It ends with its input.
 @file:JvmName("Driver")
 
+import fanlight.Answer
 import fanlight.Client
 import fanlight.Event
 import fanlight.FanlightException
+import fanlight.FileStore
 import fanlight.RECEIPT_SQL
 import fanlight.Subscription
+import fanlight.Unsent
 import fanlight.Violation
 import fanlight.WriteException
 import kotlinx.coroutines.CoroutineScope
@@ -14,18 +17,22 @@ import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.cancel
 import kotlinx.coroutines.channels.Channel
 import kotlinx.coroutines.launch
+import kotlinx.coroutines.runBlocking
 import okhttp3.Dispatcher
 import okhttp3.OkHttpClient
+import java.io.File
 import java.io.IOException
 import java.net.InetAddress
 import java.net.ServerSocket
 import java.net.Socket
 import java.util.Base64
 import java.util.concurrent.ConcurrentHashMap
+import java.util.concurrent.CountDownLatch
 import kotlin.concurrent.thread
 import kotlin.system.exitProcess
 
-private val http = OkHttpClient()
+/** No client may take this one place from the others. */
+private val http = OkHttpClient.Builder().dispatcher(Dispatcher().apply { maxRequests = 1 }).build()
 
 /** Kotlin has no JSON of its own. So a line is pairs of a name and Base64, with `-` for null. */
 private class Command(line: String) {
@@ -46,6 +53,10 @@ private class Run(private val socket: Socket) {
     private val subscriptions = ConcurrentHashMap<String, Subscription>()
     private val names = ConcurrentHashMap<Subscription, String>()
     private val tokens = Channel<String>(Channel.UNLIMITED)
+    private val outcomes = Channel<Command>(Channel.UNLIMITED)
+
+    @Volatile
+    private var blocked = CountDownLatch(0)
 
     fun serve() {
         try {
@@ -54,6 +65,7 @@ private class Run(private val socket: Socket) {
             // The test has ended with reports unread.
         }
         scope.cancel()
+        blocked.countDown()
         if (::client.isInitialized) client.close()
         socket.close()
     }
@@ -72,6 +84,16 @@ private class Run(private val socket: Socket) {
         return tokens.receive()
     }
 
+    private suspend fun askForAnswer(args: String): Answer {
+        report("asks", "write $args")
+        val outcome = outcomes.receive()
+        return when (outcome["text"]) {
+            "out of memory" -> throw OutOfMemoryError()
+            "refused" -> Answer.Refused("no")
+            else -> Answer.Applied(outcome["receipt"])
+        }
+    }
+
     private fun describe(step: Event.Step): String {
         val changes = synchronized(names) { step.changes.map { "${names[it.subscription]}:${it.kind.name.lowercase()}${titles(it.subscription)}" } }
         val time = "at ${step.commitTimeMs}".takeIf { step.commitTimeMs > 0 }
@@ -80,7 +102,7 @@ private class Run(private val socket: Socket) {
 
     private fun hear(event: Event) {
         when (event) {
-            is Event.Step -> report("steps", describe(event))
+            is Event.Step -> blocked.also { report("steps", describe(event)) }.await()
             is Event.Failed -> report("steps", "failed ${event.error.code}")
             is Event.Disconnected -> report("drops", classify(event.error))
             Event.Stale -> report("marks", "stale")
@@ -97,7 +119,11 @@ private class Run(private val socket: Socket) {
                 token = command.optional("token"),
                 refreshToken = ::askForToken.takeIf { command["token"] == "" },
                 merge = command["merge"] == "true",
-                http = http.newBuilder().dispatcher(Dispatcher()).build(),
+                store = command.optional("store")?.let { FileStore(File(it)) },
+                name = command.optional("name") ?: command.all("url").filterNotNull().sorted().joinToString(" "),
+                writes = if (command["store"] == "") emptyMap() else mapOf("note" to { args, _ -> askForAnswer(args) }),
+                writerClaims = command.optional("text")?.let(::setOf),
+                http = http,
                 onEvent = ::hear,
             )
             "subscribe" -> synchronized(names) {
@@ -114,6 +140,17 @@ private class Run(private val socket: Socket) {
             "giveToken" -> tokens.trySend(command["token"])
             "disconnect" -> client.disconnect()
             "reconnect" -> client.reconnect()
+            "block" -> blocked = CountDownLatch(1)
+            "unblock" -> blocked.countDown()
+            "closeClient" -> client.close().also { report("reached", "closed") }
+            "signOut" -> runBlocking { client.signOut(Unsent.DISCARD) }.also { report("reached", "signed out") }
+            "write" -> report("reached", runBlocking { client.write("note", command["text"]) })
+            "answer" -> outcomes.trySend(command)
+            "showWrites" -> with(client.outbox) {
+                runBlocking { ready() }
+                report("shown", "${writes.value.map { it.args + if (it.refusal == null) "" else " refused" }} and ${held.value} held")
+            }
+            "showThreads" -> report("shown", Thread.getAllStackTraces().keys.count { command["text"] in it.name }.toString())
             else -> error("unknown command ${command["do"]}")
         }
     }

@@ -84,6 +84,8 @@ private class Field(val urls: List<String>, val server: String, val root: File) 
         val params = listOf(listOf("a\"\\,", null, "NULL"), byteArrayOf(0, -1), java.time.Instant.EPOCH, true, null)
         val row = client.subscribe("SELECT ($1::text[])[1], ($1::text[])[2], ($1::text[])[3], $2::bytea, $3::timestamptz, $4::bool, $5::int", params).live().rows.single()
         expect(row.cells, listOf("a\"\\,", null, "NULL", "\\x00ff", "1970-01-01 00:00:00+00", "t", null))
+        val times = listOf(java.time.ZonedDateTime.parse("2027-01-10T12:00+01:00[Europe/Paris]"), java.time.Duration.ofMinutes(90))
+        expect(client.subscribe("SELECT $1::timestamptz + $2::interval", times).live().rows.single().cells, listOf("2027-01-10 12:30:00+00"))
         expect(client.subscribe("SELEC").result.first { it.error != null }.error?.code, "42601")
     }
 

@@ -70,6 +70,9 @@ type Error struct {
 // ExpiredEnding ends the message that refuses a token which is only too old.
 const ExpiredEnding = "token is expired"
 
+// RevokedEnding ends the message that refuses a token which an operator has withdrawn.
+const RevokedEnding = "token was revoked"
+
 // NewError makes an Error. It adds up to half again to a time to retry, so that clients that were
 // refused together do not come back together.
 func NewError(code sqlerr.Code, message string, retryAfter time.Duration) *Error {

@@ -1,0 +1,276 @@
+package conformance
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/format/receipt"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
+	"github.com/fanlight/fanlight/internal/live/delivery"
+	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
+)
+
+// These cases are for a library that has threads, and a store in a folder. Only Kotlin's driver takes their commands:
+// block and unblock the listener at its next step, closeClient, signOut, write, answer, showWrites and showThreads.
+
+// device is a store, and the node that its clients use.
+type device struct {
+	t      *testing.T
+	node   *gt.Node
+	folder string
+}
+
+func newDevice(t *testing.T) *device {
+	t.Parallel()
+	f := &findings{in: map[lsn.History]receipt.Finding{gt.History: committedAt(0x20)}}
+	folder, err := os.MkdirTemp("", "fanlight-device")
+	gt.Check(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(folder) }) // A client that closes may still be saving.
+	return &device{t, gt.Start(t, f.serve), folder}
+}
+
+// open starts a client on the store. With a token that it must ask for, and is not given, it stays offline.
+func (d *device) open(start command) *subject {
+	s := newSubject(d.t, driveKotlin)
+	start.Do, start.URLs, start.Store = "start", []string{d.node.URL}, d.folder
+	s.do(start)
+	return s
+}
+
+func (d *device) signIn(more ...any) *subject {
+	return d.open(command{Token: gt.Token(d.t, "ann", more...)})
+}
+
+// load gives a client a result for q at 0/10.
+func (d *device) load(s *subject) (*gt.Session, uint32) {
+	s.subscribe("q")
+	session := d.node.Session()
+	id := session.Answer(0x10, "first row")
+	s.expect(steps, "0/10 q:reset[first row]")
+	return session, id
+}
+
+// has reports whether any file of the store has a text.
+func (d *device) has(text string) bool {
+	files, _ := os.ReadDir(d.folder)
+	for _, file := range files {
+		if saved, _ := os.ReadFile(filepath.Join(d.folder, file.Name())); strings.Contains(string(saved), text) {
+			return true
+		}
+	}
+	return false
+}
+
+func (d *device) await(text string, saved bool) {
+	d.t.Helper()
+	testkit.Eventually(d.t, fmt.Sprintf("the store has %q: %v", text, saved), func() bool { return d.has(text) == saved })
+}
+
+// write gives the write's id, which is also the name of its file.
+func (s *subject) write(text string) string {
+	s.do(command{Do: "write", Text: text})
+	return gt.Receive(s.t, s.reports[reached])
+}
+
+func (s *subject) answers(c command, want string) bool {
+	s.do(c)
+	return gt.Receive(s.t, s.reports[shown]) == want
+}
+
+func (s *subject) awaitWrites(want string) {
+	s.t.Helper()
+	testkit.Eventually(s.t, "the writes are "+want, func() bool { return s.answers(command{Do: "showWrites"}, want) })
+}
+
+func TestANewQueryDoesNotTakeOverTheLastTenantsRows(t *testing.T) {
+	d := newDevice(t)
+	s := d.signIn("tenant", 1)
+	session, _ := d.load(s)
+	session.Busy.Store(true)
+	s.do(command{Do: "close", SQL: "q"})
+	s.do(command{Do: "setToken", Token: gt.Token(t, "ann", "tenant", 2)})
+	s.subscribe("q")
+	gt.Expect[delivery.Identity](session)
+	s.awaitWrites("[] and 0 held") // The client has now done all that came before.
+	s.shows("q", "loading 0/0 []")
+}
+
+func TestClosedQueriesMakeRoomForAnOpenOne(t *testing.T) {
+	d := newDevice(t)
+	s := d.signIn()
+	session, closed := d.load(s)
+	s.do(command{Do: "close", SQL: "q"})
+	s.subscribe("next")
+	tooMany := sqlerr.New(sqlerr.ProgramLimitExceeded, "the user's queries take too much memory")
+	session.Send(delivery.Step{Position: 0x10, Ends: []delivery.End{{ID: gt.Expect[delivery.Subscription](session).ID, Err: sqlerr.From(tooMany)}}})
+	if gone := gt.Expect[gt.Unsubscribed](session); uint32(gone) != closed {
+		t.Errorf("%d gave way, and not %d", gone, closed)
+	}
+	session.Answer(0x10, "b")
+	s.expect(steps, "0/10 next:refused[]", "0/10 next:reset[b]")
+}
+
+func TestResultsAreMarkedWhileAListenerIsBusy(t *testing.T) {
+	d := newDevice(t)
+	s := d.signIn()
+	session, id := d.load(s)
+	s.do(command{Do: "block"})
+	s.show("q")
+	session.Send(gt.Prepend(0x20, "b", id))
+	s.expect(steps, "0/20 q:update[b first row]")
+	keepFlushing(t, session, 0x20)
+	testkit.Eventually(t, "a mark", func() bool { return strings.HasPrefix(s.show("q"), "stale") })
+	s.do(command{Do: "unblock"})
+	testkit.Eventually(t, "it is live again", func() bool { return strings.HasPrefix(s.show("q"), "live") })
+}
+
+func TestARevocationErasesTheSavedRows(t *testing.T) {
+	d := newDevice(t)
+	s := d.open(command{})
+	s.giveTokens(gt.Token(t, "ann"))
+	d.load(s)
+	d.await("first row", true)
+	revoke(d.node, "ann")
+	d.await("first row", false)
+}
+
+func TestAClientThatGivesUpErasesTheRowsOfItsEarlierToken(t *testing.T) {
+	d := newDevice(t)
+	s := d.signIn()
+	d.load(s)
+	d.await("first row", true)
+	s.do(command{Do: "setToken", Token: `{"error": "no session"}`})
+	s.expect(steps, "failed 28000")
+	d.await("first row", false)
+}
+
+func TestAClosedClientDoesNotSaveAfterItsSuccessorsSignOut(t *testing.T) {
+	d := newDevice(t)
+	s := d.signIn()
+	session, id := d.load(s)
+	d.await("first row", true)
+	s.do(command{Do: "block"})
+	s.show("q")
+	session.Send(gt.Prepend(0x20, "b", id))
+	s.expect(steps, "0/20 q:update[b first row]")
+	s.do(command{Do: "closeClient"})
+	s.expect(reached, "closed")
+	next := d.signIn()
+	next.do(command{Do: "signOut"})
+	next.expect(reached, "signed out")
+	s.do(command{Do: "unblock"})
+	testkit.Eventually(t, "the close", func() bool { return s.show("q") == "error 08003" })
+	for range 10 { // Its last save is in the background.
+		if time.Sleep(50 * time.Millisecond); d.has("first row") {
+			t.Fatal("the rows are back")
+		}
+	}
+}
+
+func TestAWriteShowsUntilTheRowsHaveItAndIsKeptUntilTheSavedRowsDo(t *testing.T) {
+	d := newDevice(t)
+	s := d.signIn()
+	session, id := d.load(s)
+	s.write("one note")
+	s.write("another")
+	session.Send(delivery.Step{Position: 0x18, Stale: []uint32{id}})
+	stop := keepFlushing(t, session, 0x20)
+	s.expect(asks, "write one note")
+	s.do(command{Do: "answer", Receipt: aWrite.Receipt})
+	s.expect(asks, "write another")
+	if !s.answers(command{Do: "showWrites"}, "[one note, another] and 0 held") {
+		t.Error("the write has left, though the rows stand still before it")
+	}
+	stop()
+	session.Send(resetStep(0x30, id, delivery.ReasonSchema, "written row"))
+	s.awaitWrites("[another] and 0 held")
+	if d.await("one note", false); !d.has("written row") {
+		t.Error("the store has neither the write nor rows with it")
+	}
+}
+
+func TestNoOneWriteStopsTheOutbox(t *testing.T) {
+	d := newDevice(t)
+	first := d.signIn()
+	unreadable, unchangeable := first.write("unreadable"), first.write("refused")
+	first.write("last")
+	first.do(command{Do: "closeClient"})
+	first.expect(reached, "closed")
+	gt.Check(t, os.Remove(filepath.Join(d.folder, unreadable)))
+	gt.Check(t, os.Mkdir(filepath.Join(d.folder, unreadable), 0o700))
+	gt.Check(t, os.Mkdir(filepath.Join(d.folder, unchangeable+".new"), 0o700))
+
+	s := d.signIn()
+	for _, outcome := range []string{"out of memory", "refused"} {
+		s.expect(asks, "write refused")
+		s.do(command{Do: "answer", Text: outcome})
+	}
+	s.expect(asks, "write last")
+	s.awaitWrites("[refused refused, last] and 1 held")
+}
+
+func TestASignOutLeavesAnotherDatabasesWrites(t *testing.T) {
+	d := newDevice(t)
+	token := gt.Token(t, "ann")
+	d.open(command{Token: token, Name: "work"}).write("for work")
+	club := d.open(command{Token: token, Name: "club"})
+	club.write("for the club")
+	club.awaitWrites("[for the club] and 0 held")
+	club.do(command{Do: "signOut"})
+	if club.expect(reached, "signed out"); !d.has("for work") || d.has("for the club") {
+		t.Error("the sign-out erased the wrong writes")
+	}
+}
+
+func TestAWriteIsHeldInAnotherTenantHoweverThatClaimIsNamed(t *testing.T) {
+	for path, underOtherEmail := range map[string]string{"app.org": "[a] and 0 held", "/app/org": "[a] and 0 held", "app.orgs": "[] and 1 held"} {
+		t.Run(path, func(t *testing.T) {
+			token := func(org int, email string) string {
+				return gt.Token(t, "ann", "app", map[string]any{"org": org}, "email", email)
+			}
+			s := newDevice(t).open(command{Token: token(1, "a"), Text: path})
+			s.write("a")
+			s.do(command{Do: "setToken", Token: token(2, "a")})
+			s.awaitWrites("[] and 1 held")
+			s.do(command{Do: "setToken", Token: token(1, "b")})
+			s.awaitWrites(underOtherEmail)
+		})
+	}
+}
+
+func TestALinkThatANodeClosesLeavesNoThread(t *testing.T) {
+	d := newDevice(t)
+	s := d.open(command{})
+	s.giveTokens("bad", "worse", "worst")
+	s.expect(steps, "failed 28000")
+	testkit.Eventually(t, "no thread is left", func() bool { return s.answers(command{Do: "showThreads", Text: d.node.Address}, "0") })
+}
+
+func TestAResultArrivesThoughEachMessageOutlastsThePatience(t *testing.T) {
+	each(t, func(t *testing.T, s *subject) {
+		n := gt.Start(t)
+		s.start(door(t, func(conn net.Conn) {
+			slow := &strand{client: conn}
+			slow.gap.Store(int64(400 * time.Millisecond))
+			slow.relay(n.Address)
+		}))
+		s.subscribe("q")
+		for range 4 {
+			session := n.Session()
+			session.Sink.Flush(gt.History, 0x10, 0)
+			session.Answer(0x10, strings.Repeat("x", 33<<10))
+			testkit.Eventually(t, "a result, or another link", func() bool { return len(s.reports[steps]) > 0 || n.Opened() > 0 })
+			if len(s.reports[steps]) > 0 {
+				return
+			}
+		}
+		t.Error("four links brought no result")
+	})
+}
