@@ -2,7 +2,6 @@ package conformance
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -251,26 +250,4 @@ func TestALinkThatANodeClosesLeavesNoThread(t *testing.T) {
 	s.giveTokens("bad", "worse", "worst")
 	s.expect(steps, "failed 28000")
 	testkit.Eventually(t, "no thread is left", func() bool { return s.answers(command{Do: "showThreads", Text: d.node.Address}, "0") })
-}
-
-func TestAResultArrivesThoughEachMessageOutlastsThePatience(t *testing.T) {
-	each(t, func(t *testing.T, s *subject) {
-		n := gt.Start(t)
-		s.start(door(t, func(conn net.Conn) {
-			slow := &strand{client: conn}
-			slow.gap.Store(int64(400 * time.Millisecond))
-			slow.relay(n.Address)
-		}))
-		s.subscribe("q")
-		for range 4 {
-			session := n.Session()
-			session.Sink.Flush(gt.History, 0x10, 0)
-			session.Answer(0x10, strings.Repeat("x", 33<<10))
-			testkit.Eventually(t, "a result, or another link", func() bool { return len(s.reports[steps]) > 0 || n.Opened() > 0 })
-			if len(s.reports[steps]) > 0 {
-				return
-			}
-		}
-		t.Error("four links brought no result")
-	})
 }

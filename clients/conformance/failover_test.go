@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
 	"github.com/fanlight/fanlight/internal/sql/plan"
@@ -163,5 +164,23 @@ func TestNodeThatIsBehindIsLeftThroughALoadBalancer(t *testing.T) {
 		if resume := second.Session().Options.Resume; resume.Position != 0x10 || resume.Reset != "" {
 			t.Errorf("got %+v", resume)
 		}
+	})
+}
+
+func TestAResultArrivesThoughEachMessageOutlastsThePatience(t *testing.T) {
+	each(t, func(t *testing.T, s *subject) {
+		n := gt.Start(t)
+		s.start(slowDoor(t, n, 400*time.Millisecond))
+		s.subscribe("q")
+		for range 4 {
+			session := n.Session()
+			session.Sink.Flush(gt.History, 0x10, 0)
+			session.Answer(0x10, strings.Repeat("x", 33<<10))
+			testkit.Eventually(t, "a result, or another link", func() bool { return len(s.reports[steps]) > 0 || n.Opened() > 0 })
+			if len(s.reports[steps]) > 0 {
+				return
+			}
+		}
+		t.Error("four links brought no result")
 	})
 }

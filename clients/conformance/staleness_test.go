@@ -75,6 +75,23 @@ func TestResultsThatAreAboutToTurnStaleAskForProgress(t *testing.T) {
 	})
 }
 
+func TestAFarClientAsksForProgressAgainBeforeTheMark(t *testing.T) {
+	each(t, func(t *testing.T, s *subject) {
+		n := gt.Start(t)
+		s.start(slowDoor(t, n, 700*time.Millisecond))
+		session := n.Session()
+		// A client that gets no core in that moment asks less often, so the node tries again.
+		for range 10 {
+			before := session.Renewals()
+			session.Sink.Flush(gt.History, 0x10, 0)
+			if time.Sleep(3 * time.Second); session.Renewals() >= before+2 {
+				return
+			}
+		}
+		t.Error("it never asked twice")
+	})
+}
+
 func TestOldMessagesDoNotPassForLive(t *testing.T) {
 	each(t, func(t *testing.T, s *subject) {
 		n := gt.Start(t)

@@ -88,3 +88,12 @@ func (w *wire) inject(t *testing.T, frame ws.Frame) {
 	_, err := w.latest.Load().client.Write(ws.MustCompileFrame(frame))
 	gt.Check(t, err)
 }
+
+// slowDoor gives a URL at which each 4 KiB from the node take some time to pass.
+func slowDoor(t *testing.T, n *gt.Node, gap time.Duration) string {
+	return door(t, func(conn net.Conn) {
+		slow := &strand{client: conn}
+		slow.gap.Store(int64(gap))
+		slow.relay(n.Address)
+	})
+}

@@ -10,4 +10,4 @@
 
 **Cost.** Writes that were saved under plain names which the token has keep their owner. Others are `held` after the upgrade, until `adopt()`. So are a user's writes when any claim changes, if their token lacks a listed one.
 
-**Tests.** `writer.test.ts`, and Kotlin's scenario of a nested tenant.
+**Tests.** `writer.test.ts`, and `TestAWriteIsHeldInAnotherTenantHoweverThatClaimIsNamed` for Kotlin.

@@ -30,8 +30,9 @@ type Session struct {
 	// Busy leaves it to the test to take up refreshes.
 	Busy atomic.Bool
 
-	t     testing.TB
-	calls chan any
+	t        testing.TB
+	calls    chan any
+	renewals atomic.Int64
 }
 
 // The calls on a session, besides a delivery.Subscription, a delivery.Identity and a Renewal.
@@ -52,8 +53,15 @@ type recorder struct {
 
 func (r recorder) Subscribe(s delivery.Subscription) { r.calls <- s }
 func (r recorder) Unsubscribe(id uint32)             { r.calls <- Unsubscribed(id) }
-func (r recorder) Await(p lsn.Position)              { r.calls <- r.sink.awaitCall(p) }
 func (r recorder) Close()                            { r.calls <- Closed{} }
+
+func (r recorder) Await(p lsn.Position) {
+	call := r.sink.awaitCall(p)
+	if _, renews := call.(Renewal); renews {
+		r.session.renewals.Add(1)
+	}
+	r.calls <- call
+}
 
 func (recorder) Describe(func(map[uint32]delivery.Holding)) {}
 
@@ -79,6 +87,9 @@ func Expect[T any](s *Session) T {
 		}
 	}
 }
+
+// Renewals counts the session's calls that were a Renewal.
+func (s *Session) Renewals() int64 { return s.renewals.Load() }
 
 // Send sends a step and flushes. Its history is History unless it has one.
 func (s *Session) Send(step delivery.Step) {
