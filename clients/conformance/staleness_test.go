@@ -79,6 +79,7 @@ func TestAFarClientAsksForProgressAgainBeforeTheMark(t *testing.T) {
 	each(t, func(t *testing.T, s *subject) {
 		n := gt.Start(t)
 		s.start(slowDoor(t, n, 700*time.Millisecond))
+		s.subscribe("q")
 		session := n.Session()
 		// A client that gets no core in that moment asks less often, so the node tries again.
 		for range 10 {
