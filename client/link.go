@@ -16,6 +16,9 @@ import (
 // readBufferBytes holds a few ordinary batches. Larger ones are read past the buffer.
 const readBufferBytes = 1024
 
+// nudgeEvery is a little over the time between pings. Twice that is within a node's patience.
+const nudgeEvery = protocol.PingEvery + 5*time.Second
+
 // link is one WebSocket. Sending never blocks: a goroutine exists while there is something to write.
 type link struct {
 	node   *node
@@ -35,6 +38,9 @@ type link struct {
 	queued  bytes.Buffer
 	writing bool
 	cause   error
+	// spoke is set by each frame, and cleared by keepAlive's timer.
+	spoke bool
+	nudge *time.Timer
 }
 
 // wire notes when bytes arrive. TLS shows none until a record of up to 16 KiB is whole, so a slow link would seem silent.
@@ -74,9 +80,22 @@ func (l *link) sendFrame(frame ws.Frame) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	ws.MustWriteFrame(&l.queued, ws.MaskFrameInPlace(frame))
-	if !l.writing {
+	if l.spoke = true; !l.writing {
 		l.writing = true
 		go l.write()
+	}
+}
+
+// keepAlive speaks for a client that is too busy to ping, or whose pong lies behind a long backlog. A node would end it as idle.
+func (l *link) keepAlive() {
+	l.mu.Lock()
+	idle := !l.spoke
+	if l.spoke = false; l.cause == nil {
+		l.nudge = time.AfterFunc(nudgeEvery, l.keepAlive)
+	}
+	l.mu.Unlock()
+	if idle {
+		l.send(&protocol.Request{Kind: protocol.RequestAwait})
 	}
 }
 
@@ -102,7 +121,9 @@ func (l *link) drop(cause error) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.cause == nil {
-		l.cause = cause
+		if l.cause = cause; l.nudge != nil {
+			l.nudge.Stop()
+		}
 		go l.conn.Close()
 	}
 	return l.cause

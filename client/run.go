@@ -128,6 +128,7 @@ func (s *session) open() error {
 	s.ping(s.heard)
 	c.link = s.link
 	c.sayHello()
+	s.link.keepAlive()
 	return nil
 }
 

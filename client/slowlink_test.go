@@ -146,3 +146,35 @@ func TestANodeIsNotSilentWhileARecordOfTLSIsArriving(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestAClientWhoseCallbackIsBusyDoesNotFallSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		var requests atomic.Int64
+		go func() {
+			if _, err := ws.Upgrade(far); err != nil {
+				return
+			}
+			_ = protocol.WriteBatch(far, new(encode.Encoder).AppendProgress(make([]byte, protocol.Headroom), gt.History, 1, 0, clock))
+			for _, err := wsutil.ReadClientBinary(far); err == nil; _, err = wsutil.ReadClientBinary(far) {
+				requests.Add(1)
+			}
+		}()
+		free := make(chan struct{})
+		c, err := client.New(client.Config{
+			URLs: []string{"ws://a"}, Token: "token",
+			Dial:    func(context.Context, string, string) (net.Conn, error) { return near, nil },
+			OnEvent: func(*client.Event) { <-free },
+		})
+		gt.Check(t, err)
+		for minute := range 3 {
+			before := requests.Load()
+			if time.Sleep(55 * time.Second); requests.Load() == before {
+				t.Errorf("it said nothing in minute %d", minute)
+			}
+		}
+		close(free)
+		c.Close()
+		time.Sleep(time.Minute)
+	})
+}

@@ -8,6 +8,6 @@
 
 **Fix.** Once a change has been held for 250 ms, the binding truncates and writes all rows again, in one transaction. Doing so at once would cost that pass at every write, since a write's own rows always arrive while it is under way.
 
-**What is left.** A write's own guesses are TanStack's, and show until it ends, also under another token. The guide says so.
+**The guesses.** A write's own are whole rows, and showed until it ended, also under another token. A sentence in the guide was no fix. Now the binding rolls its transaction back at the first result under other claims, which rejects `isPersisted` though the write may commit. A transaction that the application makes itself, with its own `mutationFn`, never passes the binding, and stays the application's to roll back.
 
-**Test.** "a write that hangs does not keep a collection's rows from changing" in `clients/js/test/bindings.test.tsx`.
+**Tests.** "a write that hangs does not keep a collection's rows from changing" and "a write's guesses leave a collection with its rows, at an error or under other claims" in `clients/js/test/bindings.test.tsx`.

@@ -1,3 +1,10 @@
+/** @internal */
+export function reportUncaught(error: unknown): void {
+  setTimeout(() => {
+    throw error;
+  }, 0);
+}
+
 /** Callbacks of the application. */
 export class Listeners<Value> {
   private readonly all = new Set<(value: Value) => void>();
@@ -20,9 +27,7 @@ export class Listeners<Value> {
       try {
         if (this.all.has(listener)) listener(value);
       } catch (error) {
-        setTimeout(() => {
-          throw error;
-        }, 0);
+        reportUncaught(error);
       }
     }
   }

@@ -12,7 +12,7 @@ import {
   receiptsFlag,
   type Step,
 } from "./records.js";
-import { ping } from "./requests.js";
+import { awaitPosition, ping } from "./requests.js";
 import type { Results } from "./results.js";
 import { type Lookout, pingEveryMs } from "./spare.js";
 import { clearTimer, type Moment, never, now, setTimer, since, type Timer } from "./time.js";
@@ -77,6 +77,8 @@ export class Session {
   private pinged = never;
   private pinging = false;
   private pings = 0;
+  /** How often the client has spoken since its last ping, only to be heard. */
+  private nudges = 0;
   /** When the node was found quiet, unless it has spoken since. */
   private suspected: Moment | undefined;
   /** Set from a warning until the node speaks. */
@@ -265,11 +267,17 @@ export class Session {
     const remeasures = this.lookout.link && this.tripMs > secondOpinionMs && this.pings < earlyPings;
     const everyMs = stale ? stalePingEveryMs : remeasures ? earlyPingEveryMs : pingEveryMs;
     if (!this.pinging && hushLeftMs <= 0 && (this.suspected || since(this.pinged, at) >= everyMs)) this.ping(at);
+    // The pong may lie behind a long backlog, and a node ends a client that says nothing.
+    if (this.pinging && since(this.pinged, at) >= pingEveryMs * (1 + this.nudges)) {
+      this.nudges++;
+      this.send(awaitPosition(0n));
+    }
   }
 
   private ping(at: Moment): void {
     this.pinged = at;
     this.pinging = true;
+    this.nudges = 0;
     this.pings++;
     this.send(ping(this.owner.results.place.position));
   }

@@ -1,6 +1,7 @@
 import type { CollectionConfig, PendingMutation, SyncConfig } from "@tanstack/db";
 import type { Client } from "./client.js";
 import { asError } from "./errors.js";
+import { reportUncaught } from "./listeners.js";
 import type { Receipt } from "./position.js";
 import type { Query, RowOf } from "./query.js";
 import { querySource } from "./sources.js";
@@ -8,6 +9,30 @@ import { loading, type Result } from "./subscription.js";
 import { clearTimer, setTimer, type Timer } from "./time.js";
 
 type Key = string | number;
+
+/** What is needed of a transaction of TanStack DB. */
+interface Writing<Row extends object> {
+  readonly mutations: readonly PendingMutation<Row>[];
+  readonly state: string;
+  rollback(): unknown;
+}
+
+/** TanStack DB throws its listeners' errors. They become uncaught ones, and say nothing against the rows. */
+function unheeded<T>(call: () => T): T | undefined {
+  try {
+    return call();
+  } catch (error) {
+    reportUncaught(error);
+    return undefined;
+  }
+}
+
+/** TanStack DB compares times by their milliseconds, and drops an update that it finds equal. */
+function differsUnseen(before: unknown, after: unknown): boolean {
+  if (before instanceof Date && after instanceof Date) return +before === +after && before.toJSON() !== after.toJSON();
+  if (before === after || !before || !after || typeof after !== "object" || ArrayBuffer.isView(after)) return false;
+  return Object.entries(after).some(([name, value]) => differsUnseen(Reflect.get(Object(before), name), value));
+}
 
 /** How long a write under way may hold changes back. Ending that costs a pass over all rows. */
 const heldLimitMs = 250;
@@ -39,11 +64,20 @@ export function fanlightCollectionOptions<Q extends Query, K extends Key, Row ex
   utils: CollectionUtils<Row>;
 } {
   let result: Result<Row> = loading;
+  /** Each with the claims that it was made under. Its guesses are whole rows, so they go when those may not show. */
+  const underWay = new Map<Writing<Row>, string>();
   const sync: SyncConfig<Row, K>["sync"] = (collection) => {
     const source = querySource(client, query);
     const copy = new Copy(collection, getKey);
     const stop = source.watch(() => {
-      result = copy.take(source.read() as Result<Row>);
+      const next = source.read() as Result<Row>;
+      // This comes first, since queries over a collection with an error take no more changes.
+      for (const [transaction, claims] of underWay) {
+        if (next.state !== "error" && (!claims || claims === client.results.claims)) continue;
+        underWay.delete(transaction);
+        if (transaction.state === "persisting") unheeded(() => transaction.rollback());
+      }
+      result = copy.take(next);
     });
     return () => {
       stop();
@@ -53,8 +87,14 @@ export function fanlightCollectionOptions<Q extends Query, K extends Key, Row ex
   };
   const persist =
     write &&
-    (async ({ transaction }: { transaction: { mutations: readonly PendingMutation<Row>[] } }) =>
-      client.waitFor(await write(transaction.mutations)));
+    (async ({ transaction }: { transaction: Writing<Row> }) => {
+      underWay.set(transaction, client.results.claims);
+      try {
+        await client.waitFor(await write(transaction.mutations));
+      } finally {
+        underWay.delete(transaction);
+      }
+    });
   return {
     id,
     getKey,
@@ -112,7 +152,7 @@ class Copy<Row extends object, K extends Key> {
     collection.begin();
     collection.truncate({ markReady: false });
     for (const value of this.#rows) collection.write({ type: "insert", value });
-    collection.commit();
+    unheeded(() => collection.commit());
   }
 
   #write(rows: readonly Row[]): void {
@@ -123,8 +163,9 @@ class Copy<Row extends object, K extends Key> {
     while (start + end < shorter && rows[rows.length - 1 - end] === before[before.length - 1 - end]) end++;
     const gone = new Set(before.slice(start, before.length - end));
     const come = rows.slice(start, rows.length - end).filter((row) => !gone.delete(row));
-    const left = new Set(Array.from(gone, getKey));
-    for (const key of left) this.#byKey.delete(key);
+    const left = new Map(Array.from(gone, (row) => [getKey(row), row]));
+    for (const key of left.keys()) this.#byKey.delete(key);
+    const unseen = come.some((row) => differsUnseen(left.get(getKey(row)), row));
     const changes = come.map((value) => {
       const key = getKey(value);
       if (this.#byKey.has(key))
@@ -134,10 +175,14 @@ class Copy<Row extends object, K extends Key> {
     });
     this.#rows = rows;
     if (changes.length + left.size === 0) return;
+    if (unseen) {
+      this.#replace();
+      return;
+    }
     collection.begin();
-    for (const key of left) collection.write({ type: "delete", key });
+    for (const key of left.keys()) collection.write({ type: "delete", key });
     for (const change of changes) collection.write(change);
-    const shown = collection.commit();
+    const shown = unheeded(() => collection.commit()) ?? true;
     if (shown === true || this.#held) return;
     const held = setTimer(() => this.#replace(), heldLimitMs);
     const released = () => this.#held === held && this.stop();

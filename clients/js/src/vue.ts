@@ -8,12 +8,12 @@ import {
   provide,
   type Ref,
   shallowRef,
+  ssrContextKey,
   toRaw,
   toRef,
   toValue,
   triggerRef,
   watch,
-  watchPostEffect,
 } from "vue";
 import type { Client, SubscribeOptions } from "./client.js";
 import type { Page, PagesOptions, PagesResult } from "./pages.js";
@@ -48,15 +48,18 @@ export function useClient(): Readonly<Ref<Client>> {
 function follow<R>(source: Readonly<Ref<Source<R>>>): () => R {
   const changes = shallowRef({});
   const changed = () => triggerRef(changes);
-  // A server runs no effect of this kind. The inner watcher keeps it from depending on what a page's query reads.
-  watchPostEffect((onCleanup) => {
-    onCleanup(watch(source, (one, _, onStop) => onStop(one.watch(changed)), { immediate: true }));
-  });
+  // It starts at once, since a setup under Suspense may wait for the rows.
+  if (!inject(ssrContextKey, null)) watch(source, (one, _, onStop) => onStop(one.watch(changed)), { immediate: true });
   return () => changes.value && source.value.read();
 }
 
 function refs<R>(read: () => R, names: readonly (keyof R)[]): ResultRefs<R> {
   return Object.fromEntries(names.map((name) => [name, toRef(() => read()[name])])) as unknown as ResultRefs<R>;
+}
+
+/** A builder has private fields, which no proxy can read. A text stays in its proxy, so that an edit in place is seen. */
+function unwrapped<Q>(query: Q): Q {
+  return typeof Object(toRaw(query)).sql === "string" ? query : toRaw(query);
 }
 
 const noPages = { ...loading, hasMore: false, loadingMore: false, loadMore() {} };
@@ -85,7 +88,7 @@ export function useLiveQuery<Q extends Query>(
 ): ResultRefs<Flat<Result<RowOf<Q>>>> {
   const client = useClient();
   const source = computed(() =>
-    orFailed<Result<unknown>>(loading, () => querySource(client.value, toRaw(toValue(query)), toValue(options))),
+    orFailed<Result<unknown>>(loading, () => querySource(client.value, unwrapped(toValue(query)), toValue(options))),
   );
   return refs(follow(source) as () => Result<RowOf<Q>>, resultNames);
 }

@@ -3,16 +3,17 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { createCollection } from "@tanstack/db";
+import { createCollection, createLiveQueryCollection } from "@tanstack/db";
 import { integer, pgTable, QueryBuilder, text } from "drizzle-orm/pg-core";
 import { derived } from "svelte/store";
-import { createSSRApp, effectScope, shallowRef, watch } from "vue";
+import { createRenderer, createSSRApp, effectScope, h, ref, Suspense, shallowRef, watch } from "vue";
 import { renderToString } from "vue/server-renderer";
 import { type Client, createClient, sql } from "../src/index.js";
 import { useLiveQuery } from "../src/react.js";
 import { livePages, liveQuery, type Page } from "../src/svelte.js";
 import { fanlightCollectionOptions } from "../src/tanstack-db.js";
 import { fakeClient } from "../src/testing/index.js";
+import { PreciseDate } from "../src/timestamp.js";
 import * as vue from "../src/vue.js";
 import { mount } from "./page.js";
 
@@ -38,6 +39,9 @@ function inVue<T>(t: TestContext, client: Client | (() => Client), setup: () => 
   t.after(() => scope.stop());
   return app.use(vue.fanlight, client).runWithContext(() => scope.run(setup)!);
 }
+
+/** It draws nothing. */
+const bareRenderer = createRenderer<object, object>(new Proxy({} as never, { get: () => () => ({}) }));
 
 test("a server's render opens no connection", async (t) => {
   const client = fake(t);
@@ -95,6 +99,35 @@ test("Vue shows an error, and not the last user's rows, if the query or the clie
     session.value = next;
     assert.deepEqual(shown(), ["error 0", "error 0"]);
   }
+});
+
+test("Vue follows a query whose parameter is changed in place", async (t) => {
+  const client = fake(t);
+  const query = ref({ sql: "SELECT $1", params: [1] });
+  for (const id of [1, 2]) client.set({ sql: "SELECT $1", params: [id] }, items(id));
+  const { rows } = inVue(t, client, () => vue.useLiveQuery(query));
+  await until(() => JSON.stringify(rows.value), '[{"id":1}]');
+  query.value.params[0] = 2;
+  await until(() => JSON.stringify(rows.value), '[{"id":2}]');
+});
+
+test("a setup of Vue under Suspense can wait for its first rows", async (t) => {
+  const client = fake(t);
+  client.set(open, items(1));
+  let loaded = 0;
+  const firstRows = vue.useLiveQuery.bind(null, open);
+  const Page = {
+    async setup() {
+      const { rows } = firstRows();
+      await new Promise((changed) => watch(rows, changed));
+      loaded = rows.value.length;
+      return () => null;
+    },
+  };
+  const app = bareRenderer.createApp(() => h(Suspense, () => h(Page))).use(vue.fanlight, client);
+  app.mount({});
+  t.after(() => app.unmount());
+  await until(() => loaded, 1);
 });
 
 test("a store of Svelte that is derived from two queries never sees half a transaction", async (t) => {
@@ -195,6 +228,58 @@ test("a write that hangs does not keep a collection's rows from changing", async
   for (const rows of [[2, 3], [4], []]) {
     client.set(open, items(...rows));
     await until(ids, [...rows, 9]);
+  }
+});
+
+/** A collection whose writes hang, and the rows of a query over it. */
+function hangingCollection(t: TestContext, client: Client) {
+  const write = () => new Promise<never>(() => {});
+  const query = sql<Item & { at?: Date }>`SELECT 'open'`;
+  const collection = createCollection(fanlightCollectionOptions({ client, query, getKey: ({ id }) => id, write }));
+  const over = createLiveQueryCollection({ query: (q) => q.from({ row: collection }), startSync: true });
+  t.after(() => over.cleanup().then(() => collection.cleanup()));
+  return { collection, over };
+}
+
+test("a write's guesses leave a collection with its rows, at an error or under other claims", async (t) => {
+  t.mock.method(console, "error", () => {});
+  const otherToken = `a.${btoa('{"sub":"bob"}')}.c`;
+  for (const fails of [true, false]) {
+    const client = fake(t);
+    const { collection, over } = hangingCollection(t, client);
+    client.set(open, items(1));
+    await until(() => collection.size, 1);
+    const { isPersisted } = collection.update(1, (row) => Object.assign(row, { title: "guess" }));
+    isPersisted.promise.catch(() => {});
+    const guesses = () => [...over.values()].filter(({ title }) => title).length;
+    await until(guesses, 1);
+    if (fails) client.fail(open);
+    else client.setToken(otherToken);
+    if (!fails) client.set(open, items(2));
+    await until(guesses, 0);
+  }
+});
+
+test("a collection outlasts a listener that throws", async (t) => {
+  const client = fake(t);
+  const { collection } = hangingCollection(t, client);
+  client.set(open, items(1));
+  await until(() => collection.size, 1);
+  const thrown = new Promise((caught) => process.setUncaughtExceptionCaptureCallback(caught));
+  t.after(() => process.setUncaughtExceptionCaptureCallback(null));
+  const listening = collection.subscribeChanges(() => assert.fail("a slip"));
+  await client.waitFor(client.set(open, items(1, 2)));
+  listening.unsubscribe();
+  assert.deepEqual([collection.size, collection.status], [2, "ready"]);
+  assert.match(`${await thrown}`, /a slip/);
+});
+
+test("a query over a collection follows a change of microseconds", async (t) => {
+  const client = fake(t);
+  const { over } = hangingCollection(t, client);
+  for (const digits of ["001", "006"]) {
+    client.set(open, [{ id: 1, at: new PreciseDate(0, digits) } as Item]);
+    await until(() => [...over.values()][0]?.at?.toISOString(), `1970-01-01T00:00:00.000${digits}Z`);
   }
 });
 

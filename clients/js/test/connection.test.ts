@@ -172,6 +172,21 @@ test("a message that takes 5 seconds gets through in the end", async (t) => {
   assert.notEqual(jobs.result.state, "loading");
 });
 
+test("a client whose pong lies behind a long backlog does not fall silent", async (t) => {
+  const world = fakeWorld(t);
+  world.client().subscribe(query);
+  const node = await world.connect();
+  const work = async (seconds: number) => {
+    for (let i = 0; i < seconds; i++) {
+      node.step();
+      await world.pass(1000);
+    }
+    return node.requests.length;
+  };
+  const said = await work(30);
+  assert.ok((await work(50)) > said);
+});
+
 test("a token function that hangs is asked again", async (t) => {
   const world = fakeWorld(t);
   let calls = 0;

@@ -3,6 +3,7 @@ package fanlight
 import kotlinx.coroutines.CompletableDeferred
 import kotlinx.coroutines.channels.Channel
 import kotlinx.coroutines.channels.trySendBlocking
+import kotlinx.coroutines.delay
 import okhttp3.OkHttpClient
 import okhttp3.Request
 import okhttp3.Response
@@ -61,7 +62,19 @@ internal class Link private constructor(val node: Node) {
         messages.close(cause)
     }
 
+    @Volatile
+    private var spoke = dialedAt
+
+    /** Speaks for a client that is too busy to ping, or whose pong lies behind a long backlog. A node would end it as idle. */
+    suspend fun keepAlive() {
+        while (true) {
+            delay(spoke + NUDGE_AFTER_MS - now())
+            if (now() - spoke >= NUDGE_AFTER_MS) send(Requests.await(Position.ZERO))
+        }
+    }
+
     fun send(request: ByteArray) {
+        spoke = now()
         socket.send(Buffer().write(request).readByteString()) // If that fails, so does the next read.
     }
 
@@ -84,6 +97,7 @@ internal class Link private constructor(val node: Node) {
     companion object {
         /** Each has up to 32 KiB. Past them, the socket is not read. */
         private const val QUEUED_MESSAGES = 64
+        private const val NUDGE_AFTER_MS = 25_000L
         private const val NORMAL_CLOSURE = 1000
 
         /** Closes the link if [check] throws, or if the caller is cancelled. */

@@ -41,6 +41,7 @@ internal class Session(private val client: Client, private val link: Link, priva
         ping()
         greet()
         launch { while (true) news.await(maxOf(1, tick())) }
+        launch(markingThread) { link.keepAlive() }
         read()
     }
 
