@@ -236,7 +236,9 @@ function hangingCollection(t: TestContext, client: Client) {
   const write = () => new Promise<never>(() => {});
   const query = sql<Item & { at?: Date }>`SELECT 'open'`;
   const collection = createCollection(fanlightCollectionOptions({ client, query, getKey: ({ id }) => id, write }));
+  collection.startSyncImmediate();
   const over = createLiveQueryCollection({ query: (q) => q.from({ row: collection }), startSync: true });
+  over.subscribeChanges(() => {});
   t.after(() => over.cleanup().then(() => collection.cleanup()));
   return { collection, over };
 }

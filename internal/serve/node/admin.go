@@ -143,16 +143,16 @@ func writeJSON(w http.ResponseWriter, code int, body any) {
 
 // writeFailure answers with a SQLSTATE, and the HTTP status that comes closest to it.
 func writeFailure(w http.ResponseWriter, err error) {
-	failure := sqlerr.From(err)
+	failure, passes := sqlerr.From(err), false
 	if refusal, ok := errors.AsType[*delivery.Refusal](err); ok {
 		failure = &sqlerr.Error{Code: codeCannotConnectNow, Message: refusal.Message}
 	} else if reported, ok := errors.AsType[*client.Error](err); ok {
-		failure = &sqlerr.Error{Code: sqlerr.Code(reported.Code), Message: reported.Message}
+		failure, passes = &sqlerr.Error{Code: sqlerr.Code(reported.Code), Message: reported.Message}, reported.RetryAfter > 0
 	} else if errors.Is(err, context.Canceled) {
 		failure = &sqlerr.Error{Code: codeCannotConnectNow, Message: "the request was cancelled: ask again"}
 	}
 	code := http.StatusBadRequest
-	if strings.HasPrefix(string(failure.Code), "53") { // The class of insufficient resources.
+	if passes || strings.HasPrefix(string(failure.Code), "53") { // The class of insufficient resources.
 		code = http.StatusServiceUnavailable
 	}
 	switch failure.Code {

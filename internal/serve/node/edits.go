@@ -124,7 +124,9 @@ func (s *editStream) step(event *client.Event) error {
 	}
 	changes := event.Changes
 	if !s.whole {
-		if slices.ContainsFunc(s.results, func(r streamedResult) bool { return r.reason == "" }) {
+		// A result that has turned stale meanwhile may hold rows that are forbidden at this position.
+		if slices.ContainsFunc(s.results, func(r streamedResult) bool { return r.reason == "" }) ||
+			slices.ContainsFunc(s.marks, func(mark resultMark) bool { return mark.stale }) {
 			return nil
 		}
 		s.whole, changes = true, s.firstResults()
@@ -136,14 +138,11 @@ func (s *editStream) step(event *client.Event) error {
 	return s.out.step(event, changes, s.id())
 }
 
-// firstResults gives every result as a reset, and then the stale ones again.
+// firstResults gives every result as a reset.
 func (s *editStream) firstResults() (changes []client.Change) {
 	for i, result := range s.relay.Results(s.relay.Subscriptions...) {
 		subscription := s.relay.Subscriptions[i]
 		changes = append(changes, client.Change{Subscription: subscription, Kind: client.ChangeReset, Reason: s.results[i].reason, Columns: result.Columns, Rows: result.Rows})
-		if s.marks[i].stale {
-			changes = append(changes, client.Change{Subscription: subscription, Kind: client.ChangeStale})
-		}
 	}
 	return changes
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"bufio"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -82,10 +83,14 @@ func TestAStaleResultStaysSoAcrossAResumeOfItsStream(t *testing.T) {
 		p = session.Answer(0x10, "a")
 		session.Send(gt.Prepend(0x18, "b", p))
 		session.Send(delivery.Step{Position: 0x19, Stale: []uint32{p}})
-		q = session.Answer(0x20, "x")
+		q = session.Answer(0x1a, "x")
+		session.Send(delivery.Step{Position: 0x1b, Resets: []delivery.Reset{{ID: p, Reason: delivery.ReasonCopy, Result: *gt.Result("b")}}})
+		session.Send(delivery.Step{Position: 0x20, Stale: []uint32{p}})
 	})
-	s.expect(`{"position":"0/20","resets":[{"query":0,"reason":"initial",` + columns + `,"rows":[["b"],["a"]]},` +
-		`{"query":1,"reason":"initial",` + columns + `,"rows":[["x"]]}],"stale":[0]}`)
+	// The first event waits until no result is stale, or it would bring a row that may since be forbidden.
+	s.expect(`{"position":"0/1B","resets":[{"query":0,"reason":"copy",` + columns + `,"rows":[["b"]]},` +
+		`{"query":1,"reason":"initial",` + columns + `,"rows":[["x"]]}]}`)
+	s.expect(`{"position":"0/20","stale":[0]}`)
 
 	held := []string{"x"}
 	for _, title := range []string{"y", "z"} {
@@ -110,4 +115,13 @@ func TestAStaleResultStaysSoAcrossAResumeOfItsStream(t *testing.T) {
 	s.expect(`{"position":"0/40","resets":[{"query":0,"reason":"copy",` + columns + `,"rows":[]}]}`)
 	session.Send(delivery.Step{Position: 0x48, Ends: []delivery.End{{ID: q, Err: &sqlerr.Error{Code: "55006", Message: "later"}, RetryAfter: time.Second}}})
 	s.expect(`{"code":"55006","message":"later","query":1}`)
+}
+
+func TestARefusalForNowDoesNotBlameTheRequest(t *testing.T) {
+	for retryAfter, want := range map[time.Duration]int{0: http.StatusBadRequest, time.Second: http.StatusServiceUnavailable} {
+		response := httptest.NewRecorder()
+		if writeFailure(response, &queryError{0, &client.Error{Code: "55006", RetryAfter: retryAfter}}); response.Code != want {
+			t.Errorf("with %v to wait, the status is %d", retryAfter, response.Code)
+		}
+	}
 }
