@@ -190,9 +190,36 @@ func TestAWriteShowsUntilTheRowsHaveItAndIsKeptUntilTheSavedRowsDo(t *testing.T)
 	stop()
 	session.Send(resetStep(0x30, id, delivery.ReasonSchema, "written row"))
 	s.awaitWrites("[another] and 0 held")
-	if d.await("one note", false); !d.has("written row") {
+	testkit.Eventually(t, "the next start would not send it", func() bool {
+		copied := &device{t, d.node, t.TempDir()}
+		if os.CopyFS(copied.folder, os.DirFS(d.folder)) != nil {
+			return false // A file was being replaced.
+		}
+		next := copied.open(command{})
+		defer next.do(command{Do: "closeClient"})
+		next.do(command{Do: "disconnect"})
+		next.do(command{Do: "setToken", Token: gt.Token(t, "ann")})
+		return next.answers(command{Do: "showWrites"}, "[another] and 0 held")
+	})
+	if !d.has("written row") {
 		t.Error("the store has neither the write nor rows with it")
 	}
+}
+
+func TestAConfirmedWriteIsSentAgainInAnotherHistory(t *testing.T) {
+	d := newDevice(t)
+	s := d.signIn()
+	session, id := d.load(s)
+	stop := keepFlushing(t, session, 0x20)
+	s.write("lost")
+	s.expect(asks, "write lost")
+	s.do(command{Do: "answer", Receipt: aWrite.Receipt})
+	s.awaitWrites("[] and 0 held")
+	stop()
+	failover := resetStep(0x18, id, delivery.ReasonHistory)
+	failover.History = gt.History + 1
+	session.Send(failover)
+	s.expect(asks, "write lost")
 }
 
 func TestNoOneWriteStopsTheOutbox(t *testing.T) {

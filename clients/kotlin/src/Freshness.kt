@@ -35,7 +35,10 @@ internal class Freshness(private val client: Client) {
         val wasFresh = leftMs > 0
         if (!wasFresh && asOf != NEVER) judge()
         asOf = maxOf(asOf, time)
-        if (!wasFresh) turnedLive.raise()
+        if (!wasFresh) {
+            turnedLive.raise()
+            client.results.version.value++ // The first proof changes no state, and the outbox may be waiting for it.
+        }
         judge()
     }
 

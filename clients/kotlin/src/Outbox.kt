@@ -2,10 +2,14 @@ package fanlight
 
 import kotlinx.coroutines.CoroutineStart
 import kotlinx.coroutines.async
+import kotlinx.coroutines.coroutineScope
+import kotlinx.coroutines.delay
 import kotlinx.coroutines.flow.MutableStateFlow
 import kotlinx.coroutines.flow.StateFlow
 import kotlinx.coroutines.flow.asStateFlow
+import kotlinx.coroutines.flow.distinctUntilChanged
 import kotlinx.coroutines.flow.first
+import kotlinx.coroutines.flow.map
 import kotlinx.coroutines.launch
 import kotlinx.coroutines.sync.Mutex
 import kotlinx.coroutines.sync.withLock
@@ -25,8 +29,11 @@ public class Outbox internal constructor(
     /** Writes under another name are of another database, and none of this client's business. */
     private val database = cluster.takeIf { named }
 
-    /** The writes that a node has confirmed, and whether each still shows. They stay in the store until its rows have them. */
-    private val confirmed = mutableMapOf<String, Boolean>()
+    /** The confirmed writes that still show, because a result stands still before them. */
+    private val lacking = mutableSetOf<String>()
+
+    /** Whether any confirmed write is kept. */
+    private val keeps = MutableStateFlow(false)
 
     /** Those of the person [user] by their ids, with null for one that cannot be read. */
     private var entries = mutableMapOf<String, Entry?>()
@@ -67,7 +74,7 @@ public class Outbox internal constructor(
         client.error?.let { throw it }
         require(name in kinds) { "the client has no write named \"$name\"" }
         return edit { claims ->
-            check(entries.size < MAX_WRITES) { "the outbox is full: its limit is $MAX_WRITES writes" }
+            check(unsent().size < MAX_WRITES) { "the outbox is full: its limit is $MAX_WRITES writes" }
             val write = SavedWrite("$WRITES${claims.user}-${randomHex()}", name, args, System.currentTimeMillis())
             put(Entry(ownerOf(claims), nextOrder(), newKey(claims), write, database))
             write.id
@@ -75,16 +82,17 @@ public class Outbox internal constructor(
     }
 
     /** Takes an attempt's answer or error, unless the write has been discarded or the user has changed. */
-    internal suspend fun settle(sent: Entry, answer: Answer?, error: Exception? = null): Unit = edit {
+    internal suspend fun settle(sent: Entry, answer: Answer?, error: Exception? = null, history: Long = client.results.place.history): Unit = edit {
         val entry = entries[sent.write.id]?.takeIf { it.key == sent.key } ?: return@edit
         when (answer) {
             is Answer.Applied -> {
                 val position = client.position
-                confirmed[entry.write.id] = client.results.heldUpBefore(position)
-                client.scope.launch { runCatching { retire(entry.write.id, position) } } // One that is left is sent again at the next start.
+                entries[entry.write.id] = entry.copy(write = entry.write.copy(error = null), confirmedIn = history)
+                if (client.results.heldUpBefore(position)) lacking.add(entry.write.id)
+                client.scope.launch { runCatching { noteInStore(entry.write.id, position) } } // Otherwise the next start sends it again.
             }
             is Answer.Refused -> {
-                val refused = entry.copy(write = entry.write.copy(refusal = answer.copy(receipt = null), error = null))
+                val refused = entry.copy(write = entry.write.copy(refusal = answer.copy(receipt = null), error = null), confirmedIn = 0)
                 // Only sending makes room in a full store, so that must go on. At the next start the server refuses it again.
                 runCatching { put(refused) }.onFailure { entries[entry.write.id] = refused }
             }
@@ -92,19 +100,44 @@ public class Outbox internal constructor(
         }
     }
 
-    private suspend fun retire(id: String, position: Position) {
+    /** The store takes a write for done only once its rows have it. */
+    private suspend fun noteInStore(id: String, position: Position) {
         client.results.version.first { !client.results.heldUpBefore(position) }
-        confirmed[id] = false
+        lacking.remove(id)
         publish()
         client.shelf?.awaitSave()
-        turn.withLock { remove(id) }
+        turn.withLock { entries[id]?.takeIf { it.confirmedIn != 0L }?.let { entry -> runCatching { put(entry) }.onFailure { remove(id) } } }
     }
+
+    /** A failover can lose a commit that a node has seen. So a write is kept for a while, and is due again in another history. */
+    internal suspend fun tendConfirmed(): Nothing = coroutineScope {
+        launch { client.results.version.map { client.results.place.history }.distinctUntilChanged().collect { publish() } }
+        forgetOutlasted()
+    }
+
+    private suspend fun forgetOutlasted(): Nothing {
+        while (true) {
+            keeps.first { it }
+            val (seen, kept) = now() to entries.values.filterNotNull().filter(::isDone)
+            while (!client.freshness.covers(seen + KEPT_MS)) delay(LOOK_EVERY_MS)
+            runCatching { edit { for (entry in kept) if (entries[entry.write.id] == entry && isDone(entry) && entry.write.id !in lacking) remove(entry.write.id) } }
+        }
+    }
+
+    /** While results are stale a failover may be under way, and a later write could pass one that it has lost. */
+    internal suspend fun awaitTurn() {
+        client.results.version.first { !keeps.value || client.freshness.leftMs > 0 }
+    }
+
+    private fun isDone(entry: Entry) = entry.confirmedIn != 0L && client.results.place.history.let { it == 0L || it == entry.confirmedIn }
+
+    private fun unsent() = entries.filterValues { it == null || !isDone(it) }
 
     /** Gives how many are left. If the client never knew its user, those of all count. */
     internal suspend fun leave(discard: Boolean): Int {
         val writer = lastWriter ?: return onDisk { store().keys().count { it.startsWith(WRITES) } }
         return edit(writer) {
-            for (id in entries.keys.filter { discard || it in confirmed }) remove(id)
+            for (id in entries.keys - if (discard) emptySet() else unsent().keys) remove(id)
             entries.size
         }
     }
@@ -170,7 +203,6 @@ public class Outbox internal constructor(
     private suspend fun remove(id: String) {
         onDisk { store().remove(id) }
         entries.remove(id)
-        confirmed.remove(id)
     }
 
     private fun own(claims: Claims): List<Entry> {
@@ -181,9 +213,10 @@ public class Outbox internal constructor(
     private fun publish() {
         val claims = client.tokens.claims?.takeIf { it.user == user }
         val own = claims?.let(::own).orEmpty()
-        shown.value = own.map { it.write }.filter { confirmed[it.id] != false }
-        others.value = if (claims == null) 0 else (entries.keys - confirmed.keys - own.map { it.write.id }.toSet()).size
-        first.value = own.find { it.write.refusal == null && it.write.id !in confirmed }?.let { it.copy(write = it.write.copy(error = null)) }
+        shown.value = own.filter { !isDone(it) || it.write.id in lacking }.map { it.write }
+        others.value = if (claims == null) 0 else unsent().size - own.count { !isDone(it) }
+        keeps.value = own.any(::isDone)
+        first.value = own.find { it.write.refusal == null && !isDone(it) }?.let { it.copy(write = it.write.copy(error = null)) }
     }
 
     /** The clock puts it after those that cannot be read just now. */
@@ -196,6 +229,10 @@ public class Outbox internal constructor(
         const val WRITES = "write-"
         const val MAX_WRITES = 2000
         const val READ_TRIES = 5
+
+        /** How long the client must stay live in a write's history before the write is forgotten. */
+        const val KEPT_MS = 60_000
+        const val LOOK_EVERY_MS = 10_000L
         val random = SecureRandom()
 
         fun randomHex() = ByteArray(16).also(random::nextBytes).toHexString()

@@ -174,7 +174,8 @@ internal class Results(private val client: Client, private val keepClosed: Int) 
             val query = byId[item.id] ?: continue // It has been closed.
             if (outcomes.put(query, item to outcome(query, item, step.place)) != null) throw Violation("a step names a subscription twice")
         }
-        val leaves = place.history != 0L && step.place.history != place.history
+        val enters = step.place.history != place.history
+        val leaves = enters && place.history != 0L
         if (leaves && all.any { it.held != null && it !in outcomes }) throw Violation("the history changed with no reset of a subscription")
         place = step.place
         origin = client.tokens.acceptedClaims
@@ -185,7 +186,7 @@ internal class Results(private val client: Client, private val keepClosed: Int) 
             return publish(all)
         }
         val changes = outcomes.mapNotNull { (query, outcome) -> if (byId[query.id] === query) apply(query, outcome.first, outcome.second) else null }
-        if (outcomes.isNotEmpty()) publish(outcomes.keys)
+        if (outcomes.isNotEmpty() || enters) publish(outcomes.keys)
         client.shelf?.touch(onlyPosition = outcomes.isEmpty())
         if (leaves) client.waits.interrupt()
         if (changes.isNotEmpty()) client.emit(Event.Step(place.position, changes, place.commitMicros / 1000, step.first, step.replayed))

@@ -27,6 +27,7 @@ internal class Sender(private val client: Client, private val writes: Map<String
         if (writes.isEmpty() || running?.isActive == true) return
         running = client.scope.launch {
             launch { while (runCatching { client.outbox.ready() }.isFailure) delay(MAX_REST_MS) }
+            launch { client.outbox.tendConfirmed() }
             client.outbox.first.collectLatest { if (it != null) deliver(it) }
         }
     }
@@ -50,6 +51,7 @@ internal class Sender(private val client: Client, private val writes: Map<String
     }
 
     private suspend fun attempt(entry: Entry): Answer {
+        client.outbox.awaitTurn()
         client.tokens.ensure()
         val token = client.tokens.current
         check(client.outbox.ownerOf(Claims(token)) == entry.owner) { "the client has no token of the write's user" }

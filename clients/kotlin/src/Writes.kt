@@ -47,8 +47,11 @@ public class UnsentWritesException internal constructor(public val count: Int) :
 /** What a sign-out does with the user's writes that are still in the outbox. */
 public enum class Unsent { KEEP_AND_THROW, KEEP, DISCARD }
 
-/** A write as the store has it. Only under the same [owner] is it shown or sent. [database] stands for its client's name, if that had one. */
-internal data class Entry(val owner: String, val order: Long, val key: String, val write: SavedWrite, val database: String?) {
+/**
+ * A write as the store has it. Only under the same [owner] is it shown or sent. [database] stands for its client's name,
+ * if that had one. [confirmedIn] is the history in which a node has seen its commit, or zero.
+ */
+internal data class Entry(val owner: String, val order: Long, val key: String, val write: SavedWrite, val database: String?, val confirmedIn: Long = 0) {
     fun encode() = seal {
         string(owner)
         uint(order)
@@ -59,6 +62,7 @@ internal data class Entry(val owner: String, val order: Long, val key: String, v
         cell(write.refusal?.message)
         cell(write.refusal?.code)
         cell(database)
+        fixed64(confirmedIn)
     }
 
     companion object {
@@ -66,7 +70,8 @@ internal data class Entry(val owner: String, val order: Long, val key: String, v
             val (owner, order, key) = Triple(string(), uint().toLong(), string())
             val write = SavedWrite(id, string(), string(), int())
             val (refusal, code) = cell() to cell()
-            Entry(owner, order, key, write.copy(refusal = refusal?.let { Answer.Refused(it, code) }), if (isEmpty) null else cell())
+            val entry = Entry(owner, order, key, write.copy(refusal = refusal?.let { Answer.Refused(it, code) }), database = null)
+            if (isEmpty) entry else entry.copy(database = cell(), confirmedIn = fixed64())
         }
     }
 }
