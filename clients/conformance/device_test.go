@@ -29,9 +29,9 @@ type device struct {
 func newDevice(t *testing.T) *device {
 	t.Parallel()
 	f := &findings{in: map[lsn.History]receipt.Finding{gt.History: committedAt(0x20)}}
-	folder, err := os.MkdirTemp("", "fanlight-device")
+	folder, err := os.MkdirTemp("", "fanlight-device") //nolint:usetesting // t.TempDir fails the test if a client that closes is still saving.
 	gt.Check(t, err)
-	t.Cleanup(func() { _ = os.RemoveAll(folder) }) // A client that closes may still be saving.
+	t.Cleanup(func() { _ = os.RemoveAll(folder) })
 	return &device{t, gt.Start(t, f.serve), folder}
 }
 
@@ -67,9 +67,9 @@ func (d *device) has(text string) bool {
 	return false
 }
 
-func (d *device) await(text string, saved bool) {
+func (d *device) awaitRows(saved bool) {
 	d.t.Helper()
-	testkit.Eventually(d.t, fmt.Sprintf("the store has %q: %v", text, saved), func() bool { return d.has(text) == saved })
+	testkit.Eventually(d.t, fmt.Sprint("the rows are saved: ", saved), func() bool { return d.has("first row") == saved })
 }
 
 // write gives the write's id, which is also the name of its file.
@@ -135,26 +135,26 @@ func TestARevocationErasesTheSavedRows(t *testing.T) {
 	s := d.open(command{})
 	s.giveTokens(gt.Token(t, "ann"))
 	d.load(s)
-	d.await("first row", true)
+	d.awaitRows(true)
 	revoke(d.node, "ann")
-	d.await("first row", false)
+	d.awaitRows(false)
 }
 
 func TestAClientThatGivesUpErasesTheRowsOfItsEarlierToken(t *testing.T) {
 	d := newDevice(t)
 	s := d.signIn()
 	d.load(s)
-	d.await("first row", true)
+	d.awaitRows(true)
 	s.do(command{Do: "setToken", Token: `{"error": "no session"}`})
 	s.expect(steps, "failed 28000")
-	d.await("first row", false)
+	d.awaitRows(false)
 }
 
 func TestAClosedClientDoesNotSaveAfterItsSuccessorsSignOut(t *testing.T) {
 	d := newDevice(t)
 	s := d.signIn()
 	session, id := d.load(s)
-	d.await("first row", true)
+	d.awaitRows(true)
 	s.do(command{Do: "block"})
 	s.show("q")
 	session.Send(gt.Prepend(0x20, "b", id))

@@ -124,6 +124,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [copy-restarts](copy-restarts.md): A table's copy never ended while a job refilled another
 - [copy-runs-late-expression](copy-runs-late-expression.md): A copy ran the function of an index that was made after its check
 - [core-distant-readers-pass-lease-round](core-distant-readers-pass-lease-round.md): Healthy readers handed over when the database was far away
+- [core-first-event-sends-revoked-rows](core-first-event-sends-revoked-rows.md): A stream's first event brought a row that had been revoked
 - [core-heir-by-two-paths-doubles-rows](core-heir-by-two-paths-doubles-rows.md): A table that inherits by two paths gave each row twice
 - [core-history-cut-at-small-load](core-history-cut-at-small-load.md): A few large transactions cut the history of a node with memory to spare
 - [core-keyless-aggregates-pair-wrong-rows](core-keyless-aggregates-pair-wrong-rows.md): Lists over a table without a key did not pair up
@@ -132,6 +133,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [core-long-name-in-function-refused](core-long-name-in-function-refused.md): A table that a function names with over 63 bytes is not published
 - [core-lookup-by-id-quotes-hidden-row](core-lookup-by-id-quotes-hidden-row.md): A function of one row in a view's `FROM` ran before its `WHERE`
 - [core-ntile-after-null](core-ntile-after-null.md): `ntile` was NULL for a partition whose first argument was
+- [core-resume-amid-copy-blames-query](core-resume-amid-copy-blames-query.md): A passing refusal was a 400
 - [core-total-counts-other-rows](core-total-counts-other-rows.md): A subquery that a plan computes twice chose other rows each time
 - [core-union-all-fallback-wins](core-union-all-fallback-wins.md): A default beat an override in `UNION ALL … LIMIT 1`
 - [core-unnest-after-view-loses-order](core-unnest-after-view-loses-order.md): Beside a hidden key, `unnest` gave its elements sorted
@@ -365,10 +367,18 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [leave-out-on-stand-in](leave-out-on-stand-in.md): The stand-in ignored `--leave-out`
 - [libpq-options](libpq-options.md): URLs that psql takes were refused
 - [lingering-limit](lingering-limit.md): Unmounted hooks took the subscriptions of those on show
+- [link-go-busy-worker-loses-changes](link-go-busy-worker-loses-changes.md): A busy worker was ended as idle, and lost transactions
+- [link-go-clock-step-calls-write-lost](link-go-clock-step-calls-write-lost.md): In Go, a step of the wall clock called a committed write lost
+- [link-go-tenant-switch-keeps-rows](link-go-tenant-switch-keeps-rows.md): In Go, another tenant's token left the last one's rows during an outage
 - [link-svelte-async-render-connects](link-svelte-async-render-connects.md): A server's render of Svelte that awaits opens a connection (open)
 - [link-svelte-derived-sees-half-transaction](link-svelte-derived-sees-half-transaction.md): Svelte's `derived` saw half of a transaction
 - [link-svelte-pages-start-again](link-svelte-pages-start-again.md): An endless list in Svelte dropped back to its first page
+- [link-tanstack-error-leaves-revoked-row](link-tanstack-error-leaves-revoked-row.md): A query over a collection kept a revoked row
+- [link-tanstack-listener-empties-collection](link-tanstack-listener-empties-collection.md): A listener that threw emptied its collection
+- [link-tanstack-misses-microseconds](link-tanstack-misses-microseconds.md): Queries over a collection missed a change of microseconds
+- [link-vue-changed-ref-keeps-old-query](link-vue-changed-ref-keeps-old-query.md): Vue kept the old query when a parameter was changed in place
 - [link-vue-failed-query-keeps-last-user](link-vue-failed-query-keeps-last-user.md): In Vue, a query's function that threw left the last user's rows live
+- [link-vue-suspense-never-loads](link-vue-suspense-never-loads.md): Under Vue's Suspense, a setup that waited for its rows hung
 - [list-places-rank](list-places-rank.md): Some lists ranked a hidden column
 - [listed-name-moves](listed-name-moves.md): A listed standby's name moves to a promoted server
 - [live-refused](live-refused.md): `/live` never answered a query that its node refused
@@ -387,6 +397,21 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [merge-span-skips-undone](merge-span-skips-undone.md): A merged span started after changes that no position had covered
 - [merged-reset-names-no-span](merged-reset-names-no-span.md): A merged step with only a first result named no span
 - [mixed-doubts](mixed-doubts.md): A node of an earlier commit misread a newer reader's doubts
+- [native-busy-listener-stays-live](native-busy-listener-stays-live.md): In Kotlin, results stayed live while a listener was busy
+- [native-closed-client-saves-after-sign-out](native-closed-client-saves-after-sign-out.md): In Kotlin, a closed client saved its rows after the next one's sign-out
+- [native-closed-link-leaks-thread](native-closed-link-leaks-thread.md): In Kotlin, each link that a node closed left a thread
+- [native-closed-queries-fail-open-one](native-closed-queries-fail-open-one.md): In Kotlin, closed queries failed an open one
+- [native-discard-erases-other-databases-writes](native-discard-erases-other-databases-writes.md): In Kotlin too, a sign-out erased another database's writes
+- [native-error-in-write-stops-outbox](native-error-in-write-stops-outbox.md): In Kotlin, one write could stop the outbox
+- [native-far-idle-result-flaps](native-far-idle-result-flaps.md): In Kotlin, an idle result flapped at a round trip of 0.9 s
+- [native-giving-up-leaves-rows](native-giving-up-leaves-rows.md): In Kotlin and Go, a revoked user's rows stayed
+- [native-go-dead-spare-bars-its-node](native-go-dead-spare-bars-its-node.md): In Go, a dead spare link kept the client from its node
+- [native-go-slow-tls-never-loads](native-go-slow-tls-never-loads.md): In Go, a result never loaded over slow TLS
+- [native-new-query-shows-last-tenant](native-new-query-shows-last-tenant.md): In Kotlin, a new query showed the last tenant's rows as live
+- [native-shared-okhttp-stops-at-64](native-shared-okhttp-stops-at-64.md): In Kotlin, the 65th client of one OkHttpClient never loaded
+- [native-slow-link-never-loads](native-slow-link-never-loads.md): In Kotlin, a result never loaded at 64 kbit/s
+- [native-write-leaves-before-rows-have-it](native-write-leaves-before-rows-have-it.md): In Kotlin, a write left the outbox before the rows had it
+- [native-zoned-time-is-no-parameter](native-zoned-time-is-no-parameter.md): In Kotlin, a ZonedDateTime was no parameter
 - [negated-class](negated-class.md): `[\W_]` and `[\s\S]` were refused
 - [node-log-damage](node-log-damage.md): Damage to a node's log before its checkpoint discarded a usable copy
 - [null-elements](null-elements.md): A NULL in an array of Drizzle's read as 0, or ended the subscription
