@@ -27,9 +27,12 @@ type spills struct {
 // checkOmissions asks for whole commits unless all that was sent of a transaction has committed.
 func (st *Stream) checkOmissions(ctx context.Context, o decode.Omissions) (err error) {
 	kept := true
-	if o.ReceiptsFrom != 0 && !st.quietSince(ctx, o.ReceiptsFrom) {
+	switch {
+	case o.OnlyBeat != nil && !st.source.seals.Vouch(*o.OnlyBeat):
+		kept = false
+	case o.ReceiptsFrom != 0 && !st.quietSince(ctx, o.ReceiptsFrom):
 		err = st.source.pool.QueryRow(ctx, laterKeptSQL, o.Transaction).Scan(&kept)
-	} else if len(o.Subtransactions) > 0 {
+	case len(o.Subtransactions) > 0:
 		err = st.source.pool.QueryRow(ctx, listedKeptSQL, o.Subtransactions).Scan(&kept)
 	}
 	if err != nil || kept {

@@ -1,8 +1,10 @@
 package source
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/format/receipt"
@@ -153,5 +155,27 @@ func TestALargeTransactionRollsBackItsOwnMigration(t *testing.T) {
 			check(t, m.connect())
 		}
 		m.verify()
+	}
+}
+
+// PostgreSQL sends such a message early under the ID of the top transaction, and a reader of whole commits never gets it.
+func TestAMessageLikeAHeartbeatThatWasRolledBackMakesNoEntry(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	const emit = "SELECT pg_logical_emit_message(true, '%s', repeat('x', %d));"
+	for name, messages := range map[string]string{
+		"large":                   fmt.Sprintf(emit, decode.BeatPrefix, 300_000),
+		"beside a large one":      fmt.Sprintf(emit, decode.BeatPrefix, 10) + fmt.Sprintf(emit, "other", 300_000),
+		"beside rolled-back rows": fmt.Sprintf(emit, decode.BeatPrefix, 10) + "SAVEPOINT inner_one;" + fill("notes", 100, 5000) + "; ROLLBACK TO inner_one",
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := follow(t, server.NewDatabase(t), notes)
+			writer := pgtest.Connect(t, m.ownerURL)
+			must(writer.Exec(t.Context(), "BEGIN; SELECT pg_current_xact_id(); SAVEPOINT s;"+messages))(t)
+			m.catchUp()
+			must(writer.Exec(t.Context(), "ROLLBACK TO s; COMMIT"))(t)
+			m.verify()
+			wantEqual(t, "the streams", m.streams, 2)
+		})
 	}
 }

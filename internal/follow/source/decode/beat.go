@@ -71,8 +71,9 @@ var Seal = rand.Text()
 // beatMessages stands in for the control row's relation.
 var beatMessages = &relation{own: controlTable}
 
-// headBytes is as much of a logical message as tells its kind, or holds a receipt. Others' may be huge.
-const headBytes = 96
+// headBytes is as much of a logical message as tells its kind, or holds a receipt. Others' may be huge,
+// also with a heartbeat's prefix. beatBytes holds any heartbeat.
+const headBytes, beatBytes = 128, 256
 
 // readMessage reads a logical message. The prefix is empty unless it is part of a transaction.
 func readMessage(message string) (prefix, text string) {
@@ -91,7 +92,7 @@ func readMessage(message string) (prefix, text string) {
 func (d *Decoder) addMessage(tx *transaction, message []byte) {
 	switch prefix, text := readMessage(string(message[:min(len(message), headBytes)])); prefix {
 	case BeatPrefix:
-		tx.add(beatMessages, message, d.catalog.Load())
+		tx.add(beatMessages, message[:min(len(message), beatBytes)], d.catalog.Load())
 		tx.matters = true
 	case receipt.Prefix:
 		if id, ok := receipt.ParseID(text); ok {
@@ -100,17 +101,23 @@ func (d *Decoder) addMessage(tx *transaction, message []byte) {
 	}
 }
 
+// read takes a heartbeat's text, and gives what follows any tally.
+func (t *Tally) read(text string) string {
+	if rest, counted := strings.CutPrefix(text, "ended="); counted {
+		rest, text, _ = strings.Cut(rest, " ")
+		rest, t.ClusterSeal, _ = strings.Cut(rest, "@")
+		_, _ = fmt.Sscanf(rest, "%d+%d", &t.Ended, &t.Subtransactions) // What is missing is zero.
+	}
+	return text
+}
+
 // setBeat reads a heartbeat's message, or a change to the stand-in's control row. Any other change than
 // a heartbeat repeats the last beat, which is sound: that beat was sent before this commit too.
 func (r *run) setBeat(rel *relation, message string) error {
 	var beat entry.Beat
 	if rel == beatMessages {
 		_, text := readMessage(message)
-		if rest, counted := strings.CutPrefix(text, "ended="); counted {
-			rest, text, _ = strings.Cut(rest, " ")
-			rest, r.tally.ClusterSeal, _ = strings.Cut(rest, "@")
-			_, _ = fmt.Sscanf(rest, "%d+%d", &r.tally.Ended, &r.tally.Subtransactions) // What is missing is zero.
-		}
+		text = r.tally.read(text)
 		if text, sealed := strings.CutSuffix(text, " "+Seal); sealed {
 			_, _ = fmt.Sscan(text, &beat.Term, &beat.Number) // Other text is no beat.
 		}

@@ -39,11 +39,14 @@ type earlyTransaction struct {
 	// receiptsFrom becomes Omissions.ReceiptsFrom.
 	receiptsFrom lsn.Position
 	blockStart   blockStart
+	// tally is that of the last message with a heartbeat's prefix.
+	tally Tally
 }
 
 type extent struct {
-	bytes, changes int
-	digest         uint64
+	// beats counts those of the changes that have a heartbeat's prefix.
+	bytes, changes, beats int
+	digest                uint64
 }
 
 // sentFrom takes an unknown start to be before any migration.
@@ -166,8 +169,13 @@ func (d *Decoder) feedBlock(message []byte) error {
 	last := plain[0]
 	plain[0] = message[0]
 	err := d.add(&tx.transaction, plain)
+	if message[0] == messageLogical && tx.count > tx.size.changes {
+		_, text := readMessage(string(plain[:min(len(plain), headBytes)]))
+		tx.tally, tx.size.beats = Tally{}, tx.size.beats+1
+		tx.tally.read(text)
+	}
 	plain[0] = last
-	tx.size = extent{tx.size.bytes + len(message), tx.count, tx.digest}
+	tx.size = extent{tx.size.bytes + len(message), tx.count, tx.size.beats, tx.digest}
 	if len(tx.receipts.ids) > len(tx.receiptsAt) {
 		tx.receiptsAt = append(tx.receiptsAt, tx.count)
 	}

@@ -21,6 +21,9 @@ type Omissions struct {
 	// ReceiptsFrom, unless zero, is the start of the first block that has a receipt and room for so many changes.
 	// A receipt does not name its subtransaction.
 	ReceiptsFrom lsn.Position
+	// OnlyBeat is set if nothing but a message with a heartbeat's prefix would make an entry of it. That does not
+	// name its subtransaction either, so it may have been rolled back unless it is the cluster's own.
+	OnlyBeat *Tally
 }
 
 // Vet takes a message of PostgreSQL's before Feed does, with the position that it came with. The result is empty
@@ -33,6 +36,9 @@ func (d *Decoder) Vet(message []byte, position lsn.Position) (o Omissions) {
 	o.Transaction = binary.BigEndian.Uint32(message[1:])
 	if tx := d.early[o.Transaction]; tx != nil {
 		o.ReceiptsFrom = tx.receiptsFrom
+		if tx.size.beats > 0 && tx.size.beats == tx.size.changes {
+			o.OnlyBeat = &tx.tally
+		}
 		for id := range tx.starts {
 			if id != o.Transaction {
 				o.Subtransactions = append(o.Subtransactions, id)

@@ -31,7 +31,7 @@ func (i *interval) restart(t *tick) {
 	switch seen := t.Snapshot.Activity(0); {
 	case t.loneAt != nil:
 		i.startAt(*t.loneAt)
-	case !slices.ContainsFunc(t.Running, func(id uint32) bool { return !seen.Runs(id) }):
+	case t.WitnessedTo == 0 && !slices.ContainsFunc(t.Running, func(id uint32) bool { return !seen.Runs(id) }):
 		i.startAt(seen)
 	case len(i.harmless) > maxEnded:
 		*i = interval{}

@@ -251,6 +251,11 @@ var lookCases = [][]string{
 	{"C", `CREATE COLLATION "C" (locale = 'POSIX')`, `DROP COLLATION public."C"`},
 	{"=", "CREATE OPERATOR = (leftarg = int, rightarg = int, function = int4ne)", "DROP OPERATOR public.= (int, int)"},
 
+	// Direct edits invalidate no relation.
+	{"notes", "UPDATE pg_policy SET polroles = ARRAY['staff'::regrole::oid]"},
+	{"notes", "UPDATE pg_policy SET polpermissive = false", "UPDATE pg_policy SET polpermissive = true"},
+	{"recent", "UPDATE pg_rewrite SET ev_action = ev_action WHERE ev_class = 'recent'::regclass"},
+
 	// These are restored.
 	{"notes", "REVOKE SELECT ON notes FROM authenticated", "GRANT SELECT ON notes TO authenticated"},
 	{"notes", "GRANT SELECT (a) ON notes TO anon", "REVOKE SELECT (a) ON notes FROM anon"},

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/physical"
 )
 
 const (
@@ -19,13 +20,17 @@ const (
 )
 
 // readCatalog follows a catalog that has no probe, by its rows and the number of its dead rows. That number
-// may stay as it is while a row lives and dies between two ticks, in two ways. The row may have been
-// counted already, since one that is not yet committed looks like a dead row. Or an old dead row may be cleared.
+// may stay as it is while a row lives and dies between two ticks, in three ways. The row may have been
+// counted already, since one that is not yet committed looks like a dead row. One that was rolled back may be cleared, which any
+// scan does. Or an old dead row may be. So an equal count proves nothing where the witness can tell: see distrustCounts.
 type readCatalog struct {
 	digest, deadRows int64
-	// rose is set if the last tick found more dead rows, and writers were running at the tick after such a one.
-	rose    bool
-	writers []uint32
+	// moved is set if the dead rows may not be those of the tick before. writers were running at the tick after such a one,
+	// and ended lists those of them that the last tick missed.
+	moved          bool
+	writers, ended []uint32
+	// unwatched is set from a long time without a tick until the next search of the dead rows.
+	unwatched bool
 
 	// floor is a transaction ID before which none of the dead rows was made, or zero. keepers is from the last tick.
 	floor   uint32
@@ -53,17 +58,58 @@ type horizon struct {
 // stirred takes what the next tick found, and reports whether a row may have come since the last. Even
 // one that this tick saw may be gone by the time of the look. oldest was running at the last tick.
 func (c *readCatalog) stirred(digest, deadRows int64, running []uint32, oldest uint32) bool {
-	before := len(c.writers)
+	c.ended = append(c.ended, slices.DeleteFunc(slices.Clone(c.writers), func(id uint32) bool { return slices.Contains(running, id) })...)
 	c.writers = slices.DeleteFunc(c.writers, func(id uint32) bool { return !slices.Contains(running, id) })
-	stirred := digest != c.digest || deadRows != 0 && (deadRows != c.deadRows || c.rose || len(c.writers) < before)
-	if c.rose {
+	stirred := digest != c.digest || deadRows != 0 && (deadRows != c.deadRows || c.moved || len(c.ended) > 0)
+	if c.moved {
 		c.writers = slices.Clone(running)
 	}
 	if c.deadRows == 0 {
 		c.floor, c.keepers, c.release = oldest, nil, nil
 	}
-	c.digest, c.deadRows, c.rose = digest, deadRows, deadRows > c.deadRows
+	c.digest, c.deadRows, c.moved = digest, deadRows, deadRows != 0 && (deadRows != c.deadRows || digest != c.digest)
+	if deadRows == 0 || c.moved || len(c.ended) > maxUnexcused { // A standby's ticks have no review.
+		c.moved, c.ended = deadRows != 0, nil
+	}
 	return stirred
+}
+
+// distrustCounts stirs each catalog with dead rows that a commit has written, as the witness has seen. The tick then answers only
+// as far as that has read. Without a witness, the counts are trusted only if ticks have followed each other closely.
+func (f *Fence) distrustCounts(t *tick) {
+	w := f.watch
+	if !slices.ContainsFunc(w.read, func(c readCatalog) bool { return c.deadRows != 0 }) {
+		return
+	}
+	f.hearWitness()
+	changes, upTo := f.gate.Unanswered()
+	for i, counted := range countedCatalogs {
+		c := &w.read[i]
+		c.unwatched = c.deadRows != 0 && (c.unwatched || t.askedAt.Sub(f.roundEndedAt) >= unwatchedAfter)
+		written := slices.ContainsFunc(changes, func(change physical.Change) bool { return change.MayHaveWritten(w.countedIDs[i]) })
+		t.note(counted.name, c.deadRows != 0 && written || c.unwatched && upTo == 0)
+		if slices.Contains(t.stirred, counted.name) {
+			c.moved, c.unwatched = c.moved || c.unwatched && upTo == 0, false
+		} else if c.deadRows != 0 {
+			t.WitnessedTo = upTo
+		}
+	}
+}
+
+const abortedSQL = "SELECT EXISTS (SELECT FROM unnest($1::xid8[]) id WHERE pg_xact_status(id) = 'aborted')"
+
+// noteRollbacks follows a tick, which has counted the rows of a writer that was rolled back for the last time.
+func (w *watch) noteRollbacks(ctx context.Context) error {
+	for i := range w.read {
+		if c := &w.read[i]; len(c.ended) > 0 {
+			var aborted bool
+			if err := w.conn.QueryRow(ctx, abortedSQL, w.withEpochs(c.ended)).Scan(&aborted); err != nil {
+				return err
+			}
+			c.moved, c.ended = c.moved || aborted, nil
+		}
+	}
+	return nil
 }
 
 // clearing takes the horizon after a tick that found dead rows, and reports whether some may have gone since the last.
@@ -108,15 +154,20 @@ func (w *watch) clearing(ctx context.Context) (places []int, err error) {
 // review raises the alarm for each catalog whose dead rows are being cleared, unless all that matter have gone.
 // One that was made since the last tick cannot go, because the slot has not been confirmed past it.
 func (f *Fence) review(ctx context.Context, a *alarm) error {
+	if err := f.watch.noteRollbacks(ctx); err != nil {
+		return err
+	}
 	places, err := f.watch.clearing(ctx)
 	for _, i := range places {
-		r := f.watch.read[i].release
+		c := &f.watch.read[i]
+		r := c.release
 		if err == nil {
 			err = f.awaitRelease(ctx, a, countedCatalogs[i].name, r)
 		}
 		if err != nil {
 			r.ticks = 0 // The next round comes here again.
 		}
+		c.moved = c.moved || slices.Contains(a.stirred, countedCatalogs[i].name) // An open transaction's row may have taken a cleared one's place.
 	}
 	return err
 }

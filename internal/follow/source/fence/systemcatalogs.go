@@ -30,6 +30,8 @@ var (
 	addedRows     = []reading{{where: "oid >= 16384"}}
 	addedSearches = []string{"oid >= 16384"}
 	byRelation    = probe{byRelation: true}
+	// A superuser's direct edit of such a row makes no session forget its relation.
+	editable = probe{byRelation: true, read: []string{"oid >= 16384"}}
 )
 
 // systemCatalogs has every catalog of PostgreSQL.
@@ -66,13 +68,13 @@ var bearingCatalogs = []*systemCatalog{
 		name: "pg_policy", relation: "polrelid", joins: []string{"pg_class r ON r.oid = polrelid"}, spared: []string{"UNNAMED{r}"},
 		// A policy's command never changes, and no query is under one for writes.
 		claims: []claim{{"polcmd IN ('a', 'w', 'd')", kindDetail, "relname"}, {"", kindRelation, "relname"}},
-		probe:  byRelation, numbered: &numbered{},
+		probe:  editable, numbered: &numbered{},
 	},
 	{
 		name: "pg_rewrite", relation: "ev_class", joins: []string{"pg_class r ON r.oid = ev_class"},
 		spared: []string{"UNNAMED{r}", "ev_type <> '1'"}, // The others are for writes.
 		claims: []claim{{"", kindRelation, "relname"}},
-		probe:  byRelation, lasting: "a view has its rule for as long as it lasts",
+		probe:  editable, lasting: "a view has its rule for as long as it lasts",
 	},
 	{
 		name: "pg_inherits", key: "inhrelid::int8", relation: "inhparent",

@@ -42,6 +42,8 @@ type watch struct {
 	// next is that of the last snapshot.
 	next       uint64
 	migrations *gate.PossibleMigrations
+	// countedIDs has the OIDs of countedCatalogs.
+	countedIDs []uint32
 	// pageBytes is the size of the log's pages.
 	pageBytes lsn.Position
 	// versioned is set if the session could read the roles' versions when it last tried.
@@ -67,13 +69,15 @@ type watch struct {
 	digest       string
 	loadedMicros int64
 	read         []readCatalog // of countedCatalogs
-	// oldest is the oldest transaction that was running, or else the next.
-	oldest uint32
+	// tickedOldest is the oldest transaction that was running, or else the next. oldest moves on from there past those that the
+	// witness has excused, which may have left dead rows.
+	tickedOldest, oldest uint32
 }
 
 // tick is what one round trip found.
 type tick struct {
 	gate.Tick
+	askedAt time.Time
 	// floor is as floorAt gives it.
 	floor uint32
 	// The rest was read after those.
@@ -128,6 +132,8 @@ const runningName, probesName, rolesName, writtenName, snapshotName, rolledBackN
 
 const watchedSQL = `SELECT int8in(textout(current_setting('wal_block_size'))), ARRAY(SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind = 'p')`
 
+const catalogIDsSQL = "SELECT $1::text[]::regclass[]::oid[]"
+
 func newWatch(ctx context.Context, conn *pgx.Conn) (*watch, error) {
 	w := &watch{
 		conn: conn, read: make([]readCatalog, len(countedCatalogs)), migrations: gate.NewPossibleMigrations(),
@@ -151,6 +157,7 @@ func newWatch(ctx context.Context, conn *pgx.Conn) (*watch, error) {
 	b.Queue(watchedSQL).QueryRow(scan((*uint64)(&w.pageBytes), &partitioned))
 	askServer(&b, &w.server)
 	b.Queue(versionedSQL).QueryRow(scan(&w.versioned))
+	b.Queue(catalogIDsSQL, namesOf(countedCatalogs)).QueryRow(scan(&w.countedIDs))
 	err := b.send(ctx, conn)
 	for _, id := range partitioned {
 		w.planned[id] = time.Time{}
@@ -161,7 +168,7 @@ func newWatch(ctx context.Context, conn *pgx.Conn) (*watch, error) {
 // everydayStatements lists those of the rounds after common migrations. One that is missing only costs a round trip, once.
 func everydayStatements(release int) []string {
 	statements := strings.Split("BEGIN;COMMIT;ROLLBACK;"+strings.Join([]string{beginLook, holdLocks, letGoOfLocks, anyPlan, indexPlans}, ";"), ";")
-	statements = append(statements, watchedSQL, serverSQL, versionedSQL, insertPositionSQL, horizonSQL, stillOpenSQL, workingSQL,
+	statements = append(statements, watchedSQL, catalogIDsSQL, abortedSQL, serverSQL, versionedSQL, insertPositionSQL, horizonSQL, stillOpenSQL, workingSQL,
 		touchedSQL, reachedSQL, plannedSQL, versionsSQL, ownSnapshotSQL, untoldSQL, slotsSQL, committedSQL, momentSQL, deadRowsSQL, deadObjectsSQL,
 		filesSQL, relationsSQL, databaseSQL, namedSQL, presetsSQL, columnsSQL, mayCountSQL, materializedSQL, relabelledSQL,
 		updatesSQL, columnNamesSQL, unrenamedSQL, dependentsSQL, newcomersSQL, someRelationsSQL, namesSQL, builtinsSQL, supportsSQL, boundsSQL, coverageSQL)
@@ -204,6 +211,7 @@ func (w *watch) rolesSince(commit lsn.Position) (roles []string, known bool) {
 // It runs two transactions, because a session learns of changes when it starts one. The roles' probes come
 // last, when the locks that they need are held, so a tick that gives up on a lock has hardly ever used them up.
 func (w *watch) tick(ctx context.Context) (t tick, err error) {
+	t.askedAt = time.Now()
 	pipeline := w.conn.PgConn().StartPipeline(ctx)
 	send := func(statement string, args ...[]byte) {
 		pipeline.SendQueryPrepared(statement, args, nil, []int16{pgx.BinaryFormatCode})
@@ -224,7 +232,7 @@ func (w *watch) tick(ctx context.Context) (t tick, err error) {
 	}
 	usedRoles := true // Unless the statement before theirs has failed.
 	if err == nil {
-		err = w.scan(pipeline, &counts, &probed, &deadRows, &digests, &digest, &loaded, &oldest)
+		err = w.scan(pipeline, &counts, &probed, &deadRows, &digests, &digest, &loaded, &oldest, (*uint64)(&t.Inserted))
 		usedRoles = err == nil
 	}
 	if err == nil {
@@ -247,11 +255,12 @@ func (w *watch) tick(ctx context.Context) (t tick, err error) {
 		t.note(cachedCatalogs[i].name, fired || w.failed)
 	}
 	for i, c := range countedCatalogs {
-		t.note(c.name, w.read[i].stirred(digests[i], deadRows[i], t.Running, w.oldest))
+		t.note(c.name, w.read[i].stirred(digests[i], deadRows[i], t.Running, w.tickedOldest))
 	}
 	t.floor = floorAt(w.oldest, t.Running)
 	t.other, t.reloaded = digest != w.digest, loaded.UnixMicro() != w.loadedMicros
 	w.digest, w.loadedMicros, w.oldest, w.failed, w.rolesFailed = digest, loaded.UnixMicro(), oldest, false, false
+	w.tickedOldest = oldest
 	return t, nil
 }
 

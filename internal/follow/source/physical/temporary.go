@@ -1,6 +1,9 @@
 package physical
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // A temporary table has rows in the same catalogs as any other, and no answer depends on them. This file tells a transaction
 // that leaves those catalogs as they were, apart from such rows. Whatever it cannot read counts as a change.
@@ -76,6 +79,8 @@ func readCatalogRow(catalog uint32, data []byte, version uint16) (row catalogRow
 type catalogWriter struct {
 	// matters is set once it is known to have changed one of interest.
 	matters bool
+	// files lists those of interest that it has written.
+	files []uint32
 	// added has its new rows of those, and is nil if they are too many. A row leaves only if no rollback to a savepoint can bring it back.
 	added map[rowPlace]addedRow
 	// deleted lists older temporary rows that are surely gone if it commits.
@@ -111,6 +116,9 @@ func (all *catalogWriters) note(write CatalogWrite, by uint32) {
 	if w == nil {
 		w = &catalogWriter{added: map[rowPlace]addedRow{}}
 		all.open[write.Transaction] = w
+	}
+	if all.interest.covers(write) && !slices.Contains(w.files, write.File) {
+		w.files = append(w.files, write.File)
 	}
 	place := rowPlace{write.Database, write.File, write.page, write.line}
 	old, wasTemporary := all.temporary[place]
@@ -220,17 +228,17 @@ func (page pageImage) row(line uint16) []byte {
 	return afterHeader(page[start+rowLengthAt : start+length])
 }
 
-// end reports whether a transaction that has ended wrote to any catalog, and whether it may have changed one of interest.
-func (all *catalogWriters) end(e *Ending) (wrote, matters bool) {
+// end gives a transaction that has ended, if it wrote to any catalog.
+func (all *catalogWriters) end(e *Ending) *catalogWriter {
 	if len(all.open) == 0 {
-		return false, false
+		return nil
 	}
 	for id := range e.Transactions {
 		delete(all.reading, id)
 	}
 	w := all.open[e.Transaction]
 	if w == nil {
-		return false, false
+		return nil
 	}
 	delete(all.open, e.Transaction)
 	if len(all.temporary) > maxTemporaryRows {
@@ -249,7 +257,7 @@ func (all *catalogWriters) end(e *Ending) (wrote, matters bool) {
 			all.temporary[place] = row.catalogRow
 		}
 	}
-	return true, w.matters
+	return w
 }
 
 // temporaryObjects finds the temporary relations among the added rows, their schemas, and what belongs to either.

@@ -131,7 +131,7 @@ func TestARowThatTakesThePlaceOfOneThatWasRolledBackIsNotTakenForIt(t *testing.T
 	write(9, 9, true)
 	all.end(&Ending{Transaction: 9, Committed: true})
 	write(7, 7, false)
-	if _, matters := all.end(&Ending{Transaction: 7, Committed: true}); !matters {
+	if !all.end(&Ending{Transaction: 7, Committed: true}).matters {
 		t.Error("deleting the other's row is inert")
 	}
 }

@@ -1,6 +1,7 @@
 package physical
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,16 @@ type Change struct {
 	// Inert is set if it was seen to leave the catalogs of interest as they were, apart from temporary relations. It may have
 	// written to them before the witness began.
 	Inert bool
+	// Files has those of the catalogs that it was seen to write. It is nil if they are not known.
+	Files []uint32
+}
+
+// firstRewrittenFile is above the OID of any catalog. Each has the file of that number until it is rewritten.
+const firstRewrittenFile = 10000
+
+// MayHaveWritten takes the OID of a catalog.
+func (c Change) MayHaveWritten(catalog uint32) bool {
+	return c.Files == nil || slices.ContainsFunc(c.Files, func(file uint32) bool { return file == catalog || file >= firstRewrittenFile })
 }
 
 // Interest says which catalogs matter: those of one database and the shared ones, but for some.
@@ -181,8 +192,9 @@ func (f *changeFinder) take(r record, end lsn.Position) (err error) {
 		if *e, err = r.ending(f.version); err != nil {
 			return err
 		}
-		if wrote, matters := f.writers.end(e); e.Committed && (e.invalidates || wrote) {
-			f.changes = append(f.changes, Change{end, e.Transaction, !matters && len(r) < floodBytes})
+		if w := f.writers.end(e); e.Committed && (e.invalidates || w != nil) {
+			w = cmp.Or(w, &catalogWriter{})
+			f.changes = append(f.changes, Change{end, e.Transaction, !w.matters && len(r) < floodBytes, w.files})
 		}
 		if e.Committed && e.staleShared() {
 			f.lastShared = end

@@ -24,7 +24,7 @@ type change struct {
 type changes struct {
 	// writers has the open transactions that have written to a catalog, and whether to any but announcedCatalogs.
 	writers map[uint32]bool
-	// unseen lists the commits that no description has been known to see.
+	// unseen lists the commits that no snapshot has been known to see.
 	unseen []change
 }
 
@@ -48,10 +48,21 @@ func (c *changes) noteEnd(e *physical.Ending) *change {
 
 // hold reports whether a new description still holds after all changes so far.
 func (c *changes) hold(t *tables) bool {
-	c.unseen = slices.DeleteFunc(c.unseen, func(each change) bool {
-		return precedes(each.transaction, t.UnseenFrom) && !slices.Contains(t.Unseen, each.transaction)
-	})
+	c.forget(snapshot{t.UnseenFrom, t.Unseen})
 	return !slices.ContainsFunc(c.unseen, t.outdatedBy)
+}
+
+// snapshot sees the transactions before unseenFrom, apart from those in unseen.
+type snapshot struct {
+	unseenFrom uint32
+	unseen     []uint32
+}
+
+// forget takes a snapshot that is no later than any description's that is still to come.
+func (c *changes) forget(s snapshot) {
+	c.unseen = slices.DeleteFunc(c.unseen, func(each change) bool {
+		return precedes(each.transaction, s.unseenFrom) && !slices.Contains(s.unseen, each.transaction)
+	})
 }
 
 func (t *tables) outdatedBy(c change) bool {

@@ -20,9 +20,7 @@ const (
 	maxDrafts = 1 << 14
 	// maxSpare bounds the small drafts that are kept for use again, and spareBytes is the size of the largest.
 	maxSpare, spareBytes = 256, 4 << 10
-	// maxUnseen is the number of changes at which a description is made only to forget them.
-	maxUnseen = 1024
-	// maxAge is how far before the newest ID the floor or such a change may lie. Much further, and they would compare the other way.
+	// maxAge is how far before the newest ID the floor may lie. Much further, and they would compare the other way.
 	maxAge = 1 << 30
 	// A scribe leads once it has left no commit to the stream for steadyFor.
 	steadyFor = time.Second
@@ -187,7 +185,7 @@ func (s *Scribe) Write(w *physical.Write) {
 		return
 	}
 	if before := d.Bytes(); t.plain && s.transcribe(d, t, w) {
-		s.grow(w.Transaction, d, max(d.Bytes()-before, len(w.New)))
+		s.grow(w.Transaction, d, max(d.Bytes()-before, len(d.tried), len(w.New)))
 	} else {
 		s.spoil(w.Transaction)
 	}
@@ -244,8 +242,6 @@ func (s *Scribe) WroteCatalog(w physical.CatalogWrite) { s.changes.noteWrite(w) 
 func (s *Scribe) End(e *physical.Ending) {
 	if c := s.changes.noteEnd(e); c != nil && s.tables != nil && s.tables.outdatedBy(*c) {
 		s.giveUp()
-	} else if unseen := s.changes.unseen; len(unseen) >= maxUnseen || len(unseen) > 0 && precedes(unseen[0].transaction, s.newest-maxAge) {
-		s.surveyor.want()
 	}
 	if e.Committed && !e.Foreign {
 		s.commit(e)
@@ -321,6 +317,7 @@ func (s *Scribe) Pause(to lsn.Position, arrival physical.Arrival) {
 	if s.tables != nil && s.heard && precedes(s.floor, s.newest-maxAge) {
 		s.floor = s.newest - maxAge
 	}
+	seen := s.surveyor.seen.Swap(nil) // Any description from before it has been found by now.
 	switch found := s.surveyor.found.Swap(nil); {
 	case found == nil:
 	case !s.changes.hold(found):
@@ -330,5 +327,8 @@ func (s *Scribe) Pause(to lsn.Position, arrival physical.Arrival) {
 		if s.heard && !precedes(s.newest, s.floor) {
 			s.floor = s.newest + 1
 		}
+	}
+	if seen != nil {
+		s.changes.forget(*seen)
 	}
 }

@@ -91,7 +91,10 @@ func TestAScribeTakesOnlyWhatADescriptionHasHeldFor(t *testing.T) {
 				s.log[0](scribe)
 				s.log = s.log[1:]
 			case choice == 18 && len(s.described) == 0 && s.at > 0:
-				s.describe()
+				if s.describe(); random.IntN(2) == 0 { // Only its snapshot is taken.
+					scribe.surveyor.seen.Store(&snapshot{s.next, s.described[0].Unseen})
+					s.described = nil
+				}
 			case choice == 19 && len(s.described) > 0:
 				scribe.surveyor.found.Store(s.described[0])
 				s.described = nil
@@ -110,5 +113,20 @@ func TestAScribeTakesOnlyWhatADescriptionHasHeldFor(t *testing.T) {
 	}
 	if taken < 400*20 {
 		t.Errorf("only %d commits were transcribed", taken)
+	}
+}
+
+// No description is made beside a forgotten transaction, or while the sender waits for standbys.
+func TestAScribeWithoutADescriptionForgetsChanges(t *testing.T) {
+	const forgotten = 5
+	scribe := newScribe(NewMerge(queue.New[*decode.Commit](), nil), nil, nil)
+	for id := uint32(forgotten + 1); id < 1000; id++ {
+		scribe.WroteCatalog(physical.CatalogWrite{Transaction: id, File: 6106})
+		scribe.End(&physical.Ending{Transaction: id, Committed: true})
+		scribe.surveyor.seen.Store(&snapshot{id, []uint32{forgotten}})
+		scribe.Pause(0, physical.Arrival{})
+	}
+	if n := len(scribe.changes.unseen); n != 1 {
+		t.Errorf("it keeps %d", n)
 	}
 }

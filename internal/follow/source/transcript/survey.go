@@ -10,9 +10,10 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
 )
 
-// askState gives the next transaction ID, the oldest that may be running, and whether the logical sender waits for standbys.
+// askState gives the next transaction ID, the oldest that may be running, a snapshot, and whether the logical sender waits for standbys.
 // A scribe would get ahead of those, and a failover would then cost a copy of all tables.
 const askState = "SELECT " + askNext + `, pg_snapshot_xmin(pg_current_snapshot())::xid::text::int8,
+	pg_snapshot_xmax(pg_current_snapshot())::xid::text::int8, ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::xid::text::int8),
 	coalesce(current_setting('synchronized_standby_slots', true), '') <> ''`
 
 const (
@@ -30,7 +31,8 @@ type surveyor struct {
 	// wanted is signalled for each description, which comes in found.
 	wanted chan struct{}
 	found  atomic.Pointer[tables]
-	// awaitsStandbys is what askState last said.
+	// seen and awaitsStandbys are what askState last said.
+	seen           atomic.Pointer[snapshot]
 	awaitsStandbys atomic.Bool
 
 	// first is an ID from which on transactions began after the scribe's log does. An earlier one may have logged a change before
@@ -67,14 +69,16 @@ func (s *surveyor) run(ctx context.Context) {
 
 func (s *surveyor) lookAtState(ctx context.Context) error {
 	var next, oldest uint32
+	var seen snapshot
 	var awaitsStandbys bool
-	if err := s.ask(ctx, askState, &next, &oldest, &awaitsStandbys); err != nil {
+	if err := s.ask(ctx, askState, &next, &oldest, &seen.unseenFrom, &seen.unseen, &awaitsStandbys); err != nil {
 		return err
 	}
 	if !s.started {
 		s.first, s.started = next, true
 	}
 	s.clear = s.clear || !precedes(oldest, s.first)
+	s.seen.Store(&seen)
 	s.awaitsStandbys.Store(awaitsStandbys)
 	return nil
 }

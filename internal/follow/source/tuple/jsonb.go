@@ -35,6 +35,9 @@ func printContainer(dst, stored []byte, depth int) (_ []byte, ok bool) {
 	}
 	dst = append(dst, brackets[0])
 	for i := 0; i < count && ok; i++ {
+		if !fits(dst, 0) {
+			return dst, false
+		}
 		if i > 0 {
 			dst = append(dst, ", "...)
 		}

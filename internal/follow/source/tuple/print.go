@@ -100,6 +100,8 @@ func Enum(labels map[uint32]string) Printer {
 func Array(element Type) Printer {
 	// The header of 4 bytes is gone, but offsets and alignment count it.
 	const header = 4
+	// An element that is NULL takes one bit there, and a whole value here.
+	const maxElements = MaxPrinted / 16
 	return func(dst, stored []byte) (_ []byte, ok bool) {
 		if len(stored) < 12 || order.Uint32(stored) > value.MaxDimensions || len(stored) < 12+8*int(order.Uint32(stored)) {
 			return dst, false
@@ -108,7 +110,7 @@ func Array(element Type) Printer {
 		count, present := min(1, len(dimensions)), stored[12+8*len(dimensions):]
 		for i := range dimensions {
 			dimensions[i] = value.Dimension{Length: int(order.Uint32(stored[12+4*i:])), Lower: int(int32(order.Uint32(stored[12+4*(len(dimensions)+i):])))}
-			if count *= dimensions[i].Length; count > 8*len(present) {
+			if count *= dimensions[i].Length; count > 8*len(present) || count > maxElements {
 				return dst, false
 			}
 		}
@@ -121,7 +123,7 @@ func Array(element Type) Printer {
 			data = stored[start:]
 		}
 		elements, end := make([]value.Value, count), len(dst)
-		for i, at := 0, 0; i < count; i++ {
+		for i, at, printed := 0, 0, 0; i < count; i++ {
 			if present != nil && present[i/8]&(1<<(i%8)) == 0 {
 				continue
 			}
@@ -129,7 +131,7 @@ func Array(element Type) Printer {
 			if v, at, ok = element.next(data, (at+element.Alignment-1)&^(element.Alignment-1)); ok {
 				dst, ok = element.print(dst[:end], v, nil)
 			}
-			if !ok {
+			if printed += len(dst) - end; !ok || !fits(dst[:end], printed) {
 				return dst, false
 			}
 			elements[i] = value.Text(string(dst[end:]))

@@ -13,6 +13,9 @@ const (
 	countMask, hasNulls        = 0x07FF, 1
 )
 
+// MaxPrinted bounds a row with all that comes before it in its buffer. A larger one is refused.
+const MaxPrinted = 4 << 20
+
 // order is the server's own. One with another has no witness.
 var order = binary.LittleEndian
 
@@ -112,5 +115,12 @@ func (t *Type) print(dst []byte, v datum, apart Apart) (_ []byte, ok bool) {
 			return dst, false
 		}
 	}
-	return t.Print(dst, v.bytes)
+	if !fits(dst, len(v.bytes)) {
+		return dst, false
+	}
+	dst, ok = t.Print(dst, v.bytes)
+	return dst, ok && fits(dst, 0)
 }
+
+// fits is asked before or after each value, element and child, since a few stored bytes can print as 131,072 digits.
+func fits(dst []byte, more int) bool { return len(dst)+more <= MaxPrinted }

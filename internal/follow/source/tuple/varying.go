@@ -15,8 +15,6 @@ const (
 	onDiskTag, pointerBytes = 18, 16
 	// Beside a size, two bits name the compression.
 	sizeMask, methodShift = 1<<30 - 1, 30
-	// maxExpanded bounds a value that is decompressed.
-	maxExpanded = 16 << 20
 )
 
 // datum is a value without its header.
@@ -77,7 +75,7 @@ func (v datum) expand(apart Apart) (_ []byte, ok bool) {
 		return nil, false
 	}
 	size, method := int(order.Uint32(stored)&sizeMask), order.Uint32(stored)>>methodShift
-	if size > maxExpanded || method > 1 {
+	if size > MaxPrinted || method > 1 {
 		return nil, false
 	}
 	expanded := []func(dst, src []byte) []byte{expandPGLZ, expandLZ4}[method](make([]byte, 0, size), stored[4:])

@@ -40,6 +40,10 @@ type Tick struct {
 	Snapshot Snapshot
 	// Waiting lists the running transactions that waited for a lock, and so had logged no commit.
 	Waiting []uint32
+	// Inserted is the end of the log after the probes.
+	Inserted lsn.Position
+	// WitnessedTo, if set, is where the witness was. The probes may have missed a later change, so the round answers for none.
+	WitnessedTo lsn.Position
 }
 
 // Glance is the part of a tick that nothing else can stand in for. It reads no catalog.
@@ -258,12 +262,20 @@ func (g *Gate) blockersThinOut(suspects []uint32) bool {
 // It reports whether the log should be moved on, because the first commit may be waiting at its end.
 func (g *Gate) EndRound(t *Tick, calm bool, now time.Time) (moveLog bool) {
 	g.answered, g.unanswered, g.roundTook, g.roundAt = t, false, now.Sub(g.roundAt), now
+	if t.WitnessedTo != 0 {
+		t.Written = min(t.Written, t.WitnessedTo)
+	}
 	g.witness.forgetAnswered(t)
 	g.witness.forgetElders(t)
 	g.applyTestimony(t)
 	if calm {
 		g.calm = t
+	}
+	switch {
+	case calm && t.WitnessedTo == 0:
 		g.beginCensus(t, now)
+	case calm:
+		g.witness.awaitSettling(&Glance{Snapshot: t.Snapshot, Inserted: t.Inserted})
 	}
 	waiting := g.waiting()
 	n := slices.IndexFunc(waiting, func(c *decode.Commit) bool { return c.Position > g.config.Head && !g.clears(&t.Activity, c) })

@@ -61,7 +61,11 @@ func (g *Gate) Testify(t physical.Testimony) {
 	w := &g.witness
 	w.from, w.to, w.history = t.From, t.To, w.history.after(t)
 	for _, c := range t.Changes {
-		if !c.Inert || !w.joined || slices.Contains(w.elder, c.Transaction) {
+		partlySeen := !w.joined || slices.Contains(w.elder, c.Transaction)
+		if partlySeen {
+			c.Files = nil
+		}
+		if !c.Inert || partlySeen {
 			w.changes = append(w.changes, c)
 		}
 	}
@@ -89,6 +93,15 @@ func (g *Gate) LoseWitness(now time.Time) {
 
 // Logged reports whether the witness has seen a transaction commit a change.
 func (g *Gate) Logged(transaction uint32) bool { return g.witness.changeBy(transaction) >= 0 }
+
+// Unanswered lists the changes that no round has answered for. If the witness keeps up, it also gives the position up to which those are all.
+func (g *Gate) Unanswered() (changes []physical.Change, upTo lsn.Position) {
+	w := &g.witness
+	if w.joined && w.proven && !w.late {
+		upTo = w.to
+	}
+	return w.changes, upTo
+}
 
 // TakeWitnessed counts the commits that the witness has cleared since the last call.
 func (g *Gate) TakeWitnessed() (n int) {
@@ -148,6 +161,10 @@ func (w *witness) seesElder(snapshot Activity) bool {
 
 func (w *witness) noteGlance(glance *Glance) {
 	w.seen = glance
+	w.awaitSettling(glance)
+}
+
+func (w *witness) awaitSettling(glance *Glance) {
 	if w.proven && len(w.unsettled) < maxUnsettled {
 		w.unsettled = append(w.unsettled, glance)
 		w.settle()
