@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"runtime"
 	"sync"
@@ -138,6 +139,7 @@ func (c *copier) awaitVisible(ctx context.Context) error {
 	err := c.atSnapshot(ctx, func(conn *pgx.Conn) error {
 		return conn.QueryRow(ctx, "SELECT textin(pg_snapshot_out(pg_current_snapshot()))").Scan(&exported)
 	})
+	exported = wellFormed(exported)
 	report := rate.Sometimes{Interval: progressEvery}
 	for hidden := true; err == nil && hidden; {
 		if err = c.source.pool.QueryRow(ctx, hiddenCommits, exported).Scan(&hidden); err == nil && hidden {
@@ -146,6 +148,15 @@ func (c *copier) awaitVisible(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// wellFormed mends the text of a slot's snapshot, whose end can lie before its oldest transaction. It then sees all before that one.
+func wellFormed(snapshot string) string {
+	var oldest, next uint64
+	if _, err := fmt.Sscanf(snapshot, "%d:%d:", &oldest, &next); err == nil && next < oldest {
+		return fmt.Sprintf("%d:%[1]d:", oldest)
+	}
+	return snapshot
 }
 
 func (c *copier) logProgress(ctx context.Context) {

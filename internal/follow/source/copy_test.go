@@ -173,3 +173,14 @@ func TestPrivateFollowerLeavesNoSlot(t *testing.T) {
 		})
 	}
 }
+
+func TestASlotsSnapshotMayEndBeforeItsOldestTransaction(t *testing.T) {
+	t.Parallel()
+	conn := pgtest.Connect(t, pgtest.Start(t).URL())
+	const ahead = 100_000
+	for exported, want := range map[string]bool{"4:3:": false, "3:5:4": false, fmt.Sprintf("%d:3:", ahead): true} {
+		var hidden bool
+		check(t, conn.QueryRow(t.Context(), hiddenCommits, wellFormed(exported)).Scan(&hidden))
+		wantEqual(t, "whether "+exported+" sees what queries do not", hidden, want)
+	}
+}

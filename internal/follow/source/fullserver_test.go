@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 )
@@ -108,4 +109,23 @@ func TestAReaderKeepsItsSessionsOnAFullServer(t *testing.T) {
 		m.beatAndApply()
 		return m.catalog().Settings["bytea_output"].Value == "escape"
 	})
+}
+
+// A login for replication would be the cluster's ninth, and this server has no sender for one.
+func TestTheRolesOwnLimitIsToldWithoutAnotherSender(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	engineURL := must(setup.Install(t.Context(), server.URL(), setup.Options{}))(t)
+	pgtest.Exec(t, server.URL(), "ALTER ROLE fanlight_postgres NOREPLICATION CONNECTION LIMIT 2")
+	server.WriteFile(t, "data/pg_hba.conf", []byte("host all all all trust\n"))
+	server.Restart(t)
+	list, conn, visitor := open(t, Config{URL: engineURL}).conns.Hosts, pgtest.Connect(t, engineURL), pgtest.Connect(t, engineURL)
+	_, refusal := pgconn.Connect(t.Context(), engineURL)
+	wantEqual(t, "the refusal", sqlstate.Of(refusal), "53300")
+	owns := func() bool {
+		return list.Owns(t.Context(), func(use func(*pgconn.PgConn) error) error { return use(conn.PgConn()) }, "", refusal)
+	}
+	wantEqual(t, "whether the server owns it at the limit", owns(), true)
+	check(t, visitor.Close(t.Context()))
+	wantEqual(t, "whether it does once the visitor has left", owns(), true)
 }

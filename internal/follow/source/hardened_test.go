@@ -6,6 +6,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -57,4 +58,24 @@ func TestTheLogIsReadThoughStandbysCannotBeLookedAt(t *testing.T) {
 	m := follow(t, owner, notes)
 	m.exec("CREATE TABLE later AS SELECT 1 AS n")
 	m.verify()
+}
+
+// Otherwise each range of a copy would read the whole table.
+func TestRangesOfPagesAreReadAsSuchWhateverTheDatabaseSets(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t, "enable_tidscan=off").URL(), notes)
+	var plan string
+	check(t, m.source.pool.QueryRow(t.Context(), "EXPLAIN SELECT FROM pg_proc WHERE ctid >= '(1,0)' AND ctid < '(2,0)'").Scan(&plan))
+	if !strings.HasPrefix(plan, "Tid Range Scan") {
+		t.Errorf("the plan is %s", plan)
+	}
+}
+
+func TestAFunctionThatIsRevokedAfterTheSetupStopsNoReader(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), notes)
+	m.verify()
+	m.exec("REVOKE EXECUTE ON FUNCTION textregexeq FROM PUBLIC; INSERT INTO notes VALUES (7)")
+	_, err := m.tryCatchUp()
+	testkit.KnownBug(t, "recheck-revoked-operator-stops-reader", err)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 var refusals = map[string]string{
@@ -190,4 +191,20 @@ func TestThePromotionOfADistantStandbyIsNoticed(t *testing.T) {
 			p.wantStreamEnd(choice.ErrUndecided)
 		})
 	}
+}
+
+func TestAFormerPrimaryProvesNothingBesideAnUnlistedSuccessor(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	m := follow(t, server.URL(), notes)
+	successor := server.NewStandby(t)
+	successor.Promote(t)
+	pgtest.Exec(t, successor.URL(), "DELETE FROM notes")
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	var wrong error
+	if _, err := m.tryBeat(ctx); err == nil && len(m.storedRows(m.table("notes"))) > 0 {
+		wrong = errors.New("a heartbeat proves rows that the successor has deleted")
+	}
+	testkit.KnownBug(t, "known-former-primary-live", wrong)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/lender"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
@@ -250,7 +251,7 @@ func (c *Connections) Visit(ctx context.Context, use func(*pgx.Conn) error) erro
 	if err != nil {
 		return err
 	}
-	defer conn.Close(ctx)
+	defer lender.HangUp(conn.PgConn())
 	return use(conn)
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/lender"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
@@ -151,18 +152,12 @@ func (c *Connections) newSeat(login *pgx.ConnConfig) seater {
 		if err != nil {
 			return nil, err
 		}
-		leave := func() { hangUp(seat) }
+		leave := func() { lender.HangUp(seat.PgConn()) }
 		if c.limiter.granted() == nil {
 			return leave, errDeposed
 		}
 		return leave, awaitSeat(ctx, seat, "")
 	}
-}
-
-func hangUp(conn *pgx.Conn) {
-	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
-	defer cancel()
-	conn.Close(ctx)
 }
 
 // borrowSeat saves that login: it renames a session that the node has, and gives it back afterwards. Other logins

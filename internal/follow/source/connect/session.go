@@ -45,7 +45,7 @@ var settings = map[string]string{
 }
 
 // postgresSettings are those that the stand-in or older releases lack.
-const postgresSettings = setup.LiftRestrictions + `; SET quote_all_identifiers = off;
+const postgresSettings = setup.LiftRestrictions + `; SET quote_all_identifiers = off; SET enable_tidscan = on;
 	SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) IS NOT NULL`
 
 // yielding is for pooled sessions on PostgreSQL, which lock its catalogs and tables. The server itself ends

@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -254,4 +255,18 @@ func TestAnOldSessionsTimeShowsOnlyASecondReload(t *testing.T) {
 		check(t, loaded.settle(t.Context(), r.watch))
 		return loaded.at.After(seen)
 	})
+}
+
+func TestTwoReloadsBetweenTwoTicksConcernThoseWhomAnotherSettingFails(t *testing.T) {
+	r := parallelRig(t)
+	r.reload("row_security", "off")
+	between := writeNow()
+	r.reload("row_security", "on")
+	r.tickedAt = time.Now().Add(time.Hour) // However long that took, it counts as no time.
+	r.tick()
+	var wrong error
+	if r.account.judgeReload(between); r.doubted("SELECT id FROM notes") == nil {
+		wrong = errors.New("a write under row_security = off is trusted")
+	}
+	testkit.KnownBug(t, "known-24-reload", wrong)
 }

@@ -28,6 +28,13 @@ const (
 const askLoggingIn = `SET search_path = pg_catalog; SELECT pid FROM pg_locks WHERE locktype = 'virtualxid'
 	EXCEPT SELECT pid FROM pg_stat_activity WHERE usesysid IS NOT NULL OR datid IS NOT NULL`
 
+const (
+	askRoleFull = `SELECT rolconnlimit >= 0 AND NOT rolsuper AND rolconnlimit <= (SELECT count(*) FROM pg_stat_activity
+		WHERE usesysid = r.oid AND pid NOT IN (SELECT pid FROM pg_stat_get_wal_senders())) FROM pg_roles r WHERE rolname = session_user`
+	// roleLimitRoutine tells that refusal from a full server's, in any language.
+	roleLimitRoutine = "InitializeSessionUserId"
+)
+
 var errNoPasswordAsked = errors.New("the server asks for no password")
 
 // Session runs something short on a session that is open.
@@ -41,7 +48,36 @@ func (l *List) Owns(ctx context.Context, session Session, host string, refusal e
 	if asked, seen := seesLogin(ctx, session, l.logins[host].Copy()); asked {
 		return seen
 	}
-	return sqlState(refusal) == stateTooManyConnections && l.sendsFrom(ctx, session, host)
+	return sqlState(refusal) == stateTooManyConnections && (l.limitsRole(ctx, session, host, refusal) || l.sendsFrom(ctx, session, host))
+}
+
+// limitsRole reports whether a session's server has all the sessions that the role may have, or admits a login at the host after
+// all. That spares the login of sendsFrom, which the role's limit would not hold back.
+func (l *List) limitsRole(ctx context.Context, session Session, host string, refusal error) bool {
+	for range senderTries {
+		var own uint64
+		var full bool
+		err := session(func(conn *pgconn.PgConn) (err error) {
+			if own, err = Identify(ctx, conn); err == nil {
+				err = askRow(ctx, conn, askRoleFull, "%t", &full)
+			}
+			return err
+		})
+		if err != nil || full {
+			return full
+		}
+		// Nodes that visit come and go, so the one that had the last place may have left.
+		if reason, _ := errors.AsType[*pgconn.PgError](refusal); reason == nil || reason.Routine != roleLimitRoutine || wait.Sleep(ctx, senderPause) != nil {
+			return false
+		}
+		var conn *pgconn.PgConn
+		if conn, refusal = l.LogIn(ctx, host); refusal == nil {
+			defer conn.Close(ctx)
+			reached, err := Identify(ctx, conn)
+			return err == nil && reached == own
+		}
+	}
+	return false
 }
 
 // sendsFrom reports whether a login for replication at a host reaches a session's server. One that has no process
