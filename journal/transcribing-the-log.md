@@ -112,6 +112,6 @@ Thirteen planted bugs each fail a test. Three did not at first: two needed a sec
 
 These wait for logical decoding, and so do the commits behind them:
 
-- A transaction of over 16 MiB, one with `TRUNCATE`, a replication origin or an extension's own log records, and one that was open during a migration.
+- A transaction of over 16 MiB, one with a row that prints as over 4 MiB, one with `TRUNCATE`, a replication origin or an extension's own log records, and one that was open during a migration.
 - A row with a value that is none of a boolean, a number, text, bytes, a UUID, JSON, an enum, a date, time, timestamp or finite interval, and a domain or array of those.
 - All commits, if `synchronized_standby_slots` is set, if the database is not in UTF-8, or while a transaction is open from before the reader began. So do those in the second after a migration, even a temporary view's.
