@@ -124,6 +124,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [copy-restarts](copy-restarts.md): A table's copy never ended while a job refilled another
 - [copy-runs-late-expression](copy-runs-late-expression.md): A copy ran the function of an index that was made after its check
 - [core-distant-readers-pass-lease-round](core-distant-readers-pass-lease-round.md): Healthy readers handed over when the database was far away
+- [core-edited-policy-goes-unseen](core-edited-policy-goes-unseen.md): A policy that was edited in its catalog went unseen
 - [core-first-event-sends-revoked-rows](core-first-event-sends-revoked-rows.md): A stream's first event brought a row that had been revoked
 - [core-heir-by-two-paths-doubles-rows](core-heir-by-two-paths-doubles-rows.md): A table that inherits by two paths gave each row twice
 - [core-history-cut-at-small-load](core-history-cut-at-small-load.md): A few large transactions cut the history of a node with memory to spare
@@ -281,6 +282,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [half-lost](half-lost.md): The slot stands still when half of the nodes are lost
 - [haproxy-refuses-when-all-are-late](haproxy-refuses-when-all-are-late.md): HAProxy's example refused everyone when all nodes were late
 - [hidden-stale](hidden-stale.md): A hidden page's listeners hear of a stale mark late
+- [history-ninth-connection-at-roles-limit](history-ninth-connection-at-roles-limit.md): A refusal at the role's limit opened a ninth connection
 - [history-returning-node-ends-forgiven-user](history-returning-node-ends-forgiven-user.md): A node that had missed an undo refused a good token for good
 - [history-revoke-succeeds-on-one-starting-node](history-revoke-succeeds-on-one-starting-node.md): A starting node confirmed a revocation that no peer had
 - [idle-node-keeps-dropped-table](idle-node-keeps-dropped-table.md): An idle node kept a dropped table on its disk
@@ -298,6 +300,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [known-20](known-20.md): After a long scroll, the visible rows stayed loading
 - [known-22](known-22.md): A former primary stays live for 11 s after a listed standby is promoted
 - [known-23](known-23.md): A former primary stays live while its successor refuses the login
+- [known-24-reload](known-24-reload.md): Two reloads within a second can hide a setting
 - [known-24](known-24.md): A reload that is undone can have failed a query unseen
 - [known-25](known-25.md): Another role's trigger runs as the superuser who reruns the setup
 - [known-26](known-26.md): Withdrawn keys were trusted for as long as the key server failed
@@ -346,6 +349,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [known-8](known-8.md): A dump with grants fails on a server without the nodes' role
 - [known-9](known-9.md): A part of a dump takes one more option where Fanlight is not
 - [known-differential-rest](known-differential-rest.md): Fresh seeds of the differential tests still differ now and then
+- [known-former-primary-live](known-former-primary-live.md): A former primary stays live beside a successor that nodes cannot reach
 - [known-intervals-on-15](known-intervals-on-15.md): Malformed intervals were read otherwise on PostgreSQL 15
 - [known-left-out-column](known-left-out-column.md): A renamed left-out column is held again after a first copy
 - [known-outbox-after-failover](known-outbox-after-failover.md): A confirmed write that a failover lost was gone with no word
@@ -551,6 +555,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [reassigned-setup](reassigned-setup.md): After `REASSIGN OWNED`, the setup's errors led nowhere
 - [receipt-outlives-savepoint](receipt-outlives-savepoint.md): A wait resolved for a write whose savepoint was rolled back
 - [recheck-reload-drops-saved-rows](recheck-reload-drops-saved-rows.md): A reload just after a change left no saved rows
+- [recheck-revoked-operator-stops-reader](recheck-revoked-operator-stops-reader.md): Revoking a built-in function stops the reader until the next setup
 - [record-column-after-takeover](record-column-after-takeover.md): A new column reset readers after a dropped one and a takeover
 - [record-column-comes-and-goes](record-column-comes-and-goes.md): A column that came and went had its table copied
 - [record-distant-switchover](record-distant-switchover.md): A clean switchover is missed at a round trip of 80 ms
@@ -692,6 +697,8 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [spec-key-set-token-never-expires](spec-key-set-token-never-expires.md): A key set's token without `exp` never expired
 - [spec-otlp-header-is-logged](spec-otlp-header-is-logged.md): A malformed OTLP header was logged with its credential
 - [spec-reused-alias-brings-token](spec-reused-alias-brings-token.md): An alias that is used twice brings a whole table
+- [spec-slot-snapshot-fails-copy](spec-slot-snapshot-fails-copy.md): A slot's snapshot failed the first copy
+- [spec-tidscan-off-multiplies-copy](spec-tidscan-off-multiplies-copy.md): With `enable_tidscan` off, a copy read its table once for each range
 - [spec-write-in-with-brings-token](spec-write-in-with-brings-token.md): A write inside `WITH` puts every session's token on the disks
 - [sql-1](sql-1.md): A deep chain of operators killed the node
 - [sql-10](sql-10.md): A public table gave 42501 for a policy that PostgreSQL drops
@@ -815,6 +822,12 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [visiting-partition](visiting-partition.md): A partition's visit to another parent was missed
 - [vouched-child-computed-on](vouched-child-computed-on.md): A query's expressions ran on a child that was hidden with its parent
 - [wait-after-failover](wait-after-failover.md): After a failover, `waitFor` ended before the write showed
+- [wal-open-setting-takes-dead-rows-place](wal-open-setting-takes-dead-rows-place.md): An open transaction's setting took a dead row's place
+- [wal-rollback-hides-undone-setting](wal-rollback-hides-undone-setting.md): A rollback hid a setting that came and went
+- [wal-rolled-back-message-starts-history](wal-rolled-back-message-starts-history.md): Any login could have all tables copied
+- [wal-small-document-fills-memory](wal-small-document-fills-memory.md): One small JSON document filled the reader's memory
+- [wal-temporary-table-hides-passing-type](wal-temporary-table-hides-passing-type.md): A temporary table's dead rows hid a type that came and went
+- [wal-temporary-tables-leak-memory](wal-temporary-tables-leak-memory.md): Each temporary table stayed in the reader's memory
 - [watch-gives-up-beside-dead-node](watch-gives-up-beside-dead-node.md): `watch` gave up on a slow node because another was dead
 - [whole-claims](whole-claims.md): Computing with the whole claims made each refresh a reset
 - [windows-1](windows-1.md): A function's `SET` clause opened a table to the user's other queries
@@ -831,5 +844,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [withheld-log-resets](withheld-log-resets.md): An open migration resets its dependents if the physical log cannot be read
 - [write-leaves-its-transaction](write-leaves-its-transaction.md): An offline write committed twice, or by half
 - [zone-cut-off-node-confirms-revocation](zone-cut-off-node-confirms-revocation.md): A node that was cut off confirmed a revocation by itself
+- [zone-dead-connection-keeps-its-place](zone-dead-connection-keeps-its-place.md): A dead connection kept its place for 15 s
 - [zone-first-node-up-ignores-revocation](zone-first-node-up-ignores-revocation.md): The first node up served a revoked token
+- [zone-refusal-opens-ninth-connection](zone-refusal-opens-ninth-connection.md): Nodes that could not hear each other had nine connections
 - [zone-restarted-standby-resets-roles](zone-restarted-standby-resets-roles.md): A rolling restart reset the readers of row security

@@ -61,10 +61,7 @@ func TestWhatHeldForOneWriteIsDoubtedAmidOtherDeadRows(t *testing.T) {
 					comes = ""
 				}
 				m.observe = func(e *entry.Entry) {
-					writes := slices.ContainsFunc(e.Ops, func(op entry.Op) bool { return op.Kind == entry.Insert && op.Table == m.table("secret").ID })
-					cat := m.catalog()
-					if d := cat.Doubt; writes && (d == nil || !d.Everyone && !slices.Contains(slices.Concat(d.Names, d.Roles), row[2])) &&
-						len(cat.RoleSettings["clerk"]) == 0 && cat.Type("early", "label") == nil {
+					if m.trustsSecret(e, row[2]) {
 						t.Errorf("a write passes without %q after %q", row[0], story)
 					}
 				}
@@ -73,4 +70,14 @@ func TestWhatHeldForOneWriteIsDoubtedAmidOtherDeadRows(t *testing.T) {
 			}
 		})
 	}
+}
+
+// trustsSecret reports whether an entry writes to secret under a catalog that neither has the passing row, nor doubts its name.
+func (m *mirror) trustsSecret(e *entry.Entry, name string) bool {
+	cat := m.catalog()
+	if d := cat.Doubt; d != nil && (d.Everyone || slices.Contains(slices.Concat(d.Names, d.Roles), name)) {
+		return false
+	}
+	return len(cat.RoleSettings["clerk"]) == 0 && cat.Type("early", "label") == nil &&
+		slices.ContainsFunc(e.Ops, func(op entry.Op) bool { return op.Kind == entry.Insert && op.Table == m.table("secret").ID })
 }
