@@ -39,7 +39,6 @@ Topic: Testing and measuring
 - Visitors with eight different costly queries count as eight late users, and may make a quiet node unready.
 - Three queries of views and definer's functions were 6 to 9 times as slow after the check of plans, in single runs.
 - In the TypeScript client, a saved error failed a new subscription once.
-- Before the setup, `check` passes tables that an owner's login then cannot serve.
 - Two overloaded small nodes fell over 45 s behind, while commits waited for their disks' compaction.
 
 ## Work that is only in the history

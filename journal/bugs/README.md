@@ -20,6 +20,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [admin-nginx-logs-parameters](admin-nginx-logs-parameters.md): nginx logged a query's parameters while a node was down
 - [admin-restore-shows-left-out-column](admin-restore-shows-left-out-column.md): A restore serves the left-out column of a renamed table
 - [admin-revoke-needs-database-after-restart](admin-revoke-needs-database-after-restart.md): A node that restarted while the database was down could not revoke
+- [admin-upgrade-ignores-accepted-math](admin-upgrade-ignores-accepted-math.md): An upgraded node trusts a catalog that 0.3.0 has stripped
 - [admin-upgraded-node-strands-the-rest](admin-upgraded-node-strands-the-rest.md): An upgraded node stranded the nodes that came up later
 - [all-fetch](all-fetch.md): One lost disk starts a new history, just after the other nodes have fetched (open)
 - [app-database-vacuum-full-resets](app-database-vacuum-full-resets.md): VACUUM FULL of the database reset readers
@@ -120,6 +121,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [column-conversions](column-conversions.md): Hooks got the values of another Drizzle schema
 - [copies-share-role](copies-share-role.md): Two restored copies got the same engine role
 - [copy-detached-partition-shows-left-out-column](copy-detached-partition-shows-left-out-column.md): A detached partition's left-out column reaches the disks
+- [copy-left-out-values-stay-on-quiet-node](copy-left-out-values-stay-on-quiet-node.md): A left-out column's values stay on a quiet node
 - [copy-locked-view-brings-unread-column](copy-locked-view-brings-unread-column.md): A locked view brings a new column to the disks
 - [copy-restarts](copy-restarts.md): A table's copy never ended while a job refilled another
 - [copy-runs-late-expression](copy-runs-late-expression.md): A copy ran the function of an index that was made after its check
@@ -282,9 +284,11 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [half-lost](half-lost.md): The slot stands still when half of the nodes are lost
 - [haproxy-refuses-when-all-are-late](haproxy-refuses-when-all-are-late.md): HAProxy's example refused everyone when all nodes were late
 - [hidden-stale](hidden-stale.md): A hidden page's listeners hear of a stale mark late
+- [history-column-grant-resets-for-any-column](history-column-grant-resets-for-any-column.md): Under grants on columns, any column's change resets a query
 - [history-ninth-connection-at-roles-limit](history-ninth-connection-at-roles-limit.md): A refusal at the role's limit opened a ninth connection
 - [history-returning-node-ends-forgiven-user](history-returning-node-ends-forgiven-user.md): A node that had missed an undo refused a good token for good
 - [history-revoke-succeeds-on-one-starting-node](history-revoke-succeeds-on-one-starting-node.md): A starting node confirmed a revocation that no peer had
+- [history-vacuum-full-after-column-copies-table](history-vacuum-full-after-column-copies-table.md): `VACUUM FULL` after a dropped column copies the table
 - [idle-node-keeps-dropped-table](idle-node-keeps-dropped-table.md): An idle node kept a dropped table on its disk
 - [index-hides-materialized-view](index-hides-materialized-view.md): An index does not hide a materialized view
 - [index-waits-for-copy](index-waits-for-copy.md): An index that is built concurrently waits for a copy
@@ -348,6 +352,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [known-7](known-7.md): A table that had a left-out name between two looks is published
 - [known-8](known-8.md): A dump with grants fails on a server without the nodes' role
 - [known-9](known-9.md): A part of a dump takes one more option where Fanlight is not
+- [known-check-passes](known-check-passes.md): Before the setup, `check` passes tables that its login will not serve
 - [known-differential-rest](known-differential-rest.md): Fresh seeds of the differential tests still differ now and then
 - [known-former-primary-live](known-former-primary-live.md): A former primary stays live beside a successor that nodes cannot reach
 - [known-intervals-on-15](known-intervals-on-15.md): Malformed intervals were read otherwise on PostgreSQL 15
@@ -356,6 +361,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [known-revocation-forgotten](known-revocation-forgotten.md): Revocations were lost with all disks
 - [known-revocation-late](known-revocation-late.md): Rows went out after a revocation, and an early token signed in again
 - [known-saved-rows-lack-write](known-saved-rows-lack-write.md): After a crash, saved rows lacked a write that had left the outbox
+- [known-slot-hint-bits](known-slot-hint-bits.md): The setup warns of a fault that nodes cannot cause
 - [known-unpaired-lists](known-unpaired-lists.md): Two unordered lists did not pair
 - [kotlin-sign-out-misses-writes](kotlin-sign-out-misses-writes.md): A sign-out in Kotlin overlooked unsent writes
 - [kotlin-writes-lost-at-close](kotlin-writes-lost-at-close.md): Kotlin writes that were made just before a close were lost
@@ -451,13 +457,16 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [ops-listed-former-primary-keeps-slot](ops-listed-former-primary-keeps-slot.md): A listed former primary keeps its slot
 - [ops-moved-address-goes-unnoticed](ops-moved-address-goes-unnoticed.md): The database's address moves, and the old server stays live
 - [ops-restore-meets-publication](ops-restore-meets-publication.md): The reader fails a restore through psql
+- [ops-restored-030-dump-is-served](ops-restored-030-dump-is-served.md): Nodes describe the database through an earlier release's functions
 - [ops-setup-fails-a-dump](ops-setup-fails-a-dump.md): Running the setup again fails a dump
+- [ops-stripped-catalog-outlasts-upgrade](ops-stripped-catalog-outlasts-upgrade.md): A stripped catalog outlasts the upgrade
 - [ops-upgrade-before-setup](ops-upgrade-before-setup.md): Nodes that are upgraded before the setup look well until none can read
 - [ops-upgrade-forgets-kept-queries](ops-upgrade-forgets-kept-queries.md): An upgrade of the client forgot its kept queries
 - [ops-upgrade-hides-saved-rows-of-030](ops-upgrade-hides-saved-rows-of-030.md): Rows that 0.3.0 had saved did not open after an upgrade
 - [ops-upgrade-keeps-old-description](ops-upgrade-keeps-old-description.md): An upgrade kept the old release's description
 - [ops-upgrade-resets-everyone](ops-upgrade-resets-everyone.md): A rolling upgrade from 0.2.0 reset everyone
 - [ops-upgraded-node-takes-oldest-minor](ops-upgraded-node-takes-oldest-minor.md): Amid an upgrade, a node took the server for its first minor release
+- [ops-upgraded-stand-in-orders-differ](ops-upgraded-stand-in-orders-differ.md): After an upgrade on the stand-in, each node orders hidden rows in its own way
 - [origin-port](origin-port.md): An allowed origin with its default port matched no page
 - [other-issuer](other-issuer.md): A key set accepted another issuer's tokens
 - [outside-cleared-storage-undoes-sign-out](outside-cleared-storage-undoes-sign-out.md): Clearing the site's storage undid a sign-out

@@ -42,3 +42,12 @@ Each updatable view now has `security_invoker`.
 It can do all that to the application's tables too, also while the restore fills them. After a restore into another database, a role named `fanlight` needs the setup to run there.
 
 **Tests.** `TestABackupRoleCanDumpBesideARoleNamedFanlight`, `TestARestoreUnderDefaultPrivilegesOpensNothing`, `TestNodesTakeBackDefaultPrivileges`.
+
+## The lease's term
+
+A reader of this file listed that cost as a bug. A holder could set the sequence to its maximum, and the control row, which a restore leaves empty, was made from it.
+
+**Fix.** While any other role may write the sequence, the row starts at term 0, as after the restore of a first dump. When the privileges are taken back, the sequence gets the row's term. `TestATermThatAnotherRoleHasSetDoesNotCount` shows both.
+
+**What remains.** A holder can lock the table in that moment, which makes results stale until it lets go. PostgreSQL applies default privileges to all that a restore makes, so no dump can prevent that.
+It is listed with [known-25](known-25.md).

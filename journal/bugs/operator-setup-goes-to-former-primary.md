@@ -9,6 +9,8 @@ It does not pick the later timeline, since a drill has that too. Two names of on
 
 **Cost.** One more login at each listed host, and 5 s beside one that is silent. While two take writes, a command needs a URL with only the primary.
 
-**What remains.** If the successor is down or refuses the login while the former primary is up, a command cannot know. Refusing then would stop every command while a standby is down.
+**While the successor is down,** the setup still changed the former primary. We had held that a command cannot know, and that to refuse would stop it whenever a standby is down. But the slot tells whether nodes read this server.
+So the setup now refuses if a listed host does not answer, the database is prepared, and no node reads it. If nodes do read a former primary, they remember the options and take them along.
+That costs a URL with only the primary, while a standby and all nodes are down.
 
-**Test.** `TestTheToolsRefuseTwoPrimaries`.
+**Tests.** `TestTheToolsRefuseTwoPrimaries` and `TestTheSetupChangesNoServerThatASilentHostMayHaveReplaced`.

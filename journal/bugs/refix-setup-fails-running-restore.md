@@ -8,6 +8,6 @@
 
 **Cost.** After mending an interrupted restore by hand, close `psql` or wait 30 s before the setup.
 
-**What remains.** A setup between a restore's guard and its publications still makes those first, as it always did.
+**Later.** A setup between a restore's guard and its publications still made those first, and the restore then failed. A missing publication now counts as a missing guard does, at the same cost.
 
-**Test.** `TestASetupCompletesWhatARestoreHasLeftUnfinished`.
+**Tests.** `TestASetupCompletesWhatARestoreHasLeftUnfinished` and `TestASetupLeavesThePublicationsToARestoreThatHasYetToMakeThem`.

@@ -131,6 +131,9 @@ const hiddenCommits = `SELECT EXISTS (
 
 // awaitVisible returns once queries see all that the snapshot does. That is made from the log, so it has the
 // commits that still wait for a synchronous standby, and that a failover could lose.
+//
+// This also protects the application's rows. The snapshot can have a commit that has yet to set its status, and before
+// 15.20, 16.16, 17.12 and 18.7 a query that reads its rows then marks them as rolled back, for good. So read no table before this.
 func (c *copier) awaitVisible(ctx context.Context) error {
 	if c.published == nil || c.snapshot == "" {
 		return nil
@@ -143,7 +146,9 @@ func (c *copier) awaitVisible(ctx context.Context) error {
 	report := rate.Sometimes{Interval: progressEvery}
 	for hidden := true; err == nil && hidden; {
 		if err = c.source.pool.QueryRow(ctx, hiddenCommits, exported).Scan(&hidden); err == nil && hidden {
-			report.Do(func() { slog.Info("the copy waits for commits that a synchronous standby has yet to confirm") })
+			report.Do(func() {
+				slog.Info("the copy waits for commits that queries do not see yet, as while a synchronous standby has not confirmed them")
+			})
 			err = wait.Sleep(ctx, yieldPoll)
 		}
 	}

@@ -184,3 +184,45 @@ func TestColumnsStayUntilTheLastEarlierNodeHasGone(t *testing.T) {
 		return slices.Equal(m.unheld("session"), []string{"token"})
 	})
 }
+
+// Each runs while no stream does, so that one look sees all of it.
+func TestARewriteBesideAColumnThatComesOrGoesCopiesOnlyForNewValues(t *testing.T) {
+	t.Parallel()
+	m := followAsClient(t, `CREATE TABLE t (id int PRIMARY KEY, n int, old text); INSERT INTO t VALUES (1, 1, 'a'), (2, 2, 'b');
+		GRANT SELECT (id, n, old) ON t TO authenticated`, nil)
+	for _, c := range []struct {
+		change string
+		copies int
+	}{
+		{"DROP old", 0},
+		{"ADD unread float8 DEFAULT random()", 0},
+		{"ADD e int; ALTER TABLE t ALTER e TYPE int USING id; GRANT SELECT (e) ON t TO authenticated", 1},
+		{"DROP e, ALTER n TYPE int USING -n", 1},
+	} {
+		m.exec("ALTER TABLE t " + c.change)
+		m.exec("VACUUM FULL t")
+		m.exec("UPDATE t SET n = n + 1 WHERE id = 1")
+		check(t, m.connect())
+		wantEqual(t, "the copies after "+c.change, min(countOps(m.verify(), entry.Truncate), 1), c.copies)
+		m.confirm()
+		m.stream.Close()
+	}
+}
+
+func TestTheCatalogIsLoggedAgainOnceANodeThatCameBackHasBeenUpgraded(t *testing.T) {
+	t.Parallel()
+	var earlier, asked atomic.Bool
+	m := followAsClient(t, sessions, func() bool {
+		has := earlier.Load()
+		asked.Store(has || asked.Load())
+		return has
+	})
+	check(t, m.connect())
+	m.verify()
+	earlier.Store(true)
+	eventually(t, "the reader to hear of it", func() bool { m.beatAndApply(); return asked.Load() })
+	stripped := m.catalog()
+	earlier.Store(false)
+	eventually(t, "another catalog", func() bool { m.beatAndApply(); return m.catalog() != stripped })
+	wantEqual(t, "the copies", countOps(m.verify(), entry.Truncate), 0)
+}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/follow/source/fence"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -142,4 +143,20 @@ func TestTheRecordLearnsWhatOnlyTheReadersCatalogLeavesOut(t *testing.T) {
 	m.stream.Close()
 	m.copy()
 	wantEqual(t, "what a first copy lacks", fmt.Sprint(m.unheld("session")), "[token]")
+}
+
+// A dump of the last edition has its own check, which that edition passes.
+func TestNoDescriptionIsMadeThroughAnEarlierReleasesFunctions(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), sessions)
+	m.exec(`CREATE OR REPLACE FUNCTION fanlight.check_release() RETURNS void LANGUAGE sql AS '';
+		DO $$ BEGIN EXECUTE regexp_replace(pg_get_functiondef('fanlight.mark_restart_point'::regproc), 'Edition [0-9]+', 'Edition 2'); END $$`)
+	conn := pgtest.Connect(t, m.engineURL)
+	must(conn.Exec(t.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ"))(t)
+	_, described := fence.Describe(t.Context(), conn)
+	for _, err := range []error{described, m.source.recallOptions(t.Context(), false)} {
+		if err == nil || !strings.Contains(err.Error(), "an earlier release") {
+			t.Errorf("got %v, want a refusal", err)
+		}
+	}
 }

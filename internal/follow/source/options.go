@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/sql/reach"
 )
 
@@ -19,7 +20,7 @@ var errOptionsLost = errors.New("the database may have lost options of fanlight 
 func (s *Source) recallOptions(ctx context.Context, restoring bool) error {
 	var lost bool
 	err := s.pool.QueryRow(ctx, `SELECT bool_or(fanlight.recall_options(told, $2::boolean)) IS TRUE
-		FROM fanlight.check_release(), (SELECT NULL::jsonb UNION ALL SELECT jsonb_array_elements($1)) records (told)`,
+		FROM `+setup.EditionGuard+`, (SELECT NULL::jsonb UNION ALL SELECT jsonb_array_elements($1)) records (told)`,
 		cmp.Or(s.SetupOptions().Record, "[]"), restoring).Scan(&lost)
 	switch {
 	case err != nil:

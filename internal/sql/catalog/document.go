@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 )
 
 // ErrFormat says that a document is in a format that this release cannot use.
@@ -20,6 +21,9 @@ func Decode(document []byte) (*Catalog, error) {
 	}
 	if err := c.restoreNewerKeys(); err != nil {
 		return nil, fmt.Errorf("reading the catalog's %s: %w", newerKeys, err)
+	}
+	if secret, found := strings.CutPrefix(c.SearchVersion, orderSecret); found {
+		c.OrderSecret, c.SearchVersion = secret, ""
 	}
 	c.disownAltered()
 	return &c, nil
@@ -42,7 +46,15 @@ func (c *Catalog) restoreNewerKeys() error {
 }
 
 // Encode writes the document that Decode reads.
-func (c *Catalog) Encode() ([]byte, error) { return json.Marshal(c) }
+//
+// A node of 0.3.0 drops OrderSecret, and nobody describes the stand-in again. So its secret is repeated in a field that it has no use for.
+func (c *Catalog) Encode() ([]byte, error) {
+	if c.Release == 0 && c.OrderSecret != "" {
+		c = new(*c)
+		c.SearchVersion = orderSecret + c.OrderSecret
+	}
+	return json.Marshal(c)
+}
 
 // Table finds a table by its ID, or returns nil.
 func (c *Catalog) Table(id TableID) *Table {

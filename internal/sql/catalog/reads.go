@@ -1,6 +1,9 @@
 package catalog
 
-import "iter"
+import (
+	"iter"
+	"slices"
+)
 
 // Reads holds every name and role that was looked up in a catalog, found or not. Whatever was worked
 // out from those look-ups is the same under any catalog that differs only by other names and roles.
@@ -95,6 +98,13 @@ func (c *Catalog) NoteSearch(name string) { c.consultRelation("", name) }
 func (c *Catalog) NoteColumn(name string) {
 	if c.reads != nil {
 		c.reads.columns[name] = true
+	}
+}
+
+// NoteOneColumn records that any one of some columns will do, as for a grant. It costs nothing if one has been noted already.
+func (c *Catalog) NoteOneColumn(names []string) {
+	if c.reads != nil && !slices.ContainsFunc(names, func(name string) bool { return c.reads.columns[name] }) {
+		c.NoteColumn(names[0])
 	}
 }
 

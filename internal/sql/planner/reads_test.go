@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/sqltest"
@@ -53,4 +54,22 @@ func outline(cat *catalog.Catalog, role, sql string) string {
 
 func TestAnswersDependOnlyOnWhatPlanningLookedUp(t *testing.T) {
 	eachScript(t, func(t *testing.T, _ string) database { return pruned{fanlight{sqltest.Open(t)}, t} })
+}
+
+func TestAQueryUnderGrantsOnColumnsDependsOnOneOfThem(t *testing.T) {
+	cat := sqltest.Open(t, `CREATE TABLE people (a int, b int, secret text); GRANT SELECT (a, b) ON people TO authenticated`).Catalog()
+	for query, want := range map[[2]string]string{
+		{"authenticated", "SELECT b FROM people"}:        "b",
+		{"authenticated", "SELECT count(*) FROM people"}: "a",
+		{"anon", "SELECT count(*) FROM people"}:          "a b secret new",
+	} {
+		view, reads := cat.Recording()
+		outline(view, query[0], query[1])
+		got := slices.DeleteFunc([]string{"a", "b", "secret", "new"}, func(column string) bool {
+			return !catalog.DoubtOfParts(map[string][]catalog.Part{"people": {{Schema: "public", Column: column}}}).Touches(reads)
+		})
+		if !slices.Equal(got, strings.Fields(want)) {
+			t.Errorf("%s depends on %s, want %s", query, got, want)
+		}
+	}
 }

@@ -36,6 +36,7 @@ type account struct {
 	unproven []blindSpan
 	reload   *reload
 	survey   *awaitedSurvey
+	upgrade  upgrade
 }
 
 // span is a doubt that lasts until a position. It also lasts for at least one commit, so that a change

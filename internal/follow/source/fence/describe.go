@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/follow/source/zones"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
@@ -122,7 +123,7 @@ const relationsByIDSQL = `SELECT fanlight.described_relations('{}'::text[]) || j
 // fields holds some of a catalog document's.
 type fields map[string]json.RawMessage
 
-const settingsSQL = "SELECT fanlight.described_settings() FROM fanlight.check_release()"
+var settingsSQL = "SELECT fanlight.described_settings() FROM " + setup.EditionGuard
 
 type querier interface {
 	QueryRow(ctx context.Context, sql string, args ...any) pgx.Row

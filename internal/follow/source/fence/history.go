@@ -73,7 +73,8 @@ type tableVerdict struct {
 	answer answer
 	// doubted lists the names that may have stood for something that neither description shows.
 	doubted []string
-	// sameValues is set if no rewrite can have given the rows new values, however often the table's own row was updated.
+	// sameValues is set if no rewrite can have given the rows new values in the columns that they had and still have, however often the
+	// table's own row was updated.
 	sameValues bool
 }
 
@@ -105,7 +106,7 @@ func (h *tableHistory) judge() tableVerdict {
 	return v
 }
 
-// mayBeRecomputed reports whether a rewrite may have given rows new values, which changes a column. One that only puts
+// mayBeRecomputed reports whether a rewrite may have given rows new values in a column that stays, which changes that column. One that only puts
 // a column's default into the older rows forgets that in one update. A change of type makes a second.
 func (h *tableHistory) mayBeRecomputed() bool {
 	if h.old.File == h.now.File {
@@ -113,12 +114,12 @@ func (h *tableHistory) mayBeRecomputed() bool {
 	}
 	for i, was := range h.oldColumns {
 		is, column := h.newColumns[i], h.columns[i].judge(0)
-		forgot := column == changed && !is.Dropped && was.HasMissing && !is.HasMissing
-		if column != unchanged && !forgot {
+		forgot := column == changed && was.HasMissing && !is.HasMissing
+		if column != unchanged && !forgot && !is.Dropped {
 			return true
 		}
 	}
-	return len(h.newColumns) > len(h.oldColumns)
+	return false
 }
 
 func liveNames(columns []columnRow) (names []string) {

@@ -111,9 +111,23 @@ func (c *tableChange) holdsOtherwise() bool {
 	return false
 }
 
-// mayNarrow reports whether the next description is to let go of all columns that are not needed.
+// upgrade is what a fence knows of nodes of an earlier release. Those drop from a catalog what they do not know, and keep it
+// so on their disks. So it is logged again once they have been upgraded.
+type upgrade struct {
+	underWay bool
+	askedAt  time.Time
+}
+
+const askForEarlierEvery = time.Second
+
+// mayNarrow reports whether the next description is to let go of all columns that are not needed, and be logged.
 func (f *Fence) mayNarrow() bool {
-	stamp := f.account.catalog.Stamp
-	due := !stamp.Narrow || stamp.Surplus.Columns > 0 && time.Now().Unix() >= stamp.Surplus.Until
-	return due && (f.config.HasEarlierPeer == nil || !f.config.HasEarlierPeer())
+	stamp, u := f.account.catalog.Stamp, &f.account.upgrade
+	due := !stamp.Narrow || u.underWay || stamp.Surplus.Columns > 0 && time.Now().Unix() >= stamp.Surplus.Until
+	if f.config.HasEarlierPeer == nil || !due && time.Since(u.askedAt) < askForEarlierEvery {
+		return due
+	}
+	hasEarlier := f.config.HasEarlierPeer()
+	u.underWay, u.askedAt = u.underWay || hasEarlier, time.Now()
+	return due && !hasEarlier
 }

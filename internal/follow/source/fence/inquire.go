@@ -338,6 +338,9 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	if found.outdatesStamp(cat) || found.lost != nil || found.narrows || found.before.Stamp.Edition != edition {
 		f.account.restamp(until)
 	}
+	if found.narrows {
+		f.account.upgrade.underWay = false
+	}
 	if f.account.due {
 		f.pace.Reserve()
 		f.nudger.wantEntry()

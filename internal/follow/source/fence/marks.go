@@ -105,9 +105,10 @@ func (c *tableChange) sameKey() bool {
 }
 
 // onlyStoredDefaults reports whether a rewrite has changed the columns only by forgetting the values of older rows, which
-// nodes keep. Rows that have yet to reach them would need those.
+// nodes keep. Rows that have yet to reach them would need those. Nothing shows what a rewrite has put into a new column.
 func (c *tableChange) onlyStoredDefaults() bool {
-	return c.verdict.sameValues && c.oldRows.Earlier == nil && c.old.Copying == 0
+	holdsNew := slices.ContainsFunc(c.now.Columns[len(c.old.Columns):], func(is *catalog.Column) bool { return !is.Blank() })
+	return c.verdict.sameValues && !holdsNew && c.oldRows.Earlier == nil && c.old.Copying == 0
 }
 
 // sameMissing reports whether the rows that are older than a column have the same value in it. A crash can

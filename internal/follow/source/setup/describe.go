@@ -16,7 +16,7 @@ import (
 const readDocument = "SELECT document FROM fanlight.catalog WHERE id = 1"
 
 // isNodesLogin tests whether nodes log in as this session did, so that what its own settings hide is hidden from them too.
-const isNodesLogin = "coalesce((fanlight.option('engine'::text))[1]::name, pg_get_userbyid(fanlight.publisher())) = current_user"
+const isNodesLogin = "coalesce((fanlight.option('engine'::text))[1]::name, (SELECT pg_get_userbyid(nspowner) FROM pg_namespace WHERE nspname = 'fanlight')) = current_user"
 
 // readWhole gives the document, isNodesLogin and the columns that are left out.
 const readWhole = "SET LOCAL search_path = pg_catalog, pg_temp; SELECT fanlight.document(), " + isNodesLogin + ", fanlight.left_out_columns()"
@@ -84,7 +84,7 @@ func describeScript(ctx context.Context, conn *pgx.Conn) (string, error) {
 	if err := r.checkKnown(); err != nil {
 		return "", err
 	}
-	return begin() + strings.ReplaceAll(concatenate("unprepared")+description()+readWhole, "fanlight.", "pg_temp."), nil
+	return begin() + strings.ReplaceAll(concatenate("unprepared")+description()+concatenate("foreseen")+readWhole, "fanlight.", "pg_temp."), nil
 }
 
 // reportHiddenSettings is for a login that nodes will use.

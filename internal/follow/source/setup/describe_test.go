@@ -117,3 +117,27 @@ func TestADescriptionIsTheSameWhateverANodesSessionHasSet(t *testing.T) {
 		t.Errorf("the application's own setting is %q", got)
 	}
 }
+
+func TestADescriptionBeforeTheSetupRefusesWhatItsLoginWillNotServe(t *testing.T) {
+	t.Parallel()
+	db, owner := pgtest.Start(t).NewOwnedDatabase(t)
+	pgtest.Exec(t, db, "ALTER ROLE "+textOf(t, owner, "SELECT concat(current_user)")+" NOBYPASSRLS")
+	pgtest.Exec(t, db, "CREATE TABLE others (id int PRIMARY KEY); GRANT SELECT ON others TO authenticated")
+	pgtest.Exec(t, owner, `CREATE TABLE plain (id int PRIMARY KEY); CREATE TABLE forced (id int PRIMARY KEY);
+		ALTER TABLE forced ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; GRANT SELECT ON plain, forced TO authenticated`)
+	refused := func(url string) (names string) {
+		cat, err := Describe(t.Context(), url)
+		testkit.Check(t, err)
+		for _, table := range cat.Tables {
+			if table.Schema == "public" && table.Unsupported != "" {
+				names += table.Name + " "
+			}
+		}
+		return names
+	}
+	forSuperuser, before := refused(db), refused(owner)
+	install(t, owner, Options{})
+	if after := refused(owner); forSuperuser != "" || before != after || after != "others forced " {
+		t.Errorf("a superuser is refused %q, and the owner %q before the setup and %q after it", forSuperuser, before, after)
+	}
+}

@@ -3,12 +3,16 @@ package setup
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/jackc/pgx/v5"
 )
 
 // edition rises with each release whose nodes need its own setup.
 const edition = 3
+
+// EditionGuard is an item of FROM that fails once an earlier release's dump has put back its functions.
+var EditionGuard = fmt.Sprintf("fanlight.check_edition(%d)", edition)
 
 // ErrOldSetup means that this release's setup has yet to run.
 var ErrOldSetup = errors.New("an earlier release has prepared it: run this release's fanlight setup, and then start its nodes")

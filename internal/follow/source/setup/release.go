@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"strconv"
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/sql/resolve"
 )
 
@@ -67,15 +65,4 @@ func (r release) checkKnown() error {
 			ErrRelease, resolve.Oldest, resolve.Newest, r.major)
 	}
 	return nil
-}
-
-// reportSnapshotRace only warns, since the fault is rare and any tool that makes a slot can meet it.
-func reportSnapshotRace(ctx context.Context, conn *pgx.Conn) error {
-	r, err := readRelease(ctx, conn)
-	if mended := catalog.November2026[r.major]; r.minor < mended {
-		slog.Warn("in this release of PostgreSQL, the snapshot of a new slot can in rare cases mark committed rows as rolled back, "+
-			"and nodes copy the tables from such a snapshot", "release", fmt.Sprintf("%d.%d", r.major, r.minor),
-			"remedy", fmt.Sprintf("upgrade the server to %d.%d or later", r.major, mended))
-	}
-	return err
 }

@@ -3,12 +3,10 @@ package setup
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
-	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 func TestOldReleasesAreToldWhatToUpgradeTo(t *testing.T) {
@@ -26,22 +24,6 @@ func TestOnlyKnownMajorReleasesAreAccepted(t *testing.T) {
 	for major, want := range map[int]string{14: "too old", 19: "too new"} {
 		if err := (release{major, 20}).check(); !errors.Is(err, ErrRelease) || !strings.Contains(err.Error(), want) {
 			t.Errorf("%d gave %v", major, err)
-		}
-	}
-}
-
-func TestTheSetupWarnsBelowTheReleasesThatMendASlotsSnapshot(t *testing.T) {
-	defer slog.SetDefault(slog.Default())
-	server, major := pgtest.Start(t), pgtest.Release(t)
-	mended := map[int]int{15: 20, 16: 16, 17: 12, 18: 7}[major]
-	for minor, warns := range map[int]bool{mended - 1: true, mended: false} {
-		var log strings.Builder
-		slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
-		server.RestartAs(t, major, minor)
-		_, err := Install(t.Context(), server.URL(), Options{})
-		testkit.Check(t, err)
-		if strings.Contains(log.String(), fmt.Sprintf("upgrade the server to %d.%d", major, mended)) != warns {
-			t.Errorf("on %d.%d the setup says %q", major, minor, &log)
 		}
 	}
 }

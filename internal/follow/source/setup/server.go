@@ -61,11 +61,16 @@ func connect(ctx context.Context, ownerURL string) (*pgx.Conn, dburl.Address, er
 	dburl.SetAtLogin(&config.Config, map[string]string{
 		"default_transaction_read_only": "off", "client_encoding": "UTF8", "statement_timeout": "0", "idle_session_timeout": "0",
 	})
-	if err := checkOnePrimary(ctx, &config.Config); err != nil {
+	silent, err := checkOnePrimary(ctx, &config.Config)
+	if err != nil {
 		return nil, server, err
 	}
 	conn, err := pgx.ConnectConfig(ctx, boundSilence(config))
-	return conn, server, dburl.ExplainLogin(err)
+	if err != nil {
+		return nil, server, dburl.ExplainLogin(err)
+	}
+	conn.PgConn().CustomData()[silentKey] = silent
+	return conn, server, nil
 }
 
 // The SQL of this package and of the reader converts text by input functions, as in int4in(textout(x)).

@@ -61,6 +61,9 @@ func Install(ctx context.Context, ownerURL string, options Options) (engineURL s
 	if err := checkSuitable(ctx, conn); err != nil {
 		return "", err
 	}
+	if err := checkFollowed(ctx, conn); err != nil {
+		return "", err
+	}
 	uncapped, err := capSlots(ctx, conn, options.RequireCap)
 	if err != nil {
 		return "", fmt.Errorf("limiting the log that a slot keeps: %w", err)
@@ -74,9 +77,6 @@ func Install(ctx context.Context, ownerURL string, options Options) (engineURL s
 	}
 	if err := reportLeftOut(ctx, conn); err != nil {
 		return "", fmt.Errorf("listing the tables that are left out: %w", err)
-	}
-	if err := reportSnapshotRace(ctx, conn); err != nil {
-		return "", err
 	}
 	if err := reportUnreadWords(ctx, conn); err != nil {
 		return "", fmt.Errorf("asking who may read the word lists: %w", err)

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pglogrepl"
+
 	"github.com/fanlight/fanlight/internal/base/dburl"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
@@ -42,6 +44,29 @@ func TestTheToolsRefuseTwoPrimaries(t *testing.T) {
 			t.Errorf("with one primary got %v and %v", installed, err)
 		}
 	}
+}
+
+func TestTheSetupChangesNoServerThatASilentHostMayHaveReplaced(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	other := server.NewStandby(t)
+	both := strings.Replace(server.URL(), hostOf(t, server), hostOf(t, server)+","+hostOf(t, other), 1)
+	install(t, both, Options{})
+	install(t, both, Options{})
+	other.Stop(t)
+	options := Options{LeaveOut: []string{"public.cards"}}
+	if _, err := Install(t.Context(), both, options); !errors.Is(err, errTwoPrimaries) || !strings.Contains(err.Error(), hostOf(t, other)) {
+		t.Errorf("with no node, got %v", err)
+	}
+
+	reader, err := replicate(t.Context(), pgtest.Connect(t, server.URL()))
+	testkit.Check(t, err)
+	defer reader.Close(t.Context())
+	_, err = pglogrepl.CreateReplicationSlot(t.Context(), reader, "fanlight_postgres_1", "pgoutput", pglogrepl.CreateReplicationSlotOptions{})
+	testkit.Check(t, err)
+	testkit.Check(t, pglogrepl.StartReplication(t.Context(), reader, "fanlight_postgres_1", 0,
+		pglogrepl.StartReplicationOptions{PluginArgs: []string{"proto_version '1'", "publication_names 'fanlight'"}}))
+	install(t, both, options)
 }
 
 func TestTheToolsPassOverAStandby(t *testing.T) {

@@ -70,11 +70,21 @@ func (e *entry) hasHeirs() bool {
 
 // requireAny checks the privilege that even count(*) takes.
 func (s *scope) requireAny(kind string, o *catalog.Object, columns []*catalog.Column) {
-	if !s.reader.May("SELECT", o) { // The grant of any column would do.
-		s.catalog.NoteWholeRow(o.Name)
+	if s.reader.May("SELECT", o) {
+		return
 	}
-	readable := func(c *catalog.Column) bool { return !c.Dropped && s.reader.MayColumn("SELECT", o, c) }
-	s.require(s.reader.May("SELECT", o) || slices.ContainsFunc(columns, readable), kind, o.Name)
+	var readable []string
+	for _, c := range columns {
+		if !c.Dropped && s.reader.MayColumn("SELECT", o, c) {
+			readable = append(readable, c.Name)
+		}
+	}
+	if readable == nil { // The grant of any column would do.
+		s.catalog.NoteWholeRow(o.Name)
+	} else {
+		s.grantedColumns = append(s.grantedColumns, readable)
+	}
+	s.require(readable != nil, kind, o.Name)
 }
 
 func newRow(t *catalog.Table) []*logical.Var {

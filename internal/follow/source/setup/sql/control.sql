@@ -76,13 +76,20 @@ BEGIN
   RETURNING c.version, c.term, c.beat, c.document;
 END $$;
 
+-- Whether another role may set the term, as the holders of default privileges may after a restore. Nodes then go by the terms that they know.
+CREATE OR REPLACE FUNCTION fanlight.lease_is_open() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_class, aclexplode(relacl) WHERE oid = 'fanlight.lease'::regclass AND privilege_type <> 'SELECT' AND grantee <> relowner
+    AND grantee NOT IN (SELECT oid FROM pg_roles WHERE rolreplication));
+END $$;
+
 -- It names the key, so that it fails on a table that a restore has yet to fill.
 CREATE OR REPLACE FUNCTION fanlight.restore_control() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM set_config('fanlight.restoring_control', 'on', true);
   INSERT INTO fanlight.control (version, term, beat, document)
-  SELECT coalesce(int8in(textout(kept[1])), 0), last_value, 0, coalesce(kept[2], '')
+  SELECT coalesce(int8in(textout(kept[1])), 0), CASE WHEN fanlight.lease_is_open() THEN 0 ELSE last_value END, 0, coalesce(kept[2], '')
   FROM fanlight.lease, regexp_match(obj_description('fanlight.lease'::regclass, 'pg_class'), '^([0-9]+) (.*)$') kept
   WHERE fanlight.safe_to_write() ON CONFLICT (id) DO NOTHING;
   PERFORM set_config('fanlight.restoring_control', '', true);

@@ -124,7 +124,7 @@ BEGIN
       WHEN f.id NOT IN (SELECT fanlight.reached()) THEN 'it is not published, since none of the reading node''s --roles can reach it'
       WHEN f.kind = 'p' THEN NULL
       WHEN NOT f.owned AND (m.version IS NULL OR NOT has_table_privilege(e.reader, f.id, 'SELECT'))
-        THEN format('only its owner can publish it, and fanlight setup was run as %I', pg_get_userbyid(fanlight.publisher()))
+        THEN format('only its owner can publish it, and the login of fanlight setup is %I', pg_get_userbyid(fanlight.publisher()))
       WHEN NOT (has_table_privilege(e.reader, c.oid, 'SELECT') AND has_schema_privilege(e.reader, relnamespace, 'USAGE'))
         THEN format('the nodes'' role %I may not read it', e.name)
       WHEN relrowsecurity AND NOT e.bypasses AND (relforcerowsecurity OR NOT pg_has_role(e.reader, relowner, 'USAGE'))

@@ -75,6 +75,7 @@ BEGIN
   PERFORM fanlight.check_caller();
 -- include check-owners
   PERFORM fanlight.mend_triggers(false);
+  PERFORM setval('fanlight.lease', coalesce((SELECT term FROM fanlight.control WHERE id = 1), 0)) WHERE fanlight.lease_is_open();
   PERFORM fanlight.run(format('REVOKE ALL ON %s fanlight FROM %s CASCADE', objects, others))
   FROM unnest('{SCHEMA,ALL TABLES IN SCHEMA,ALL SEQUENCES IN SCHEMA,ALL FUNCTIONS IN SCHEMA}'::text[]) objects;
   PERFORM fanlight.run('GRANT USAGE ON SCHEMA fanlight TO pg_database_owner;

@@ -4,14 +4,21 @@
 -- makes it fail and change nothing. Its error can quote only this name.
 CREATE OR REPLACE VIEW fanlight.first_undo_the_setup_of_the_later_release AS SELECT count(*) FROM fanlight.settings WHERE false;
 
--- An earlier release's dump puts back that release's functions, which know nothing of the records. Nodes call this before they trust those.
-CREATE OR REPLACE FUNCTION fanlight.check_release() RETURNS void LANGUAGE plpgsql STABLE AS $$
+-- An earlier release's dump puts back that release's functions, which know nothing of the records. Nodes call this before they trust those,
+-- and name the edition that they need, since the dump's own check would pass.
+CREATE OR REPLACE FUNCTION fanlight.check_edition(needed int) RETURNS void LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF (
 -- include edition
-  ) < EDITION OR EXISTS (SELECT FROM pg_class WHERE relnamespace = to_regnamespace('fanlight') AND relname = 'setting_claims') THEN
+  ) < needed OR EXISTS (SELECT FROM pg_class WHERE relnamespace = to_regnamespace('fanlight') AND relname = 'setting_claims') THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = 'a dump or a setup of an earlier release has replaced parts of the schema fanlight';
   END IF;
+END $$;
+
+-- Nodes of earlier releases call this.
+CREATE OR REPLACE FUNCTION fanlight.check_release() RETURNS void LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  PERFORM fanlight.check_edition(EDITION);
 END $$;
 
 CREATE OR REPLACE FUNCTION fanlight.check_strangers() RETURNS void
