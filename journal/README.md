@@ -174,6 +174,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [plan-audit](plan-audit.md): A check of each finished plan
 - [tests-that-assumed-one-log](tests-that-assumed-one-log.md): Tests that assumed one log
 - [where-the-time-goes](where-the-time-goes.md): Where the time goes at the peak
+- [work-brought-over](work-brought-over.md): Building on the work that followed d8a877a4
 
 ## The cluster
 

@@ -20,7 +20,7 @@ func (*cli) BeforeApply(parsed *kong.Context) error {
 			switch value := parsed.FlagValue(flag); {
 			case flag.IsMap() && given[flag] > reflect.ValueOf(value).Len():
 				return fmt.Errorf("--%s is given twice for one name", flag.Name)
-			case given[flag] == 1 || flag.IsMap() || flag.IsBool() || flag.IsSlice() && flag.Tag.Type != "filecontent":
+			case given[flag] == 1 || flag.IsMap() || flag.IsBool() || flag.Target.Kind() == reflect.Slice && flag.Tag.Type != "filecontent":
 			case flag.Group != nil && flag.Group.Key == "Tokens":
 				return fmt.Errorf("--%s is given twice, and takes one value: list further issuers in --issuers", flag.Name)
 			case flag.Name == "claim":

@@ -67,6 +67,15 @@ func TestTheWarningSaysWhichOfTwoValuesCounts(t *testing.T) {
 	}
 }
 
+func TestASecondParameterGetsNoWarning(t *testing.T) {
+	var log bytes.Buffer
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
+	if _, err := newParser(t.Context()).Parse([]string{"watch", "--url=ws://a", "--token=t", "--param=1", "--param=2", "SELECT $1, $2"}); err != nil || log.Len() > 0 {
+		t.Errorf("got %v, and the log has:\n%s", err, &log)
+	}
+}
+
 func TestTheFileOfIssuersIsStrict(t *testing.T) {
 	if got, err := parseIssuers(strings.NewReader(`[{"roles":"anon, staff"}]`), false); err != nil || !slices.Equal(got[0].Roles, []string{"anon", "staff"}) {
 		t.Errorf("a list with a comma gave %v, %v", got, err)

@@ -137,6 +137,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [core-lookup-by-id-quotes-hidden-row](core-lookup-by-id-quotes-hidden-row.md): A function of one row in a view's `FROM` ran before its `WHERE`
 - [core-ntile-after-null](core-ntile-after-null.md): `ntile` was NULL for a partition whose first argument was
 - [core-resume-amid-copy-blames-query](core-resume-amid-copy-blames-query.md): A passing refusal was a 400
+- [core-stream-position-goes-back](core-stream-position-goes-back.md): A stream's position went back at a resume
 - [core-total-counts-other-rows](core-total-counts-other-rows.md): A subquery that a plan computes twice chose other rows each time
 - [core-union-all-fallback-wins](core-union-all-fallback-wins.md): A default beat an override in `UNION ALL … LIMIT 1`
 - [core-unnest-after-view-loses-order](core-unnest-after-view-loses-order.md): Beside a hidden key, `unnest` gave its elements sorted
@@ -389,6 +390,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [link-vue-changed-ref-keeps-old-query](link-vue-changed-ref-keeps-old-query.md): Vue kept the old query when a parameter was changed in place
 - [link-vue-failed-query-keeps-last-user](link-vue-failed-query-keeps-last-user.md): In Vue, a query's function that threw left the last user's rows live
 - [link-vue-suspense-never-loads](link-vue-suspense-never-loads.md): Under Vue's Suspense, a setup that waited for its rows hung
+- [link-watch-warns-of-second-param](link-watch-warns-of-second-param.md): watch warned that only the last of two parameters counts
 - [list-places-rank](list-places-rank.md): Some lists ranked a hidden column
 - [listed-name-moves](listed-name-moves.md): A listed standby's name moves to a promoted server
 - [live-refused](live-refused.md): `/live` never answered a query that its node refused

@@ -32,6 +32,8 @@ type editStream struct {
 	// served is set once the node has sent a position, and whole while the caller has a result of every query.
 	served, whole, ended bool
 	toldFresh, toldID    time.Time
+	// idAt is the position of the last ID. A resume from it could go back before any later one that the caller was told.
+	idAt client.Position
 }
 
 type streamedResult struct {
@@ -164,7 +166,7 @@ func (s *editStream) progress(until time.Time) error {
 	if until.Sub(s.toldFresh) >= renewalWorthTelling {
 		s.toldFresh = until
 		var id *eventID
-		if time.Since(s.toldID) >= idleIDEvery {
+		if time.Since(s.toldID) >= idleIDEvery || s.relay.Position() != s.idAt {
 			id = s.id()
 		}
 		if err := s.out.progress(s.relay.Position(), until, id); err != nil {
@@ -177,6 +179,7 @@ func (s *editStream) progress(until time.Time) error {
 func (s *editStream) id() *eventID {
 	s.toldID = time.Now()
 	at := s.relay.Standpoint()
+	s.idAt = at.Position
 	return &eventID{Standpoint: at, results: s.marks, seal: s.seal.Sign(at.History, at.Position)}
 }
 

@@ -5,10 +5,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
 	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
@@ -122,6 +124,35 @@ func TestARefusalForNowDoesNotBlameTheRequest(t *testing.T) {
 		response := httptest.NewRecorder()
 		if writeFailure(response, &queryError{0, &client.Error{Code: "55006", RetryAfter: retryAfter}}); response.Code != want {
 			t.Errorf("with %v to wait, the status is %d", retryAfter, response.Code)
+		}
+	}
+}
+
+func TestEachPositionThatACallerIsToldIsInItsLastID(t *testing.T) {
+	s := newPlayedStream(t)
+	session := s.open(func(session *gt.Session) {
+		session.Answer(0x10, "a")
+		session.Answer(0x10, "b")
+	})
+	var reached atomic.Uint64
+	reached.Store(0x11)
+	go func() {
+		for wait.Sleep(t.Context(), 50*time.Millisecond) == nil {
+			session.Sink.Flush(gt.History, client.Position(reached.Load()), 0)
+		}
+	}()
+	for position := client.Position(0x11); position < 0x15; position++ {
+		reached.Store(uint64(position))
+		for told, line := false, ""; !told || line != "\n"; told = told || strings.Contains(line, `"`+position.String()+`"`) {
+			var err error
+			line, err = s.lines.ReadString('\n')
+			gt.Check(t, err)
+			if id, isID := strings.CutPrefix(strings.TrimSpace(line), "id: "); isID {
+				s.id = id
+			}
+		}
+		if id, err := parseEventID(s.id); err != nil || id.Position != position {
+			t.Fatalf("at %s the last ID has %+v, %v", position, id, err)
 		}
 	}
 }
