@@ -63,6 +63,8 @@ type Client struct {
 	done   chan struct{}
 	// wake makes the client's goroutine look again at offline and the clock, while it has no link.
 	wake chan struct{}
+	// pulsed is set if the pulse wakes the client for its marks.
+	pulsed bool
 	// markDue is when the results turn stale with no more news, or zero once the pulse has seen that pass.
 	markDue atomic.Int64
 

@@ -36,7 +36,7 @@ func (c *Client) joinPulse() {
 		pulse.ticks, pulse.clients = ticks, map[*Client]bool{}
 		go wakeOverdue(ticks)
 	}
-	pulse.clients[c] = true
+	pulse.clients[c], c.pulsed = true, true
 }
 
 func (c *Client) leavePulse() {

@@ -156,6 +156,7 @@ func TestDemoHoldsRowsUnderAMouseAndSaysWhatIsDown(t *testing.T) {
 	pgtest.Exec(t, p.db, "DELETE FROM jobs WHERE title = 'Doorbell'")
 	p.WaitText("#board .left", "Doorbell")
 	p.shows("Newcomer", "#feed")
+	p.WaitFor(`held.checkVisibility()`)
 	time.Sleep(rowSettles)
 	p.Click("#board tr:first-child button")
 	p.WaitText("#mine", "Smoke alarm")
@@ -163,6 +164,7 @@ func TestDemoHoldsRowsUnderAMouseAndSaysWhatIsDown(t *testing.T) {
 	p.WaitText("#board", "Newcomer")
 	p.shows("Newcomer", "#board", "#feed")
 	p.shows("Doorbell")
+	p.WaitFor(`!held.checkVisibility()`)
 
 	t.Log("A page that gets no state says so, and tries again.")
 	p.Eval(`sessionStorage.setItem("failing", "yes")`, nil)
@@ -193,4 +195,9 @@ func TestDemoHoldsRowsUnderAMouseAndSaysWhatIsDown(t *testing.T) {
 	check(t, syscall.Kill(cluster.Primary.PID, syscall.SIGKILL))
 	p.Type("#bulk", "\r")
 	p.WaitText("#notice", "The database cannot be reached.")
+
+	t.Log("A click that gets no answer says so, and leaves its box as it was.")
+	p.Eval(`sessionStorage.setItem("failing", "yes"); traffic.click()`, nil)
+	p.WaitText("#notice", "fanlight dev does not answer.")
+	p.WaitFor(`!traffic.checked`)
 }

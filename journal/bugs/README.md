@@ -284,6 +284,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [grown-query](grown-query.md): A query that had outgrown the limits on a start cost its connection steps
 - [half-lost](half-lost.md): The slot stands still when half of the nodes are lost
 - [haproxy-refuses-when-all-are-late](haproxy-refuses-when-all-are-late.md): HAProxy's example refused everyone when all nodes were late
+- [heavy-crowded-client-marks-late](heavy-crowded-client-marks-late.md): In a Go program with thousands of clients, `stale` came late
 - [hidden-stale](hidden-stale.md): A hidden page's listeners hear of a stale mark late
 - [history-column-grant-resets-for-any-column](history-column-grant-resets-for-any-column.md): Under grants on columns, any column's change resets a query
 - [history-ninth-connection-at-roles-limit](history-ninth-connection-at-roles-limit.md): A refusal at the role's limit opened a ninth connection
@@ -487,6 +488,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [pages-4](pages-4.md): pages-4: the dashboard showed false figures after all nodes restarted
 - [pages-5](pages-5.md): pages-5: a selected query was lost when its rank changed
 - [pages-bulk](pages-bulk.md): One large commit ended a list of pages
+- [pages-demo-and-dashboard](pages-demo-and-dashboard.md): Small faults of the demo and the dashboard
 - [pages-sign-out-leaves-other-tab](pages-sign-out-leaves-other-tab.md): After a sign-out, another tab stayed live as that user
 - [pages-technician-app](pages-technician-app.md): A double tap finished two jobs in the technician's app
 - [parallel-dump](parallel-dump.md): A parallel dump failed behind the reader

@@ -26,6 +26,8 @@ export async function post(action, request = {}, signal = undefined) {
     method: "POST",
     body: JSON.stringify(request),
     signal: signal ?? null,
+  }).catch(() => {
+    throw new Error(navigator.onLine ? "fanlight dev does not answer." : "This browser is offline.");
   });
   if (!response.ok) throw new Error(await response.text());
   const answer = await response.json();

@@ -58,7 +58,13 @@ find("#bulk").onclick = reporting(async () => {
 /** @type {HTMLInputElement} */
 const traffic = find("#traffic");
 traffic.onchange = reporting(async () => {
-  showState(await post("traffic", { on: traffic.checked }));
+  const on = traffic.checked;
+  const state = await post("traffic", { on }).catch((error) => {
+    traffic.checked = !on;
+    throw error;
+  });
+  shownState = "";
+  showState(state);
   return traffic.checked ? "Other users are at work again." : "Only you change anything now.";
 });
 

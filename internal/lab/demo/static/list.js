@@ -99,6 +99,7 @@ export function list(container, render) {
     const current = (/** @type {Row} */ { id }) => rows.find((row) => row.id === id);
     arrange(kept?.map(({ row }) => current(row) ?? row) ?? rows);
     for (const { row, element } of shown ?? []) element.classList.toggle("left", !current(row));
+    container.classList.toggle("behind", !rows.every(({ id }) => shown?.some(({ row }) => row.id === id)));
   }
 
   /** @param {readonly Row[]} rows */

@@ -121,7 +121,7 @@ function draw(c) {
   fill("asked", `as seen from ${c.asked}`);
   fill(
     "tiles",
-    tile("Delay p99", measured(c.p99_ms), `p50 ${measured(c.p50_ms)}, lag ${measured(c.lag_ms)}`),
+    tile("Delay p99", measured(c.p99_ms), `p50 ${measured(c.p50_ms)}, clients' lag ${measured(c.lag_ms)}`),
     tile("Subscriptions", count(c.subscriptions), `on ${counted(c.connections, "connection")}`),
     tile("Windows", count(c.windows), `${share(c.child_windows, c.windows)} are children`),
     tile("Commits/s", c.reader ? count(c.commits_per_s) : "–", c.reader ? `read by ${c.reader}` : "no reader"),

@@ -1,0 +1,4 @@
+package client
+
+// Turnstile is held by whoever has sent to it.
+var Turnstile = turnstile
