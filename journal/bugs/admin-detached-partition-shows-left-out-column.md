@@ -26,6 +26,12 @@ That also covers the moment between a look and the publisher's next pass.
 **Found on the way.** A pattern for columns that matched none was taken for a table's, so each new table that was renamed stayed out whole. And one heir's own column took its sibling's namesake with it.
 
 **Cost.** The setup's edition rises to 3. Each rename or detach of a left-out column makes one empty publication, as a table's does, and the name stays out.
+These are the milliseconds with 4,000 tables on PostgreSQL 18, as the range of three runs on a busy machine. A first version joined all of `pg_attribute`, and took twice as long for one column.
+
+| left out | a look, before | now | `keep_options`, which delays no commit, before | now |
+|---|---|---|---|---|
+| one column | 72 to 85 | 59 to 77 | 70 to 76 | 77 to 95 |
+| 1,000 tables and 2,000 columns | 211 to 230 | 245 to 281 | 158 to 180 | 348 to 383 |
 
 **What remains.** A column that is renamed, dumped and restored while no node or setup looks has lost both its name and its OID. That is [known-32](known-32.md).
 

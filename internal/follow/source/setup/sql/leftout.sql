@@ -25,8 +25,10 @@ CREATE OR REPLACE FUNCTION fanlight.columns_like(patterns text[]) RETURNS TABLE 
 BEGIN
   FOR pattern IN SELECT given FROM unnest(patterns) given WHERE given LIKE '%.%.%' LOOP
     RETURN QUERY SELECT DISTINCT pattern, c.oid, attnum FROM fanlight.like_patterns(ARRAY[pattern]) shape,
-      pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid
-    WHERE c.oid >= 16384 AND relkind IN ('r', 'p') AND attnum > 0 AND NOT attisdropped AND nspname || '.' || relname || '.' || attname LIKE shape;
+      pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
+      unnest(ARRAY(SELECT attnum FROM pg_attribute
+        WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND nspname || '.' || relname || '.' || attname LIKE shape)) attnum
+    WHERE c.oid >= 16384 AND relkind IN ('r', 'p') AND (strpos(shape, '%') > 0 OR starts_with(replace(shape, chr(92), ''), replace(nspname || '.' || relname, chr(92), '')));
   END LOOP;
 END $$;
 
@@ -81,8 +83,6 @@ BEGIN
   RETURN QUERY WITH RECURSIVE tables AS MATERIALIZED (
     SELECT c.oid, nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'f') AND relpersistence <> 't'
-  ), columns AS MATERIALIZED (
-    SELECT attrelid, attnum, attname FROM pg_attribute WHERE of_columns AND attrelid >= 16384 AND attnum > 0 AND NOT attisdropped
   ), remembered AS MATERIALIZED (
     SELECT r.*, t.oid AS namesake, t.oid IS NULL OR system = (SELECT concat(system_identifier) FROM pg_control_system()) AS keeps_id
     FROM fanlight.remembered() r LEFT JOIN tables t ON (nspname, relname) = (r.schema, r.name)
@@ -100,14 +100,16 @@ BEGIN
   ), family (given, member, part) AS (
     SELECT given, fanlight.tables_like(ARRAY[given]), NULL::name FROM unnest(patterns) given WHERE NOT of_columns
     UNION SELECT u.*, NULL FROM unseen u WHERE NOT of_columns
-    UNION SELECT u.*, attname FROM unseen u JOIN columns ON attrelid = u.id,
-      fanlight.like_patterns(ARRAY[substr(given, length(fanlight.table_part(given)) + 2)]) shape WHERE attname LIKE shape
-    UNION SELECT given, member, attname FROM numbered JOIN columns ON (attrelid, attnum) = (member, place)
+    UNION SELECT u.*, unnest(ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = u.id AND attname LIKE shape))
+    FROM unseen u, fanlight.like_patterns(ARRAY[substr(given, length(fanlight.table_part(given)) + 2)]) shape WHERE of_columns
+    UNION SELECT given, member, (SELECT attname FROM pg_attribute WHERE attrelid = member AND attnum = place) FROM numbered WHERE of_columns
     UNION SELECT r.pattern, namesake, r.field FROM remembered r
     UNION SELECT r.pattern, r.id::oid, r.field FROM remembered r WHERE keeps_id
     UNION SELECT given, child, part FROM family JOIN descents ON parent = member WHERE NOT is_former OR given = ANY (watched))
-  SELECT given, member, part, attnum FROM family JOIN tables ON tables.oid = member LEFT JOIN columns ON (attrelid, attname) = (member, part)
-  WHERE part IS NULL OR attname IS NOT NULL;
+  SELECT * FROM (
+    SELECT given, member, part, (SELECT attnum FROM pg_attribute WHERE attrelid = member AND attname = part AND attnum > 0 AND NOT attisdropped)
+    FROM family JOIN tables ON tables.oid = member OFFSET 0) found (given, member, part, place)
+  WHERE place IS NOT NULL OR NOT of_columns;
 END $$;
 
 CREATE OR REPLACE FUNCTION fanlight.left_out() RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$

@@ -107,10 +107,10 @@ BEGIN
   FROM jsonb_to_recordset(jsonb_in(textout(nullif(current_setting('fanlight.seen_columns', true), '')))) s (pattern text, "table" int8, "column" int)
   WHERE s.pattern = ANY (patterns);
   FOR pattern, id, lost IN
-    WITH written AS MATERIALIZED (SELECT DISTINCT attrelid FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0 AND age(xmin) <= kept_for)
-    SELECT given, attrelid, replace(shape, chr(92), '')
-    FROM unnest(patterns) given, fanlight.like_patterns(ARRAY[substr(given, length(fanlight.table_part(given)) + 2)]) shape, written
-    WHERE strpos(shape, '%') = 0 AND (given, attrelid) IN (SELECT p, fanlight.tables_like(ARRAY[fanlight.table_part(p)]) FROM unnest(patterns) p)
+    SELECT given, named, replace(shape, chr(92), '')
+    FROM unnest(patterns) given, fanlight.like_patterns(ARRAY[substr(given, length(fanlight.table_part(given)) + 2)]) shape,
+      fanlight.tables_like(ARRAY[fanlight.table_part(given)]) named
+    WHERE strpos(shape, '%') = 0 AND (SELECT bool_or(age(xmin) <= kept_for) FROM pg_attribute WHERE attrelid = named AND attnum > 0)
   LOOP
     CONTINUE WHEN fanlight.unseen_rows(by_name, format('pg_attribute WHERE attrelid = %L AND attname = %L', id, lost)) <= 0;
     CONTINUE WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = id AND (attname = lost::name OR attisdropped AND age(xmin) <= kept_for))
