@@ -23,6 +23,11 @@ type Use struct {
 	Own, Spare float64
 }
 
+// Allowed is how many cores the parts of a Use are of.
+func Allowed() float64 {
+	return min(float64(runtime.GOMAXPROCS(0)), float64(runtime.NumCPU()), readQuota())
+}
+
 // Meter is ready to use at zero.
 type Meter struct {
 	last totals
@@ -41,7 +46,7 @@ func (m *Meter) Read() Use {
 	if m.last, err = readTotals(); err != nil || before.at.IsZero() {
 		return Use{}
 	}
-	return between(before, m.last, min(float64(runtime.GOMAXPROCS(0)), float64(runtime.NumCPU()), readQuota()))
+	return between(before, m.last, Allowed())
 }
 
 func between(a, b totals, allowed float64) Use {

@@ -37,6 +37,7 @@ func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics pr
 	var lookout balance.Lookout
 	var meter cores.Meter
 	var measureAt time.Duration
+	var coresInReach float64
 	for started := time.Now(); ; {
 		stopping, handshakes := ctx.Err() != nil, front.Handshakes()
 		reading := balance.Reading{
@@ -46,13 +47,14 @@ func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics pr
 		}
 		if reading.Now >= measureAt {
 			reading.Cores, measureAt = new(meter.Read()), reading.Now+balance.MeasureEvery
+			coresInReach = (reading.Cores.Own + reading.Cores.Spare) * cores.Allowed()
 		}
 		reading.TailLag = n.engine.TailLag(reading.MeanLag)
 		reading.Peers, reading.Majority = n.member.PeerLoads()
 		verdict := balancer.Judge(reading)
 		spare.Set(verdict.Load.Spare)
 		share.Set(1 - verdict.Load.Cut)
-		verdict.Load.TakesSpares, verdict.Load.Serving = front.TakesSpares(), front.Serving()
+		verdict.Load.TakesSpares, verdict.Load.Serving, verdict.Load.Cores = front.TakesSpares(), front.Serving(), coresInReach
 		n.member.SetLoad(verdict.Load)
 		own, peers := n.member.Neighbours()
 		front.SetSpares(lookout.Judge(reading.Now, own, peers))

@@ -56,6 +56,7 @@ func (m *Member) visit() {
 	s := &m.candidacy
 	again := (s.refused || m.needsMeasure()) && m.awake-s.polledAt >= complainEvery
 	if s.call == nil && (again || m.database == 0 && m.awake-s.polledAt >= beatEvery && m.firstInLine()) && m.hasRoom() {
+		m.putOffMeasure() // Also if it fails, or a node without a route to the database would keep its place for good.
 		m.poll(Visit)
 	}
 }

@@ -20,8 +20,12 @@ func muchNearer(a, b time.Duration) bool { return a > 0 && b > 2*a+nearby }
 func (m *Member) noteDistance(distance time.Duration) {
 	if distance > 0 {
 		m.distance = distance
-		m.remeasureAt = m.awake + remeasureEvery + time.Duration(m.incarnation%uint64(remeasureEvery))
+		m.putOffMeasure()
 	}
+}
+
+func (m *Member) putOffMeasure() {
+	m.remeasureAt = m.awake + remeasureEvery + time.Duration(m.incarnation%uint64(remeasureEvery))
 }
 
 // needsMeasure reports whether a follower should visit again, since the primary may have moved or the last visit was slow.
@@ -31,7 +35,7 @@ func (m *Member) needsMeasure() bool {
 		return false
 	}
 	leader := m.leader()
-	return leader != nil && max(m.distance, leader.Distance) > nearby
+	return leader != nil && max(m.distance, leader.Distance) > nearby && m.hasRoomToSpare()
 }
 
 // watchDistance runs at each of a reader's ticks.

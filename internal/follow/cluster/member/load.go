@@ -23,6 +23,8 @@ type Load struct {
 	// Spare is the part of its cores that it had to spare in the last second, if KnowsSpare is set.
 	Spare      float64
 	KnowsSpare bool
+	// Cores is how many it used in that second, or could have.
+	Cores float64
 	// Strained says that it may well stall for a moment, and go on.
 	Strained bool
 }

@@ -20,12 +20,19 @@ func (m *Member) UsesDatabase() bool {
 // guest reports whether the node takes one of the guestPlaces.
 func (m *Member) guest() bool { return m.reader == nil && m.UsesDatabase() }
 
+func (m *Member) guests() []*peer {
+	return slices.DeleteFunc(slices.Clone(m.mesh.peers), func(p *peer) bool { return !p.Guest || p.foreign || !m.heard(p) })
+}
+
+// hasRoomToSpare is for a call that can wait. It leaves a place to a node that starts, or is to stand by.
+func (m *Member) hasRoomToSpare() bool { return len(m.guests()) < guestPlaces-1 }
+
 // hasRoom reports whether the node may call the database. Nodes that it cannot hear do not count, since they may be dead.
 func (m *Member) hasRoom() bool {
 	if m.guest() && m.candidacy.failures == 0 {
 		return true
 	}
-	guests := slices.DeleteFunc(slices.Clone(m.mesh.peers), func(p *peer) bool { return !p.Guest || p.foreign || !m.heard(p) })
+	guests := m.guests()
 	if len(guests) >= guestPlaces {
 		return false
 	}

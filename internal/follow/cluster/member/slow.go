@@ -7,7 +7,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/lsn"
 )
 
-// A reader whose link is too slow for the log still renews its lease, since heartbeats and statuses are small.
+// A reader whose link or whose cores are too slow for the log still renews its lease, since heartbeats and statuses are small.
 // It hands over. Every link may be as slow, so it is more patient each time.
 const (
 	slowLinkFor = 2 * time.Second
@@ -37,6 +37,8 @@ func (m *Member) watchLinks() {
 	case longWork:
 	case m.disk.Choked && r.standby != "":
 		reason = "its link from the database is too slow for the log"
+	case m.lacksCores():
+		reason = "it lacks the cores to follow the log, and its standby has more"
 	case outrun:
 		reason = "its link to most nodes is too slow for the log"
 	}
@@ -50,6 +52,15 @@ func (m *Member) watchLinks() {
 		s.linkPatience.grow()
 		m.giveWay(reason)
 	}
+}
+
+// lacksCores reports whether the reader is behind with nothing to spare, beside a standby that could get much more.
+// Among nodes that are all as slow, a takeover would only add to the work.
+func (m *Member) lacksCores() bool {
+	const little, muchMore = 0.1, 1.5
+	standby := m.peer(m.reader.standby)
+	behind := m.feed.Kind == Stream && m.feed.opened && m.now-m.provedAt > slipAfter
+	return behind && standby != nil && m.load.KnowsSpare && m.load.Spare < little && standby.Load.Spare > little && standby.Load.Cores > muchMore*m.load.Cores
 }
 
 // outrunsMajority reports whether most of the roster gets the log, could take more, and yet falls further behind.

@@ -41,6 +41,10 @@ type candidacy struct {
 	// that, or two such nodes would hand the lease to each other.
 	behind lsn.Position
 
+	// founded is the last history that the node has seen without a roster, at foundedAt.
+	founded   lsn.History
+	foundedAt time.Duration
+
 	// abandoned is the last term whose holder said that it had stopped.
 	abandoned uint64
 
@@ -93,6 +97,10 @@ func (m *Member) unfit() bool {
 func (m *Member) noteLeader(p *peer, old Status) {
 	s := &m.candidacy
 	if p.Leading && p == m.leader() {
+		// A reader that has lost its way to the database can learn it only from here.
+		if r := m.reader; r != nil && !m.leading() && p.Version > r.row.Version {
+			m.giveWay("another node has taken over")
+		}
 		m.learnDatabase(p.Database, p.Echo)
 		if m.orphan() {
 			s.flowingAt = m.awake
@@ -149,12 +157,12 @@ func (s *candidacy) allowance() time.Duration {
 	return s.decodedFor
 }
 
-// stepsUp reports whether this node is the second, and has lost both the reader and the standby.
+// stepsUp reports whether this node is the second, and both the reader and the standby are lost, or have lost the database.
 func (m *Member) stepsUp() bool {
 	s := &m.candidacy
 	lost := func(address string, signAt time.Duration) bool {
 		p := m.peer(address)
-		return p != nil && (p.gone || p.Leaving || m.awake-max(p.heardAt, signAt) >= m.silenceLimit(p))
+		return p != nil && (p.gone || p.Leaving || p.Unfit && !p.Leading && m.orphan() && !m.unfit() || m.awake-max(p.heardAt, signAt) >= m.silenceLimit(p))
 	}
 	return s.backs != "" && lost(s.backs, longAgo) && lost(s.signer, s.signAt)
 }
@@ -215,7 +223,8 @@ func (m *Member) firstInLine() bool {
 	if !m.orphan() || m.awake < s.restUntil {
 		return false
 	}
-	own := lineRank(m.unfit(), s.hangs, m.polling(), m.history == 0 || m.database == 0)
+	troubled := m.troubledZones()
+	own := lineRank(m.unfit(), s.hangs, m.polling(), troubled[m.zone], m.history == 0 || m.database == 0)
 	var wait time.Duration
 	alone := true
 	for _, p := range m.mesh.peers {
@@ -228,7 +237,7 @@ func (m *Member) firstInLine() bool {
 		}
 		alone = false
 		waits := p.Orphan || m.database == 0 && p.Database == 0
-		if rank := lineRank(p.Unfit, p.Hangs, p.Polling, p.History == 0); waits && (rank < own || rank == own && p.address < m.address) {
+		if rank := lineRank(p.Unfit, p.Hangs, p.Polling, troubled[p.Zone], p.History == 0); waits && (rank < own || rank == own && p.address < m.address) {
 			return false
 		}
 	}
@@ -241,14 +250,23 @@ func (m *Member) firstInLine() bool {
 	return m.polling() || m.awake-s.contactAt >= silentAfter+wait
 }
 
+// troubledZones gives those in which a node has trouble with the database. The others there probably share its route.
+func (m *Member) troubledZones() map[string]bool {
+	troubled := map[string]bool{m.zone: m.unfit()}
+	for _, p := range m.livePeers(func(p *peer) bool { return p.Unfit }) {
+		troubled[p.Zone] = true
+	}
+	return troubled
+}
+
 // lineRank is lower for a better candidate. One that has started keeps its place, or each newcomer
 // would open another connection. Those whose calls hang go to the back, so that each gets a turn.
-func lineRank(unfit bool, hangs uint16, polling, empty bool) int {
+func lineRank(unfit bool, hangs uint16, polling, troubled, empty bool) int {
 	rank := int(hangs)
 	if unfit {
 		rank += math.MaxUint16 + 1
 	}
-	for _, worse := range []bool{!polling, empty} {
+	for _, worse := range []bool{!polling, troubled, empty} {
 		rank *= 2
 		if worse {
 			rank++
@@ -264,6 +282,9 @@ func (m *Member) consider(row Row, l lease, asked *call) {
 		s.patience.grow()
 	}
 	beating := row.Beat.Term == s.seen.Beat.Term && row.Beat.Number > s.seen.Beat.Number
+	if len(l.Roster) == 0 {
+		s.founded, s.foundedAt = l.History, m.awake
+	}
 	if row != s.seen {
 		s.seen, s.seenAt = row, m.awake
 	}
@@ -292,7 +313,10 @@ func (m *Member) consider(row Row, l lease, asked *call) {
 	case holder == nil && beating:
 		m.complain("another node has this node's name, and reads the database: give each its own --advertise", "name", m.address)
 	case holder == nil || !m.orphan() || m.heard(holder):
-	case m.outnumber(l):
+	case m.mayContest(l):
+		if _, continues := m.starved(l); !continues {
+			ours.History, ours.Roster = 0, nil // The nodes that have it are out of reach, so waiting for them is of no use.
+		}
 		if beating && m.awake-max(s.contactAt, holder.silentSince()) >= timeout {
 			// Seize alone could lose every race with the heartbeats. This stops them first.
 			m.logger.Warn("asking a reader that is cut off from most nodes to give way", "reader", l.Holder)
@@ -327,11 +351,32 @@ func (m *Member) seize(row Row, l lease) {
 	m.ask(Call{Kind: Seize, Old: row, Beat: entry.Beat{Term: m.rand.Uint64()>>1 | 1}, Document: l.document()})
 }
 
-// outnumber reports whether more nodes would be served from here than the holder can be serving.
-func (m *Member) outnumber(l lease) bool {
-	starved := []string{m.address}
+// starved gives this node and the others that hear no reader, and whether one of them could read on from the slot.
+// That lets go only of what most of the roster has, and so what one of any half of it has.
+func (m *Member) starved(l lease) (addresses []string, continues bool) {
+	holders := 0
+	add := func(address string, history, spare lsn.History) {
+		if addresses = append(addresses, address); slices.Contains(l.Roster, address) && cmp.Or(history, spare) == l.History {
+			holders++
+		}
+	}
+	add(m.address, m.history, m.spare)
 	for _, p := range m.livePeers(func(p *peer) bool { return p.Orphan }) {
-		starved = append(starved, p.address)
+		add(p.address, p.History, p.Spare)
+	}
+	return addresses, 2*holders >= len(l.Roster)
+}
+
+// mayContest reports whether those nodes should take the lease from one that is renewing it.
+// That must not cost the history, unless it has only just begun without them.
+func (m *Member) mayContest(l lease) bool {
+	s := &m.candidacy
+	starved, continues := m.starved(l)
+	switch {
+	case len(l.Roster) == 0:
+		return false // Each side would start the first copy again.
+	case continues && !slices.Contains(l.Roster, l.Holder):
+		return true // It has taken the lease in a stall of the database, and is waiting for these nodes' log.
 	}
 	served := 1
 	for _, address := range l.Roster {
@@ -339,7 +384,8 @@ func (m *Member) outnumber(l lease) bool {
 			served++
 		}
 	}
-	return len(starved) > served
+	justBegun := s.founded == l.History && m.notes.History != l.History && m.awake-s.foundedAt < majorityFor
+	return len(starved) > served && (continues || justBegun)
 }
 
 // rest leaves the database alone for a while, because the reader works and this node is cut off.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/cluster/chain"
@@ -254,7 +255,8 @@ func (f *feed) copy() {
 	p.slots[f.Generation] = base.Position
 	delete(p.savedSlots, f.Generation)
 	p.copies++
-	w.after(w.between(ms, second), p.process, func() {
+	f.session.expires += p.copyTakes
+	w.after(p.copyTakes+w.between(ms, second), p.process, func() {
 		if f.lost() {
 			return
 		}
@@ -305,7 +307,13 @@ func (f *feed) stream(head lsn.Position) {
 			return
 		}
 		sent = run.Items()[len(run.Items())-1].Position
-		f.reply(p.place, func() { f.n.member.Streamed(f.n.clock(), f.ID, run); acknowledge() })
+		f.reply(p.place, func() {
+			if f.n.member.Streamed(f.n.clock(), f.ID, run); f.n.machine.crowded {
+				w.after(time.Duration(len(run.Items()))*100*ms, f.n.process, acknowledge)
+			} else {
+				acknowledge()
+			}
+		})
 	}
 	confirmed := sent
 	if p.head().Position >= head {

@@ -35,6 +35,8 @@ type machine struct {
 	// strained and cut are what its node says of its cores.
 	strained bool
 	cut      float64
+	// crowded leaves its node a third of a core, which is too little to read the primary's log.
+	crowded bool
 	// serving has its node say that it has a client.
 	serving bool
 	// slowDisk and slowTables count the faults that delay syncing and applying.
@@ -144,7 +146,11 @@ func (m *machine) start() {
 	n.member = member.New(config, n)
 	n.control = &session{node: n, connections: 1, end: func() { n.evicted = true }}
 	w.every(func() time.Duration { return member.TickEvery }, n.process, func() {
-		n.member.SetLoad(member.Load{Known: true, Ready: n.fresh() && !m.unready, Serving: m.serving, Strained: m.strained, Cut: m.cut})
+		load := member.Load{Known: true, Ready: n.fresh() && !m.unready, Serving: m.serving, Strained: m.strained, Cut: m.cut, KnowsSpare: true, Spare: 0.5, Cores: 1}
+		if m.crowded {
+			load.Spare, load.Cores = 0, 0.3
+		}
+		n.member.SetLoad(load)
 		n.member.Tick(n.clock())
 		n.keepNotes()
 	})

@@ -95,6 +95,8 @@ type primary struct {
 	// demand is the most connections that were ever asked for at once.
 	demand int
 	copies int
+	// copyTakes is added to each first copy.
+	copyTakes time.Duration
 	// beforeCopy, if set, checks a node that begins a first copy.
 	beforeCopy func(*node)
 }
