@@ -28,6 +28,9 @@ Any login can read the lease, so the list is encrypted with the cluster secret. 
 
 I first let the reader trust its own stream in place of the lease, since a successor ends that stream. A successor that waits for a longer log does not.
 
+The simulation found three more mistakes in 3,000 seeds. A fetch could be answered by a node that had since lost its disk, and the digest then counted as covered. A node that had yet to
+reach the database took it for down, though a peer was the reader. And a port that had refused a connection seconds ago counted as a stopped node.
+
 ## Figures
 
 Three nodes in one process beside PostgreSQL 18, on four shared cores. Each entry has a random UUID. Ten commands one after the other, in one run.
@@ -43,6 +46,6 @@ Commands that come together share a write. There is one for each heartbeat at mo
 
 ## What is left
 
-- If a node is down while the database is too, and then starts before any node that has the entry has reached the database, it serves without it. It cannot know, unless it never serves alone.
+- If a node is down while the database is too, and then starts before any node that has the entry has reached the database, [it serves without it](bugs/revoked-while-database-down.md).
 - A lease holds 6 MiB. Past that, which takes long values, the undone and the oldest entries are only on the nodes.
 - The stand-in logs its whole row with each heartbeat, so a long list slows it.

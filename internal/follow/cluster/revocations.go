@@ -178,7 +178,7 @@ func (c *Cluster) keepRevocationsInLease() {
 }
 
 // Covers leaves it to the peer's next status to try again.
-func (h host) Covers(from string, digest uint64) bool {
+func (h host) Covers(from string, incarnation, digest uint64) bool {
 	r := &h.revocations
 	covered, era := r.Covers(digest)
 	if covered || r.fetching[from] {
@@ -188,7 +188,7 @@ func (h host) Covers(from string, digest uint64) bool {
 	h.workers.Go(func() {
 		defer h.tell(func(*member.Member, time.Duration) { delete(r.fetching, from) })
 		var entries []revocation.Entry
-		if err := h.exchange(h.ctx, from, peer.Revocations, nil, &entries); err != nil {
+		if err := h.exchange(h.ctx, from, peer.Request{Kind: peer.Revocations, For: incarnation}, nil, &entries); err != nil {
 			h.config.Logger.Debug("a peer did not send its revocations", "peer", from, "error", err)
 			return
 		}
@@ -198,16 +198,17 @@ func (h host) Covers(from string, digest uint64) bool {
 }
 
 // exchange sends a peer a question as JSON, and reads its answer.
-func (c *Cluster) exchange(ctx context.Context, address string, kind peer.Kind, question, answer any) error {
+func (c *Cluster) exchange(ctx context.Context, address string, request peer.Request, question, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, longestFetch)
 	defer cancel()
 	silence := time.AfterFunc(fetchTimeout, cancel)
 	defer silence.Stop()
-	text, _ := json.Marshal(question) // It holds only strings and times.
-	reply, err := c.network.Open(ctx, address, peer.Request{Kind: kind, Question: text}, func(int) { silence.Reset(fetchTimeout) })
-	if err == nil {
-		text, err = io.ReadAll(reply)
+	request.Question, _ = json.Marshal(question) // It holds only strings and times.
+	reply, err := c.network.Open(ctx, address, request, func(int) { silence.Reset(fetchTimeout) })
+	if err != nil {
+		return err
 	}
+	text, err := io.ReadAll(reply)
 	if err != nil {
 		return err
 	}

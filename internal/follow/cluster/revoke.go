@@ -107,8 +107,8 @@ func (c *Cluster) pass(ctx context.Context, address string, entry revocation.Ent
 		}
 		return r
 	}
-	if c.exchange(ctx, address, peer.Revoke, entry, &r) != nil {
-		r.err = c.exchange(ctx, address, peer.Revocations, entries, new([]revocation.Entry))
+	if c.exchange(ctx, address, peer.Request{Kind: peer.Revoke}, entry, &r) != nil {
+		r.err = c.exchange(ctx, address, peer.Request{Kind: peer.Revocations}, entries, new([]revocation.Entry))
 		_ = wait.Sleep(ctx, askAgainAfter)
 	}
 	return r

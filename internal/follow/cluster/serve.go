@@ -28,6 +28,9 @@ func (h handler) Gone(address string) {
 }
 
 func (h handler) Serve(ctx context.Context, request peer.Request, sender *peer.Sender) (err error) {
+	if request.For != 0 && request.For != h.member.Incarnation() {
+		return errors.New("this node has restarted since")
+	}
 	if request.Kind == peer.Question {
 		return h.answer(ctx, request.Question, sender)
 	}

@@ -20,6 +20,7 @@ func (m *Member) admit(p *peer, status Status) Status {
 	p.kin = p.kin && status.Incarnation == p.Incarnation || m.database != 0 && status.Database == m.database
 	// A peer that has no reader may merely be behind on the name.
 	p.foreign = !p.kin && m.database != 0 && status.Database != 0 && !status.Orphan && (status.Term == 0 || status.Leading)
+	p.leads, p.hearsReader = status.Leading, status.Leading || !status.Orphan && status.Term == 0
 	if p.mate = m.isMate(p, status); p.kin {
 		return status
 	}

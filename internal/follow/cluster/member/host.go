@@ -35,8 +35,9 @@ type Host interface {
 	Remember(Memory)
 	// LearnOptions takes those of a status, and reports whether the peer has later ones still.
 	LearnOptions(Status) (lacks bool)
-	// Covers reports whether a peer's list of revocations has nothing new. If it may, the Host fetches it.
-	Covers(peer string, digest uint64) bool
+	// Covers reports whether a peer's list of revocations has nothing new. If it may, the Host fetches it from
+	// that very process, since the next may have lost its disk.
+	Covers(peer string, incarnation, digest uint64) bool
 	// Inform says how current the node's revocations are.
 	Inform(Informed)
 	// WakeAfter has Wake called after a time, in place of any such call that is still to come.

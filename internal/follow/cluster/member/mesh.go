@@ -121,13 +121,17 @@ type peer struct {
 	kin, foreign bool
 	// mate is set if what both remember says that they are of one cluster, and the database has not said otherwise.
 	mate bool
+	// leads and hearsReader are its own word, whether it is kin or not. roster is the last that it has sent.
+	leads, hearsReader bool
+	roster             []string
 	// hasLaterOptions is what the Host last said, and awaited a status whose revocations it has yet to cover.
 	hasLaterOptions bool
 	awaited         *tidings
 	// agreedAt is when the peer last had no revocation that this node lacks, by this node's clock.
 	agreedAt time.Duration
-	// gone is set if nothing listens at the address.
+	// gone is set if nothing listens at the address, as was last found at goneAt.
 	gone       bool
+	goneAt     time.Duration
 	shunUntil  time.Duration
 	questions  []question
 	vouchGiven chain.Proof
@@ -202,7 +206,7 @@ func (m *Member) Receive(now time.Duration, status Status) {
 	old, wasLive, wasHeard := p.Status, m.live(p), m.heard(p)
 	status = m.admit(p, status)
 	if status.Incarnation != old.Incarnation {
-		p.benchedUntil, p.gone = 0, false // Something listens there again, though it may not hear this node.
+		p.benchedUntil, p.awaited, p.gone = 0, nil, false // Something listens there again, though it may not hear this node.
 		p.questions, p.vouchGiven, p.heardAt, p.metAt, old.Echo, old.Hurry = nil, chain.Proof{}, longAgo, m.awake, 0, 0
 	}
 	if status.For != m.incarnation {
@@ -240,7 +244,7 @@ func (m *Member) Gone(address string) {
 		if s := &m.candidacy; !p.gone && p.Term != 0 && s.standby {
 			s.pollNow = true
 		}
-		p.gone = true
+		p.gone, p.goneAt = true, m.awake
 		if m.candidacy.pollNow {
 			m.act()
 		}

@@ -44,6 +44,9 @@ func (m *Member) sharesWith(p *peer) bool { return p.mate || p.kin && !m.notes.u
 func (m *Member) hearNotes(p *peer) {
 	m.judgeNotes()
 	p.hasLaterOptions = p.kin && !m.notes.unsettled && m.host.LearnOptions(p.Status)
+	if p.Roster != nil {
+		p.roster = p.Roster
+	}
 	switch leads := p.Leading && p == m.leader() && p.History == m.current; {
 	case len(p.Roster) > 0 && !p.Unsettled && (leads || p.mate && len(m.notes.Roster) == 0):
 		m.remember(p.Roster)

@@ -64,7 +64,7 @@ func (m *Member) hearRevocations(p *peer) {
 }
 
 func (m *Member) redeem(p *peer, told *tidings) bool {
-	if told == nil || !m.host.Covers(p.address, told.digest) {
+	if told == nil || !m.host.Covers(p.address, p.Incarnation, told.digest) {
 		return false
 	}
 	p.agreedAt = max(p.agreedAt, told.sentAt)
@@ -90,10 +90,31 @@ func (m *Member) tendRevocations() {
 
 // databaseIsDown reports whether no reader is known, and some node has tried in vain to be one.
 func (m *Member) databaseIsDown() bool {
-	if m.leader() != nil || m.reader != nil && m.leading() {
+	somePeer := func(test func(*peer) bool) bool {
+		return slices.ContainsFunc(m.mesh.peers, func(p *peer) bool { return m.heard(p) && m.sharesWith(p) && test(p) })
+	}
+	if m.leader() != nil || m.Leads() || somePeer(func(p *peer) bool { return p.hearsReader }) {
 		return false
 	}
-	return m.unfit() || slices.ContainsFunc(m.mesh.peers, func(p *peer) bool { return m.heard(p) && m.sharesWith(p) && p.Unfit })
+	return m.unfit() || somePeer(func(p *peer) bool { return p.Unfit })
+}
+
+// mayServeUnseen reports whether a node that lacks an entry may be serving, on the database's side of a cut.
+// This node's roster may be old, so those of its peers count too.
+func (m *Member) mayServeUnseen(stored []string) bool {
+	known := slices.Clone(m.notes.Roster)
+	for _, p := range m.mesh.peers {
+		if slices.Contains(stored, p.address) {
+			known = append(known, p.roster...)
+		} else if p.kin {
+			known = append(known, p.address)
+		}
+	}
+	return slices.ContainsFunc(known, func(address string) bool {
+		p := m.peer(address)
+		idle := p != nil && (p.gone && m.awake-p.goneAt < settleFor || m.heard(p) && p.Database == 0)
+		return !idle && !slices.Contains(stored, address)
+	})
 }
 
 // RevokedIn gives the sealed list in a document of the control row.
@@ -101,6 +122,9 @@ func RevokedIn(document string) string {
 	l, _ := parseLease(document) // Answered reports a bad one.
 	return l.Revoked
 }
+
+// Incarnation is that of this node's statuses.
+func (m *Member) Incarnation() uint64 { return m.incarnation }
 
 // Leads reports whether the node holds the lease, and renews it.
 func (m *Member) Leads() bool { return m.reader != nil && m.leading() }
@@ -141,27 +165,26 @@ func (m *Member) Judge(stored []string, inDatabase bool, names map[string]string
 	if !slices.Contains(stored, m.address) {
 		v.Failed = []string{m.address}
 	}
-	roster, unseen := m.notes.Roster, false
+	roster := m.notes.Roster
 	counts := func(p *peer) bool { return p != nil && (p.kin || p.mate || m.isListed(p.address)) }
 	for _, p := range m.mesh.peers {
 		name, stopped := names[p.address], p.gone || p.Leaving
 		switch {
-		case slices.Contains(stored, p.address), !counts(p), name != p.address && (name == m.address || counts(m.peer(name))):
+		case slices.Contains(stored, p.address):
+			if p.leads && m.heard(p) && !inDatabase {
+				v.Ask = append(v.Ask, p.address)
+			}
+		case !counts(p), name != p.address && (name == m.address || counts(m.peer(name))):
 		case m.sharesWith(p) && !stopped && m.awake-p.heardAt < InformedFor+settleFor:
 			v.Failed, v.Ask = append(v.Failed, p.address), append(v.Ask, p.address)
 		default:
 			v.Away = append(v.Away, p.address)
-			// It may be serving, on the database's side of a cut.
-			unseen = unseen || !stopped && (!m.heard(p) || p.Database != 0) && (p.kin || slices.Contains(roster, p.address))
 		}
 	}
 	leader := m.leader()
-	if leader != nil && leader.Informs && !inDatabase && slices.Contains(stored, leader.address) {
-		v.Ask = append(v.Ask, leader.address)
-	}
 	lacking := slices.DeleteFunc(slices.Clone(roster), func(address string) bool { return slices.Contains(stored, address) })
 	most := len(stored) > len(v.Away) && 2*len(lacking) < max(len(roster), 1)
-	withoutDatabase := leader != nil && !leader.Informs || len(roster) > 0 && !unseen && m.databaseIsDown()
+	withoutDatabase := leader != nil && !leader.Informs || len(roster) > 0 && !m.mayServeUnseen(stored) && m.databaseIsDown()
 	v.Confirmed = len(v.Failed) == 0 && most && (inDatabase || withoutDatabase)
 	return v
 }

@@ -60,6 +60,8 @@ type Request struct {
 	Format int
 	// Kept is what the asker has of a checkpoint whose transfer broke.
 	Kept []string
+	// For, if set, is the only incarnation that may answer.
+	For uint64
 }
 
 // Handler is the node behind a Network. Its methods are called concurrently.

@@ -110,16 +110,21 @@ func (n *node) LearnOptions(status member.Status) bool {
 	return false
 }
 
-func (n *node) Covers(from string, digest uint64) bool {
+func (n *node) Covers(from string, incarnation, digest uint64) bool {
 	covered, era := n.keeper.Covers(digest)
 	if covered || slices.Contains(n.fetching, from) {
 		return covered
 	}
 	n.fetching = append(n.fetching, from)
 	var entries []revocation.Entry
-	n.exchange(from, func(peer *node) { entries = peer.keeper.List().Entries() }, func(answered bool) {
+	serve := func(peer *node) {
+		if peer.member.Incarnation() == incarnation {
+			entries = peer.keeper.List().Entries()
+		}
+	}
+	n.exchange(from, serve, func(answered bool) {
 		n.fetching = slices.DeleteFunc(n.fetching, func(address string) bool { return address == from })
-		if answered {
+		if answered && entries != nil {
 			n.keeper.Fetched(era, digest, entries)
 			n.checkOwnNotes()
 		}
