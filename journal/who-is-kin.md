@@ -25,8 +25,10 @@ The file `cluster` has the last history, the last roster and a mark of the secre
 | What the node finds | The notes are |
 |---|---|
 | The database has that history | its own, whatever the secret |
-| A new history is being started, or a node of its roster has the current one | its own if the secret fits |
+| A new history is being started, or a node that is or was in its roster has the current one | its own if the secret fits |
 | Only strangers have the current history, for 0.7 s | foreign |
+
+The nodes that have left the roster count because of a seed: one of two had gone on alone, and after a restore the other started a history without it.
 
 Options pass only between kin. Revocations must also pass while the database is down, so they go between *mates* too: nodes of the saved roster with the same history, while one of them has yet to reach the database.
 A node on a copy of a whole disk has the original's history, but is not in the original's roster.

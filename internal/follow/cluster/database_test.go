@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/changelog"
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
+	"github.com/fanlight/fanlight/internal/follow/cluster/replica"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/primary/storage"
@@ -126,6 +128,29 @@ func TestAnEarlierReleaseIsSucceededOnlyOnceItHasStopped(t *testing.T) {
 		check(t, f.owner.QueryRow(t.Context(), "SELECT count(*) FROM pg_replication_slots").Scan(&slots))
 		return slots == 1
 	})
+}
+
+func TestAnEarlierReleasesDirectoryIsLeftAloneWhileTheDatabaseIsAway(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	n := f.nodes[0]
+	f.converge(n)
+	n.stop()
+	f.primary.Stop()
+	rewriteHeader(t, n.disk, func(header map[string]json.RawMessage) { header["Format"] = json.RawMessage("4") })
+	var waits atomic.Bool
+	n.config.Logger, n.config.Registerer = slog.New(adviceSeen{n.config.Logger.Handler(), "refused", &waits}), nil
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	ended := make(chan error, 1)
+	go func() {
+		_, err := start(ctx, n.config, n, n.disk, func() error { return nil })
+		ended <- err
+	}()
+	eventually(t, "the node says that it waits", waits.Load)
+	if cancel(); !errors.Is(<-ended, context.Canceled) || !replica.IsEarlier(n.disk) {
+		t.Error("the node has started, or has changed the directory")
+	}
 }
 
 func TestANodeSaysWhyItCannotTakeTheLease(t *testing.T) {

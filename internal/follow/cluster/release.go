@@ -6,23 +6,37 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 	"github.com/fanlight/fanlight/internal/follow/cluster/replica"
 	"github.com/fanlight/fanlight/internal/follow/source"
+	"github.com/fanlight/fanlight/internal/follow/source/choice"
 )
 
-// upgradeCheckWait is how long a database that is away delays the first start in an earlier release's directory.
-const upgradeCheckWait = 3 * time.Second
+// upgradeCheckEvery spaces out the tries of a database that is away.
+const upgradeCheckEvery = time.Second
 
-// checkUpgrade precedes any change to the directory. An earlier release's must stay its own if the setup has not been upgraded.
+// checkUpgrade precedes any change to the directory. An earlier release's must stay its own until the setup is known
+// to have been upgraded, so this waits for the database.
 func (c *Cluster) checkUpgrade(ctx context.Context) error {
-	if !replica.IsEarlier(c.dir) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, upgradeCheckWait)
-	defer cancel()
-	if _, err := c.database.Visit(ctx); errors.Is(err, source.ErrOldSetup) {
-		return fmt.Errorf("cannot use the database: %w", err)
+	for warnings := (rate.Sometimes{Interval: warnEvery}); replica.IsEarlier(c.dir); {
+		visiting, cancel := context.WithTimeout(ctx, callTimeout)
+		_, err := c.database.Visit(visiting)
+		cancel()
+		switch {
+		case err == nil, errors.Is(err, choice.ErrUndecided): // Only a running node can be told which host is the primary.
+			return nil
+		case errors.Is(err, source.ErrOldSetup), errors.Is(err, source.ErrUnprepared):
+			return fmt.Errorf("cannot use the database: %w", err)
+		}
+		warnings.Do(func() {
+			c.config.Logger.Warn("the directory is an earlier release's, and is left alone until the database answers", "error", err)
+		})
+		if err := wait.Sleep(ctx, upgradeCheckEvery); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -52,7 +52,8 @@ func (c *Cluster) Revoke(ctx context.Context, word revocation.Entry, namer Namer
 	}
 }
 
-// spread is overruled by a contrary word that this node had missed, from a clock that is ahead.
+// spread is overruled by a contrary word that this node had missed, from a clock that is ahead. So it is
+// if the node drops its list as another cluster's.
 func (c *Cluster) spread(ctx context.Context, word, entry revocation.Entry, namer Namer) (verdict member.Verdict, overruled bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -73,6 +74,9 @@ func (c *Cluster) spread(ctx context.Context, word, entry revocation.Entry, name
 	for inDatabase := false; ; {
 		inDatabase = inDatabase || c.revocations.InLease(entry)
 		c.tell(func(m *member.Member, _ time.Duration) { verdict = m.Judge(stored, inDatabase, names) })
+		if slices.Contains(stored, c.config.Advertise) && !c.revocations.List().Holds(entry) {
+			return verdict, true
+		}
 		if verdict.Confirmed || ctx.Err() != nil || c.ctx.Err() != nil {
 			return verdict, false
 		}

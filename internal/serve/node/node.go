@@ -5,6 +5,7 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -142,7 +143,11 @@ func Run(ctx context.Context, config Config) error {
 	defer n.engine.Close()
 	config.Cluster.Proved, config.Cluster.Memory = n.engine.Proved, &n.memory
 	showMemory(&n.memory, metrics)
-	if n.member, err = cluster.Start(running, config.Cluster, n.engine); err != nil {
+	abandonStart := context.AfterFunc(ctx, leave) // It may wait for the database, and nobody is to be drained yet.
+	n.member, err = cluster.Start(running, config.Cluster, n.engine)
+	if abandonStart(); errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	n.clientAddress, n.adminAddress, n.recorder = clients.Addr().String(), operators.Addr().String(), status.NewRecorder(metrics, process)

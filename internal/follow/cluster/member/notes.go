@@ -11,14 +11,19 @@ import (
 // revocations. So the database cannot vouch for them, and the disk may be another cluster's. A node therefore remembers who
 // its cluster is. It holds its notes back until it has found that cluster again, and drops them if it has found another.
 
-// optionsFor bounds the wait of a first copy for the options of the reader's peers.
-const optionsFor = 2 * time.Second
+const (
+	// optionsFor bounds the wait of a first copy for the options of the reader's peers.
+	optionsFor = 2 * time.Second
+	maxFormer  = 64
+)
 
 // Memory says whose notes are on a disk.
 type Memory struct {
 	// History is the last that the node has held on the database's word, and Roster the last that it has heard of, sorted.
 	History lsn.History
 	Roster  []string
+	// Former has the latest of the nodes that have left the roster. They may come back, and go on without this one.
+	Former []string
 }
 
 type notes struct {
@@ -70,13 +75,15 @@ func (m *Member) tendNotes() {
 }
 
 func (m *Member) remember(roster []string) {
-	n, next := &m.notes, Memory{m.notes.History, roster}
+	n, next := &m.notes, Memory{History: m.notes.History, Roster: roster}
 	if m.history != 0 && m.history == m.current {
 		next.History = m.history
 	}
 	if n.unsettled || next.History == n.History && slices.Equal(roster, n.Roster) {
 		return
 	}
+	former := slices.DeleteFunc(slices.Concat(n.Former, n.Roster), func(address string) bool { return slices.Contains(roster, address) })
+	next.Former = former[max(0, len(former)-maxFormer):]
 	n.Memory = next
 	for _, address := range roster {
 		m.meet(address)
@@ -100,7 +107,7 @@ func (m *Member) judgeNotes() {
 	case n.History != 0 && n.History == m.current:
 		m.settle(true)
 	case len(m.livePeers(func(p *peer) bool { return p.Founding })) > 0,
-		slices.ContainsFunc(holders, func(p *peer) bool { return slices.Contains(n.Roster, p.address) }):
+		slices.ContainsFunc(holders, func(p *peer) bool { return slices.Contains(n.Roster, p.address) || slices.Contains(n.Former, p.address) }):
 		m.settle(!n.otherSecret)
 	case len(holders) == 0:
 		n.strangersSince = 0

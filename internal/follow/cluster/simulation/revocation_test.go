@@ -45,6 +45,9 @@ func (w *world) revoke(told *machine, word revocation.Entry) *command {
 	stored, inDatabase, asked, deadline := []string{told.address}, store(n), map[string]bool{}, w.now+5*second
 	var judge func()
 	judge = func() {
+		if !n.keeper.List().Holds(c.entry) { // It has dropped another cluster's list.
+			store(n)
+		}
 		inDatabase = inDatabase || n.keeper.InLease(c.entry)
 		if c.verdict = n.member.Judge(stored, inDatabase, nil); c.verdict.Confirmed || w.now > deadline {
 			c.ended, c.endedAt = true, w.now
