@@ -21,7 +21,8 @@ const upgradeCheckEvery = time.Second
 // checkUpgrade precedes any change to the directory. An earlier release's must stay its own until the setup is known
 // to have been upgraded, so this waits for the database.
 func (c *Cluster) checkUpgrade(ctx context.Context) error {
-	for warnings := (rate.Sometimes{Interval: warnEvery}); replica.IsEarlier(c.dir); {
+	warnings := rate.Sometimes{Interval: warnEvery}
+	for replica.IsEarlier(c.dir) {
 		visiting, cancel := context.WithTimeout(ctx, callTimeout)
 		_, err := c.database.Visit(visiting)
 		cancel()
