@@ -378,6 +378,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [leave-out-after-upgrade](leave-out-after-upgrade.md): An upgrade kept publishing tables that `--leave-out` had missed
 - [leave-out-on-stand-in](leave-out-on-stand-in.md): The stand-in ignored `--leave-out`
 - [libpq-options](libpq-options.md): URLs that psql takes were refused
+- [limit-starved-reader-keeps-log](limit-starved-reader-keeps-log.md): A reader that lacked cores kept the lease
 - [lingering-limit](lingering-limit.md): Unmounted hooks took the subscriptions of those on show
 - [link-go-busy-worker-loses-changes](link-go-busy-worker-loses-changes.md): A busy worker was ended as idle, and lost transactions
 - [link-go-clock-step-calls-write-lost](link-go-clock-step-calls-write-lost.md): In Go, a step of the wall clock called a committed write lost
@@ -456,6 +457,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [operator-vacuum-full-copies-table](operator-vacuum-full-copies-table.md): VACUUM FULL of the database copies tables that once got a default
 - [operator-whole-restore-not-announced](operator-whole-restore-not-announced.md): A late client was not told of a restore of every disk
 - [operator-wide-cold-rows-kill-node](operator-wide-cold-rows-kill-node.md): An update of wide rows among narrow ones killed a node
+- [ops-early-node-spoils-directory](ops-early-node-spoils-directory.md): A node that started too early spoiled an earlier release's directory
 - [ops-going-back-publishes-left-out](ops-going-back-publishes-left-out.md): The setup of 0.2.0 publishes what a later one left out
 - [ops-listed-former-primary-keeps-slot](ops-listed-former-primary-keeps-slot.md): A listed former primary keeps its slot
 - [ops-moved-address-goes-unnoticed](ops-moved-address-goes-unnoticed.md): The database's address moves, and the old server stays live
@@ -664,6 +666,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [restore-without-engine-role](restore-without-engine-role.md): A dump does not restore on a server that lacks the engine's role
 - [result-after-expiry](result-after-expiry.md): A slow client got a result after its token had expired
 - [retry-in-outage](retry-in-outage.md): One hook's retry took the error from the others in an outage
+- [revoked-while-database-down](revoked-while-database-down.md): A node can miss a revocation that was given while the database was down
 - [role-claim](role-claim.md): Policies read no role in a token that names none
 - [same-node-name](same-node-name.md): A node with the reader's name waited without a word
 - [saved-rows-of-another-database](saved-rows-of-another-database.md): Saved rows showed under another cluster
@@ -857,7 +860,12 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [withheld-log-resets](withheld-log-resets.md): An open migration resets its dependents if the physical log cannot be read
 - [write-leaves-its-transaction](write-leaves-its-transaction.md): An offline write committed twice, or by half
 - [zone-cut-off-node-confirms-revocation](zone-cut-off-node-confirms-revocation.md): A node that was cut off confirmed a revocation by itself
+- [zone-cut-off-nodes-take-turns-first](zone-cut-off-nodes-take-turns-first.md): Nodes without the database took their turns first
 - [zone-dead-connection-keeps-its-place](zone-dead-connection-keeps-its-place.md): A dead connection kept its place for 15 s
+- [zone-deposed-reader-ignores-successor](zone-deposed-reader-ignores-successor.md): A reader without the database ignored its successor
+- [zone-far-nodes-keep-all-places](zone-far-nodes-keep-all-places.md): Far nodes without a route kept all places at the database
 - [zone-first-node-up-ignores-revocation](zone-first-node-up-ignores-revocation.md): The first node up served a revoked token
+- [zone-majority-without-log-deposes-reader](zone-majority-without-log-deposes-reader.md): Nodes without the log deposed a working reader
+- [zone-minority-starves-first-copy](zone-minority-starves-first-copy.md): Two sides of a cut kept restarting the first copy
 - [zone-refusal-opens-ninth-connection](zone-refusal-opens-ninth-connection.md): Nodes that could not hear each other had nine connections
 - [zone-restarted-standby-resets-roles](zone-restarted-standby-resets-roles.md): A rolling restart reset the readers of row security

@@ -107,7 +107,9 @@ func (m *Member) judgeNotes() {
 	case n.History != 0 && n.History == m.current:
 		m.settle(true)
 	case len(m.livePeers(func(p *peer) bool { return p.Founding })) > 0,
-		slices.ContainsFunc(holders, func(p *peer) bool { return slices.Contains(n.Roster, p.address) || slices.Contains(n.Former, p.address) }):
+		slices.ContainsFunc(holders, func(p *peer) bool {
+			return slices.Contains(n.Roster, p.address) || slices.Contains(n.Former, p.address)
+		}):
 		m.settle(!n.otherSecret)
 	case len(holders) == 0:
 		n.strangersSince = 0
