@@ -127,3 +127,12 @@ func TestAKeySetsTokenMustExpire(t *testing.T) {
 		t.Errorf("a token without exp gives %v", err)
 	}
 }
+
+func TestARefusalQuotesNoAudience(t *testing.T) {
+	v := verifier(t, Issuer{Secrets: []string{"s"}, Audiences: []string{"app"}})
+	for _, claim := range []string{"aud", "client_id", "azp"} {
+		if _, err := v.Verify(t.Context(), hs256(t, "s", `{"sub":"1","`+claim+`":"private"}`)); err == nil || strings.Contains(err.Error(), "private") {
+			t.Errorf("%s gives %v", claim, err)
+		}
+	}
+}

@@ -64,6 +64,10 @@ func (k *keys) parse(ctx context.Context, parser *jwt.Parser, text string, claim
 	final := k.jwks.recheck(ctx, token, arrived)
 	token, err = parser.ParseWithClaims(text, claims, k.jwks.held)
 	if misfit(err) && !final {
+		// The bearers of a withdrawn key's tokens must hear that they need new ones, without a fetch for each.
+		if _, before := parser.ParseWithClaims(text, claims, k.jwks.heldBefore); !misfit(before) {
+			return token, err
+		}
 		return nil, &delivery.Refusal{Message: "no known key verifies the token, and the JWKS cannot be fetched again yet", RetryAfter: jwksLookupGap}
 	}
 	return token, err

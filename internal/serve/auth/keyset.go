@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,8 @@ const (
 	// jwksPatience bounds a fetch, which goes on when tokens stop waiting.
 	jwksPatience = 15 * time.Second
 	maxJWKSBytes = 4 << 20
+	// maxBackdating is how long before its signing a token's iat may be. Some providers take five minutes off.
+	maxBackdating = 15 * time.Minute
 )
 
 // keySet follows the public keys at a URL.
@@ -65,6 +68,20 @@ type keySet struct {
 type fetchedKeys struct {
 	all   []jwkset.JWK
 	began time.Time
+	// former is the last set that differed from this one.
+	former []jwkset.JWK
+}
+
+// followedBy takes nil for no keys.
+func (k *fetchedKeys) followedBy(keys []jwkset.JWK, began time.Time) *fetchedKeys {
+	next := &fetchedKeys{all: keys, began: began}
+	if k != nil {
+		next.former = k.all
+		if slices.EqualFunc(k.all, keys, func(a, b jwkset.JWK) bool { return reflect.DeepEqual(a.Marshal(), b.Marshal()) }) {
+			next.former = k.former
+		}
+	}
+	return next
 }
 
 // attempt is one fetch. err is set before done is closed.
@@ -98,11 +115,6 @@ func newKeyClient() *http.Client {
 
 var errNotInSet = errors.New("its key is not in the JWKS")
 
-// outageError is a failure that says nothing against the URL.
-type outageError struct{ error }
-
-func (e outageError) Unwrap() error { return e.error }
-
 // followKeySet fetches the keys, and keeps them current until ctx ends.
 func followKeySet(ctx context.Context, address string, maxAge time.Duration, outlastOutage bool) (*keySet, error) {
 	s := &keySet{url: address, maxAge: maxAge, client: newKeyClient(), lookups: rate.NewLimiter(rate.Every(jwksLookupGap), 1)}
@@ -112,10 +124,10 @@ func followKeySet(ctx context.Context, address string, maxAge time.Duration, out
 	}
 	began := time.Now()
 	keys, err := s.fetch(ctx, timeout)
-	switch _, outage := errors.AsType[outageError](err); {
+	switch {
 	case err == nil:
-		s.keys.Store(&fetchedKeys{keys, began})
-	case outage && outlastOutage:
+		s.keys.Store(&fetchedKeys{all: keys, began: began})
+	case outlastOutage: // No status tells an outage from a wrong URL: a proxy answers 404 for a service that is down.
 		s.cause = err
 		s.failing.Store(true)
 		slog.Error("the JWKS cannot be fetched, so its tokens cannot sign in yet", "host", s.host(), "error", err)
@@ -191,7 +203,7 @@ func (s *keySet) beginLocked(ctx context.Context) *attempt {
 		}
 		s.cause = cmp.Or(a.err, s.cause)
 		if failed := s.failing.Swap(a.err != nil); a.err == nil {
-			s.keys.Store(&fetchedKeys{keys, began})
+			s.keys.Store(s.keys.Load().followedBy(keys, began))
 			s.asOf = began
 			if failed {
 				slog.Info("the JWKS can be fetched again", "host", s.host())
@@ -212,22 +224,17 @@ func (s *keySet) fetch(ctx context.Context, timeout time.Duration) ([]jwkset.JWK
 	}
 	response, err := s.client.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
-		return nil, outageError{failure.Err} // The URL's query may hold a secret.
+		return nil, failure.Err // The URL's query may hold a secret.
 	} else if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		err := fmt.Errorf("%s answers %s", request.URL.Host, response.Status)
-		if response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests {
-			return nil, outageError{err}
-		}
-		return nil, err
+		return nil, fmt.Errorf("%s answers %s", request.URL.Host, response.Status)
 	}
 	var set struct{ Keys []json.RawMessage }
 	if err := json.NewDecoder(textfile.NewReader(io.LimitReader(response.Body, maxJWKSBytes))).Decode(&set); err != nil || set.Keys == nil {
-		// It may have been cut short, or be a page about maintenance.
-		return nil, outageError{errors.Join(fmt.Errorf("the answer of %s is not a key set", request.URL.Host), err)}
+		return nil, errors.Join(fmt.Errorf("the answer of %s is not a key set", request.URL.Host), err)
 	}
 	var keys []jwkset.JWK
 	for i, entry := range set.Keys {
@@ -282,9 +289,14 @@ func mayName(token *jwt.Token, key jwkset.JWK) bool {
 }
 
 // held is find without a fetch. find must have just passed.
-func (s *keySet) held(token *jwt.Token) (any, error) {
+func (s *keySet) held(token *jwt.Token) (any, error) { return keysFor(token, s.keys.Load().all) }
+
+// heldBefore is held for the set before its last change.
+func (s *keySet) heldBefore(token *jwt.Token) (any, error) { return keysFor(token, s.keys.Load().former) }
+
+func keysFor(token *jwt.Token, keys []jwkset.JWK) (any, error) {
 	var found jwt.VerificationKeySet
-	for _, key := range s.keys.Load().all {
+	for _, key := range keys {
 		if alg := key.Marshal().ALG.String(); mayName(token, key) && (alg == "" || algorithm(alg) == algorithm(token.Method.Alg())) {
 			found.Keys = append(found.Keys, key.Key())
 		}
@@ -307,7 +319,8 @@ func (s *keySet) recheck(ctx context.Context, token *jwt.Token, arrived time.Tim
 	if a, _ := s.beginIfDue(ctx); a != nil && a.wait(ctx) != nil {
 		return false
 	}
-	return !s.fetchedAt().Before(arrived) || s.postdates(token)
+	issued, _ := token.Claims.GetIssuedAt()
+	return !s.fetchedAt().Before(arrived) || issued != nil && issued.Add(maxBackdating).Before(s.fetchedAt())
 }
 
 // postdates reports whether the keys were fetched after a token was issued, as far as that says.

@@ -166,7 +166,7 @@ func TestAFailedFetchShowsNoSecret(t *testing.T) {
 	fails(address)
 }
 
-func TestARestartOutlastsAnOutageOfTheKeySetButNotAWrongURL(t *testing.T) {
+func TestARestartOutlastsAnOutageOfTheKeySet(t *testing.T) {
 	p := provide(t)
 	if p.expect("key", "later"); !p.verifier.Keyless() || p.verifier.KeyOutages() == nil {
 		t.Error("a verifier without keys does not say so")
@@ -180,8 +180,8 @@ func TestARestartOutlastsAnOutageOfTheKeySetButNotAWrongURL(t *testing.T) {
 	}
 	missing := httptest.NewServer(http.NotFoundHandler())
 	defer missing.Close()
-	if _, err := NewVerifier(t.Context(), Config{Issuer: Issuer{JWKSURL: missing.URL, Name: AnyIssuer, Audiences: []string{"app"}}, OutlastOutage: true}); err == nil {
-		t.Error("a wrong URL passed for an outage")
+	if v := lastingVerifier(t, Issuer{JWKSURL: missing.URL, Name: AnyIssuer, Audiences: []string{"app"}}); !v.Keyless() || v.KeyOutages() == nil {
+		t.Error("a proxy's 404 is not reported as an outage")
 	}
 }
 
@@ -248,6 +248,8 @@ func TestForgedTokensShareOneFetchWithGoodOnes(t *testing.T) {
 	// They have used the turn, which must not make a client give up whose key is newer.
 	p.publish(underOneID("third", ""))
 	p.expectUnderOneID("third", time.Now(), "later")
+	p.expectUnderOneID("third", time.Now().Add(-5*time.Minute), "later")
+	p.expectUnderOneID("old", time.Now(), "refused")
 	if fetches := p.fetches.Load(); fetches != 2 {
 		t.Errorf("%d fetches, want the start's and one more", fetches)
 	}
@@ -273,7 +275,7 @@ func TestKeysAreNotTrustedPastTheirAge(t *testing.T) {
 	p := provide(t, entry("old", ""), entry("kept", ""))
 	p.publish()
 	set := p.verifier.first.keys.jwks
-	set.keys.Store(&fetchedKeys{set.keys.Load().all, time.Now().Add(-5 * time.Minute)})
+	set.keys.Store(&fetchedKeys{all: set.keys.Load().all, began: time.Now().Add(-5 * time.Minute)})
 	if p.expect("old", "later"); !p.verifier.Keyless() {
 		t.Error("a verifier that trusts no key does not say so")
 	}

@@ -61,7 +61,7 @@ func (p parties) check(claims jwt.MapClaims) error {
 	claim, audiences := audiencesOf(claims)
 	ours := func(audience string) bool { return slices.Contains(p.audiences, audience) }
 	if p.audiences != nil && !slices.ContainsFunc(audiences, ours) {
-		return fmt.Errorf("its %s claim is %q, which lacks this node's audience", claim, audiences)
+		return fmt.Errorf("its %s claim lacks this node's audience", claim) // The audit log gets this text, and must hold no such claim.
 	}
 	return nil
 }
