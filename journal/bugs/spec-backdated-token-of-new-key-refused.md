@@ -7,6 +7,7 @@
 **Cause.** `iat` was taken for the time of signing, so the last fetch seemed to have come after the token.
 
 **Fix.** A token that no key verifies is refused for good only after a fetch that began after it arrived, if a withdrawn key verifies it, or if its `iat` is 15 minutes before the last fetch. Otherwise it gets a time to retry.
+A token whose key has an unknown id is judged as before, once a fetch has sought that id: a first try told the bearers of a withdrawn id to retry, and a test caught that.
 
 **Cost.** A forged token, or one of a key that was withdrawn before the node started, may be told to retry a few times.
 

@@ -292,7 +292,9 @@ func mayName(token *jwt.Token, key jwkset.JWK) bool {
 func (s *keySet) held(token *jwt.Token) (any, error) { return keysFor(token, s.keys.Load().all) }
 
 // heldBefore is held for the set before its last change.
-func (s *keySet) heldBefore(token *jwt.Token) (any, error) { return keysFor(token, s.keys.Load().former) }
+func (s *keySet) heldBefore(token *jwt.Token) (any, error) {
+	return keysFor(token, s.keys.Load().former)
+}
 
 func keysFor(token *jwt.Token, keys []jwkset.JWK) (any, error) {
 	var found jwt.VerificationKeySet
@@ -318,6 +320,9 @@ func (s *keySet) recheck(ctx context.Context, token *jwt.Token, arrived time.Tim
 	}
 	if a, _ := s.beginIfDue(ctx); a != nil && a.wait(ctx) != nil {
 		return false
+	}
+	if !s.knows(token) && s.postdates(token) {
+		return true // A fetch has sought its key's id, and not found it.
 	}
 	issued, _ := token.Claims.GetIssuedAt()
 	return !s.fetchedAt().Before(arrived) || issued != nil && issued.Add(maxBackdating).Before(s.fetchedAt())
