@@ -80,7 +80,8 @@ func (l *link) sendFrame(frame ws.Frame) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	ws.MustWriteFrame(&l.queued, ws.MaskFrameInPlace(frame))
-	if l.spoke = true; !l.writing {
+	l.spoke = true
+	if !l.writing {
 		l.writing = true
 		go l.write()
 	}
@@ -90,7 +91,8 @@ func (l *link) sendFrame(frame ws.Frame) {
 func (l *link) keepAlive() {
 	l.mu.Lock()
 	idle := !l.spoke
-	if l.spoke = false; l.cause == nil {
+	l.spoke = false
+	if l.cause == nil {
 		l.nudge = time.AfterFunc(nudgeEvery, l.keepAlive)
 	}
 	l.mu.Unlock()
@@ -121,7 +123,8 @@ func (l *link) drop(cause error) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.cause == nil {
-		if l.cause = cause; l.nudge != nil {
+		l.cause = cause
+		if l.nudge != nil {
 			l.nudge.Stop()
 		}
 		go l.conn.Close()

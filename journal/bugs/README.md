@@ -5,6 +5,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 
 - [activity](activity.md): A hook in an `Activity` that was shown again had old rows as `live`
 - [address-moves-between-full-servers](address-moves-between-full-servers.md): An address that moves from a nearly full server to a full one goes unseen
+- [admin-audit-log-holds-claims](admin-audit-log-holds-claims.md): The audit log held a refused token's audience
 - [admin-autoscaling-stops-most-nodes](admin-autoscaling-stops-most-nodes.md): Turning on autoscaling left one node
 - [admin-backup-from-before-undo-drops-options](admin-backup-from-before-undo-drops-options.md): A return to before `setup --undo` dropped the later options
 - [admin-check-passes-left-out-column](admin-check-passes-left-out-column.md): `check` passes a query that needs a left-out column
@@ -383,12 +384,14 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [link-go-busy-worker-loses-changes](link-go-busy-worker-loses-changes.md): A busy worker was ended as idle, and lost transactions
 - [link-go-clock-step-calls-write-lost](link-go-clock-step-calls-write-lost.md): In Go, a step of the wall clock called a committed write lost
 - [link-go-tenant-switch-keeps-rows](link-go-tenant-switch-keeps-rows.md): In Go, another tenant's token left the last one's rows during an outage
+- [link-proxy-slow-link-never-live](link-proxy-slow-link-never-live.md): Behind a proxy, a large result on a slow link reloaded for ever
 - [link-svelte-async-render-connects](link-svelte-async-render-connects.md): A server's render of Svelte that awaits opens a connection (open)
 - [link-svelte-derived-sees-half-transaction](link-svelte-derived-sees-half-transaction.md): Svelte's `derived` saw half of a transaction
 - [link-svelte-pages-start-again](link-svelte-pages-start-again.md): An endless list in Svelte dropped back to its first page
 - [link-tanstack-error-leaves-revoked-row](link-tanstack-error-leaves-revoked-row.md): A query over a collection kept a revoked row
 - [link-tanstack-listener-empties-collection](link-tanstack-listener-empties-collection.md): A listener that threw emptied its collection
 - [link-tanstack-misses-microseconds](link-tanstack-misses-microseconds.md): Queries over a collection missed a change of microseconds
+- [link-vue-3-4-render-connects](link-vue-3-4-render-connects.md): With Vue 3.4, a server's render opened a connection
 - [link-vue-changed-ref-keeps-old-query](link-vue-changed-ref-keeps-old-query.md): Vue kept the old query when a parameter was changed in place
 - [link-vue-failed-query-keeps-last-user](link-vue-failed-query-keeps-last-user.md): In Vue, a query's function that threw left the last user's rows live
 - [link-vue-suspense-never-loads](link-vue-suspense-never-loads.md): Under Vue's Suspense, a setup that waited for its rows hung
@@ -710,6 +713,8 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [slow-recovery](slow-recovery.md): Clients stayed stale for minutes on saturated cores
 - [sort-holds-all-rows](sort-holds-all-rows.md): The first three rows of a large table were refused
 - [sorted-rows](sorted-rows.md): Sorting a result's rows in place spoilt later results
+- [spec-backdated-token-of-new-key-refused](spec-backdated-token-of-new-key-refused.md): A backdated token of a new key was refused for good
+- [spec-key-proxy-404-stops-restart](spec-key-proxy-404-stops-restart.md): A proxy's 404 for the key server stopped a restart
 - [spec-key-set-token-never-expires](spec-key-set-token-never-expires.md): A key set's token without `exp` never expired
 - [spec-otlp-header-is-logged](spec-otlp-header-is-logged.md): A malformed OTLP header was logged with its credential
 - [spec-reused-alias-brings-token](spec-reused-alias-brings-token.md): An alias that is used twice brings a whole table

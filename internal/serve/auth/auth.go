@@ -192,7 +192,8 @@ func (i *issuer) grant(role string, claims jwt.MapClaims) (Grant, error) {
 	if _, err := value.ParseJSONB(grant.AllClaims); err != nil {
 		return grant, fmt.Errorf("the claims are not valid jsonb: %w", err)
 	}
-	if grant.Mark = grant.AllClaims; writtenRole != nil && writtenRole != role {
+	grant.Mark = grant.AllClaims
+	if writtenRole != nil && writtenRole != role {
 		both := maps.Clone(claims)
 		both["role"] = []any{writtenRole, role}
 		if grant.Mark, err = canonical(both); err != nil {
