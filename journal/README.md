@@ -158,6 +158,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [audit](audit.md): How the audit knows the right answer
 - [cheaper-suite](cheaper-suite.md): A cheaper suite, and tests for a change
 - [cluster-simulation](cluster-simulation.md): The cluster's simulation
+- [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of leaks and wrong answers cost the main job
 - [differential-test](differential-test.md): Judging the judge
 - [earlier-measurements](earlier-measurements.md): Measurements of earlier builds
 - [fault-checker](fault-checker.md): Checking the promises from outside

@@ -1,0 +1,28 @@
+# What the fixes of leaks and wrong answers cost the main job
+
+Topic: Testing and measuring
+
+About 150 bugs were fixed after d8a877a4, and some fixes lie on every commit's path: the fence trusts no equal count of dead rows, each tick reads the policies' rows, and a node must cover the revocations before it sends.
+So the main job was compared at `slice`, on one node and PostgreSQL 18, in alternating audited runs of 65 s on a 32-core machine that ran nothing else. Both were built with plain `go build`.
+
+| | d8a877a4 | 97aa4207 |
+|---|---|---|
+| **p99, ms** | 105, 13.1, 14.6 | **134, 16.0, 26.6** |
+| p50, ms | 3.9, 3.1, 3.2 | 3.4, 3.2, 3.1 |
+| p99.9, ms | 155, 85, 93 | 471, 89, 111 |
+| the large commit's last delivery, ms | 248, 105, 118 | 452, 112, 145 |
+| users that it does not touch, ms | 87, 20, 29 | 521, 18, 50 |
+| engine cores | 2.36, 2.23, 2.23 | 2.41, 2.26, 2.20 |
+| memory, MiB | 4,667, 4,452, 4,533 | 4,242, 4,319, 4,262 |
+| CPU-seconds that the host withheld | 148, 1, 2 | 5, 1, 1 |
+| results audited | 518,699 | 447,280 |
+
+All six were valid, with nothing wrong, reset, refused or stale.
+
+**The new code was slower in all three pairs,** though its median lies within the old one's range. The p50 and the cores did not move, so no steady cost shows. The difference is in the tail, around the large commit.
+
+What this does not show:
+
+- **Whose cost it is.** 97aa4207 also has [the work that was brought over](work-brought-over.md), which once had 36.5 ms on a quiet host for no known reason. Compare a532462a with both to tell them apart.
+- **Why the first pair is so much worse.** Each came right after its database was seeded, so the disk may still have been busy. The old code's also had a busy host, and the new code's had not. That is a guess.
+- **The fixes that came after 97aa4207,** among them the bounds on memory.
