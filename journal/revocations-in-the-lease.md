@@ -17,7 +17,7 @@ confirmed revocation did not hold. All had one cause: nothing said what the list
 | **The whole list in the lease** | The lease already outlasts crashes, restores and scripts that truncate. No setup changes. | Each change writes it whole. |
 
 Only the last was built. The first design had ruled it out because each heartbeat would write it again. That was a wrong guess: PostgreSQL keeps a long value out of line, and an update
-that leaves it alone does not touch it. So the text is padded to be long. It was also *sent* with each heartbeat, so a statement now leaves it out while its version is the same.
+that leaves it alone does not touch it. So the text is padded to be long, and the stand-in leaves it out of its log likewise. It was also *sent* with each heartbeat, so a statement now leaves it out while its version is the same.
 Any login can read the lease, so the list is encrypted with the cluster secret. The nonce comes from the content, so equal lists give equal texts, and a new reader need not write.
 
 ## The rules
@@ -48,4 +48,3 @@ Commands that come together share a write. There is one for each heartbeat at mo
 
 - If a node is down while the database is too, and then starts before any node that has the entry has reached the database, [it serves without it](bugs/revoked-while-database-down.md).
 - A lease holds 6 MiB. Past that, which takes long values, the undone and the oldest entries are only on the nodes.
-- The stand-in logs its whole row with each heartbeat, so a long list slows it.

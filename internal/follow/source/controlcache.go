@@ -4,12 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-
-	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
 const (
@@ -29,11 +28,11 @@ type cachedControl struct {
 	at time.Time
 }
 
-// query runs a statement that gives the row.
+// query runs a statement that gives the row's controlColumns.
 func (cache *controlCache) query(ctx context.Context, conn *pgx.Conn, sql string, args []any) (c Control, err error) {
 	last := cache.last.Swap(nil)
-	if last != nil && len(last.Document) >= longDocument && time.Since(last.at) < cachedFor && !setup.IsStandIn(conn.PgConn()) {
-		sql = fmt.Sprintf("SELECT version, term, beat, CASE WHEN version <> $%d THEN document END FROM (%s) whole", len(args)+1, sql)
+	if last != nil && len(last.Document) >= longDocument && time.Since(last.at) < cachedFor {
+		sql = strings.Replace(sql, controlColumns, fmt.Sprintf("version, term, beat, CASE WHEN version <> $%d THEN document END", len(args)+1), 1)
 		args = append(slices.Clip(args), last.Version)
 	}
 	var document *string

@@ -25,7 +25,7 @@ func (c controlChange) call() string {
 // onPostgreSQL gives the whole statement, and the values of the parameters that follow the change's own.
 func (c controlChange) onPostgreSQL(then logCall) (sql string, more []any) {
 	own := strings.Count(c.call(), "$")
-	sql = "SELECT c.* FROM " + c.call() + " c, " + then(func(value string) string {
+	sql = "SELECT " + controlColumns + " FROM " + c.call() + " c, " + then(func(value string) string {
 		more = append(more, value)
 		return fmt.Sprintf("$%d", own+len(more))
 	})

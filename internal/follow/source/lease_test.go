@@ -1,11 +1,15 @@
 package source
 
 import (
+	"crypto/rand"
+	"strings"
 	"testing"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/primary/primarytest"
 )
 
 // A record that names a table's page is what a standby's queries can conflict with.
@@ -20,6 +24,31 @@ func TestHeartbeatsLogNoRowAndNoPublicationHasThem(t *testing.T) {
 		must(m.source.Heartbeat(t.Context(), m.beat))(t)
 	}
 	wantEqual(t, "records of rows", m.ask("SELECT count(*) FROM pg_get_wal_records_info('"+from+"', pg_current_wal_flush_lsn()) WHERE resource_manager = 'Heap'"), "0")
+}
+
+func TestHeartbeatsDoNotLogALongDocumentAgain(t *testing.T) {
+	t.Parallel()
+	for name, url := range map[string]string{"PostgreSQL": pgtest.Start(t, "autovacuum=off").URL(), "the stand-in": primarytest.Start(t).URL()} {
+		m := prepare(t, url, notes)
+		position := func() lsn.Position { return must(lsn.Parse(m.ask("pg_current_wal_lsn()")))(t) }
+		for range 2 {
+			var long strings.Builder
+			for long.Len() < 1<<20 {
+				long.WriteString(rand.Text())
+			}
+			must(m.source.Swap(t.Context(), must(m.source.Control(t.Context()))(t), long.String()))(t)
+			from := position()
+			for range 5 {
+				m.beat.Number++
+				if must(m.source.Heartbeat(t.Context(), m.beat))(t).Document != long.String() {
+					t.Fatalf("%s: a heartbeat gave another document", name)
+				}
+			}
+			if logged := int(position() - from); logged > long.Len() {
+				t.Errorf("%s: five heartbeats logged %d bytes", name, logged)
+			}
+		}
+	}
 }
 
 func TestTheLeaseOutlastsACrash(t *testing.T) {

@@ -101,15 +101,16 @@ func (k *Keeper) Read(text string) (err error) {
 	if text == leased.text {
 		return nil
 	}
-	var entries []revocation.Entry
+	// The reader's heartbeats wait for this, so its own list must not wait for a change that is closing connections.
 	if text != read.text || text == "" {
+		var entries []revocation.Entry
 		entries, err = k.seal.open(text)
 		read = sealedList{text: text}
 		read.list, _ = new(revocation.List).With(entries)
+		k.changing.Lock()
+		defer k.changing.Unlock()
+		k.merge(entries)
 	}
-	k.changing.Lock()
-	defer k.changing.Unlock()
-	k.merge(entries)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.leased = read

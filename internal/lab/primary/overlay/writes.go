@@ -24,6 +24,11 @@ const scanBelow = 16
 // work of completing its rows.
 const abridgeFrom = 1024
 
+// A heartbeat leaves a long document out of the log, as PostgreSQL would. Nodes read only the columns before it there.
+const longControlRow = 2 << 10
+
+var beatColumns = []int{0, 1, 2, 3}
+
 // Writes is the changes of one transaction. Its zero value has none.
 type Writes struct {
 	ops     []entry.Op
@@ -107,6 +112,8 @@ func (w *Writes) appendLogged(ops []entry.Op, first int, base *catalog.Catalog) 
 			if def.Key != nil && value.SameCells(op.Old, op.New, def.Key) {
 				if abridged && def.Schema != "fanlight" { // Nodes read those rows without an older one.
 					op.New = abridge(op.Old, op.New, def.Key)
+				} else if def.Schema == "fanlight" && def.Name == "control" && len(op.New) >= longControlRow {
+					op.New = abridge(op.Old, op.New, beatColumns)
 				}
 				op.Old = ""
 			}
@@ -116,12 +123,12 @@ func (w *Writes) appendLogged(ops []entry.Op, first int, base *catalog.Catalog) 
 	return ops
 }
 
-// abridge marks the values of an updated row that are as they were, except for its key.
-func abridge(old, row value.Row, key []int) value.Row {
+// abridge marks the values of an updated row that are as they were, except in some columns.
+func abridge(old, row value.Row, kept []int) value.Row {
 	cells := make([]string, 0, 32)
 	for i := range row.Len() {
 		cell := row.Cell(i)
-		if cell != "" && cell == old.Cell(i) && !slices.Contains(key, i) {
+		if cell != "" && cell == old.Cell(i) && !slices.Contains(kept, i) {
 			cell = value.UnchangedCell
 		}
 		cells = append(cells, cell)
