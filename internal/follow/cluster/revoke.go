@@ -93,7 +93,8 @@ func (c *Cluster) spread(ctx context.Context, word, entry revocation.Entry, name
 			if c.revocations.Merge([]revocation.Entry{r.Entry}); !r.Entry.Obeys(word) {
 				return verdict, true
 			}
-			if inDatabase = inDatabase || r.InDatabase; !slices.Contains(stored, r.from) {
+			inDatabase = inDatabase || r.InDatabase
+			if !slices.Contains(stored, r.from) {
 				stored = append(stored, r.from)
 			}
 		case names = <-named:

@@ -21,7 +21,8 @@ func (m *Member) admit(p *peer, status Status) Status {
 	// A peer that has no reader may merely be behind on the name.
 	p.foreign = !p.kin && m.database != 0 && status.Database != 0 && !status.Orphan && (status.Term == 0 || status.Leading)
 	p.leads, p.hearsReader = status.Leading, status.Leading || !status.Orphan && status.Term == 0
-	if p.mate = m.isMate(p, status); p.kin {
+	p.mate = m.isMate(p, status)
+	if p.kin {
 		return status
 	}
 	if status.History != 0 || status.Leading {

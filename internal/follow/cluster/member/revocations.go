@@ -79,7 +79,8 @@ func (m *Member) tendRevocations() {
 	}
 	times := make([]time.Duration, len(n.Roster))
 	for i, address := range n.Roster {
-		if times[i] = m.now; address != m.address {
+		times[i] = m.now
+		if address != m.address {
 			times[i] = m.peer(address).agreedAt
 		}
 	}

@@ -356,7 +356,8 @@ func (m *Member) seize(row Row, l lease) {
 func (m *Member) starved(l lease) (addresses []string, continues bool) {
 	holders := 0
 	add := func(address string, history, spare lsn.History) {
-		if addresses = append(addresses, address); slices.Contains(l.Roster, address) && cmp.Or(history, spare) == l.History {
+		addresses = append(addresses, address)
+		if slices.Contains(l.Roster, address) && cmp.Or(history, spare) == l.History {
 			holders++
 		}
 	}

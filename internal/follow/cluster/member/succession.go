@@ -37,7 +37,8 @@ func (m *Member) nameSuccessors(peers []*peer) {
 	case slices.Contains(sound, before) && able(before) && m.peer(next).Cold:
 		r.understudy = next
 	default:
-		if r.standby = next; before != nil {
+		r.standby = next
+		if before != nil {
 			before.benchedUntil = m.awake + benchFor
 		}
 	}

@@ -94,7 +94,8 @@ func (n *node) readLease(document string) {
 }
 
 func (n *node) Settle(own bool) {
-	if n.hasSettled = true; own {
+	n.hasSettled = true
+	if own {
 		n.options = n.machine.notes.options
 	} else {
 		n.keeper.Disown()

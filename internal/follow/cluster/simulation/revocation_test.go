@@ -58,7 +58,8 @@ func (w *world) revoke(told *machine, word revocation.Entry) *command {
 			if kept := false; !asked[address] {
 				asked[address] = true
 				n.exchange(address, func(peer *node) { kept = store(peer); peer.checkOwnNotes() }, func(answered bool) {
-					if asked[address], inDatabase = false, inDatabase || answered && kept; answered && !slices.Contains(stored, address) {
+					asked[address], inDatabase = false, inDatabase || answered && kept
+					if answered && !slices.Contains(stored, address) {
 						stored = append(stored, address)
 					}
 				})
