@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/base/nonblock"
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/changelog"
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
@@ -212,12 +213,9 @@ func (c *Cluster) tell(event func(m *member.Member, now time.Duration)) {
 }
 
 func (c *Cluster) run() {
-	ticker := time.NewTicker(member.TickEvery)
-	defer ticker.Stop()
-	for c.tell(c.tick); c.ctx.Err() == nil; {
+	c.workers.Go(c.keepTicking)
+	for c.ctx.Err() == nil {
 		select {
-		case <-ticker.C:
-			c.tell(c.tick)
 		case <-c.wake.C:
 			c.tell((*member.Member).Wake)
 		case <-c.wanted.raised:
@@ -235,6 +233,21 @@ func (c *Cluster) run() {
 	c.database.Close()
 	if fatal := (fatalError{}); errors.As(context.Cause(c.ctx), &fatal) {
 		c.failure = fatal.error
+	}
+}
+
+// keepTicking goes by the kernel's clock. One of Go's timers stands still while the garbage collector holds its processor,
+// which can be for longer than the lease.
+func (c *Cluster) keepTicking() {
+	timer, err := nonblock.NewTimer()
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	defer timer.Close()
+	for c.ctx.Err() == nil {
+		c.tell(c.tick)
+		timer.Sleep(member.TickEvery - time.Since(c.started)%member.TickEvery)
 	}
 }
 

@@ -137,7 +137,7 @@ type classified struct {
 	class error
 }
 
-func (c classified) Unwrap() []error { return []error{c.error, c.class} }
+func (c classified) Unwrap() []error { return []error{c.class, c.error} }
 
 // classify marks an error of the database with what it means to the member.
 func classify(err error) error {

@@ -114,7 +114,7 @@ func (n *node) report() status.Report {
 	view := n.member.Status()
 	report := n.recorder.Report(status.Node{
 		Address: view.Address, State: n.state(), Role: view.Role, Upstream: view.Upstream, Version: n.config.Version,
-		History: view.History, Position: view.Applied, Refused: view.Refused, Stalled: view.Stalled, Unbacked: view.Unbacked, Uncapped: n.member.SlotUncapped(),
+		History: view.History, Position: view.Applied, Refused: view.Refused, Refusal: view.Refusal, Stalled: view.Stalled, Unbacked: view.Unbacked, Uncapped: n.member.SlotUncapped(),
 		Awaited: view.Awaited, CopyInS: view.CopyIn.Seconds(),
 		Undecided:  n.member.Undecided(),
 		Waits:      n.member.Waits(),

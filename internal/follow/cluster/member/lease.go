@@ -116,7 +116,7 @@ func (m *Member) Answered(now time.Duration, row Row) {
 	switch {
 	case m.leaving:
 	case asked.Kind == Seize:
-		s.seizeFailed = false
+		s.seizeFailed, s.refusal = false, nil
 		m.takeOffice(row, l)
 	case m.reader != nil:
 		m.renewed(row, l)
@@ -160,7 +160,9 @@ func (m *Member) Failed(now time.Duration, err error) {
 	if s.failures == 1 || !errors.Is(err, ErrAbsent) {
 		s.absentSince = m.awake
 	}
-	s.refused = s.refused || errors.Is(err, ErrRefused)
+	if errors.Is(err, ErrRefused) {
+		s.refused, s.refusal = true, err
+	}
 	if m.hopeless(err) {
 		m.host.Stop(fmt.Errorf("cannot use the database: %w", err))
 	} else if asked.Kind == Seize {

@@ -214,8 +214,9 @@ type View struct {
 	Zone     string       `json:"zone,omitempty"`
 	// DistanceMillis is the last measure of a round trip to the database.
 	DistanceMillis float64 `json:"database_round_trip_ms,omitempty"`
-	// Refused is set while the database refuses the node's login.
-	Refused bool `json:"refused,omitempty"`
+	// Refused is set while the database refuses the node, and Refusal says why.
+	Refused bool   `json:"refused,omitempty"`
+	Refusal string `json:"refusal,omitempty"`
 	// DatabaseTrouble says why the node's latest calls to the database fail or hang, if they do.
 	DatabaseTrouble string `json:"database_trouble,omitempty"`
 	// Stalled is set while its disk does not answer.
@@ -246,7 +247,8 @@ type PeerView struct {
 func (m *Member) View() View {
 	view := View{Address: m.address, Role: RoleFollower, History: m.history, Head: m.head.Position, Durable: m.disk.Durable, Upstream: m.feed.Peer}
 	view.Zone, view.DistanceMillis = m.zone, float64(m.distance.Microseconds())/1000
-	view.Refused, view.Stalled, view.DatabaseTrouble = m.candidacy.refused, m.disk.Stalled, m.databaseTrouble()
+	view.Refusal, view.Stalled, view.DatabaseTrouble = m.refusal(), m.disk.Stalled, m.databaseTrouble()
+	view.Refused = view.Refusal != ""
 	if m.candidacy.standby {
 		view.Role = RoleStandby
 	}

@@ -64,6 +64,8 @@ type candidacy struct {
 	// failure is why the last call failed, at failedAt.
 	failure  error
 	failedAt time.Duration
+	// refusal is the last failure that needs an operator.
+	refusal error
 	// seizeFailed is set from a Seize that failed until one that succeeds.
 	seizeFailed bool
 	// hangs counts the calls that were slow to fail, since the last answer or proof.

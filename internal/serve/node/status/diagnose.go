@@ -39,7 +39,7 @@ func (c *Cluster) diagnose() {
 
 func (c *Cluster) diagnoseNode(n *Node, outage bool, problem func(format string, args ...any)) {
 	if n.Refused {
-		problem("The database refuses the login of %s, so it cannot become the reader. See its log.", n.Address)
+		problem("The database refuses %s, so it cannot become the reader: %s.", n.Address, cmp.Or(n.Refusal, "see its log"))
 	}
 	for _, outage := range n.KeyOutages {
 		problem("%s cannot fetch %s", n.Address, outage)

@@ -62,11 +62,12 @@ type Node struct {
 	State    State       `json:"state"`
 	Role     member.Role `json:"role,omitempty"`
 	Upstream string      `json:"upstream,omitempty"`
-	// Refused, Stalled and Unbacked are as in member.View, and Uncapped is Cluster.SlotUncapped.
-	Refused  bool `json:"refused,omitempty"`
-	Stalled  bool `json:"stalled,omitempty"`
-	Unbacked bool `json:"unbacked,omitempty"`
-	Uncapped bool `json:"uncapped,omitempty"`
+	// Refusal, Refused, Stalled and Unbacked are as in member.View, and Uncapped is Cluster.SlotUncapped.
+	Refusal  string `json:"refusal,omitempty"`
+	Refused  bool   `json:"refused,omitempty"`
+	Stalled  bool   `json:"stalled,omitempty"`
+	Unbacked bool   `json:"unbacked,omitempty"`
+	Uncapped bool   `json:"uncapped,omitempty"`
 	// Awaited and CopyInS are as in member.View.
 	Awaited []string `json:"awaited,omitempty"`
 	CopyInS float64  `json:"copy_in_s,omitempty"`
