@@ -213,7 +213,11 @@ func (c *Cluster) tell(event func(m *member.Member, now time.Duration)) {
 }
 
 func (c *Cluster) run() {
-	c.workers.Go(c.keepTicking)
+	c.workers.Go(func() {
+		if err := keepTicking(c.ctx, func() { c.tell(c.tick) }); err != nil {
+			c.fail(err)
+		}
+	})
 	for c.ctx.Err() == nil {
 		select {
 		case <-c.wake.C:
@@ -238,17 +242,16 @@ func (c *Cluster) run() {
 
 // keepTicking goes by the kernel's clock. One of Go's timers stands still while the garbage collector holds its processor,
 // which can be for longer than the lease.
-func (c *Cluster) keepTicking() {
+func keepTicking(ctx context.Context, tick func()) error {
 	timer, err := nonblock.NewTimer()
 	if err != nil {
-		c.fail(err)
-		return
+		return err
 	}
 	defer timer.Close()
-	for c.ctx.Err() == nil {
-		c.tell(c.tick)
-		timer.Sleep(member.TickEvery - time.Since(c.started)%member.TickEvery)
+	for began := time.Now(); ctx.Err() == nil; timer.Sleep(member.TickEvery - time.Since(began)%member.TickEvery) {
+		tick()
 	}
+	return nil
 }
 
 func (c *Cluster) tick(m *member.Member, now time.Duration) {
