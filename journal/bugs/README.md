@@ -21,6 +21,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [admin-nginx-logs-parameters](admin-nginx-logs-parameters.md): nginx logged a query's parameters while a node was down
 - [admin-restore-shows-left-out-column](admin-restore-shows-left-out-column.md): A restore serves the left-out column of a renamed table
 - [admin-revoke-needs-database-after-restart](admin-revoke-needs-database-after-restart.md): A node that restarted while the database was down could not revoke
+- [admin-status-blames-tls](admin-status-blames-tls.md): `status` blamed TLS for a server that was shutting down
 - [admin-upgrade-ignores-accepted-math](admin-upgrade-ignores-accepted-math.md): An upgraded node trusts a catalog that 0.3.0 has stripped
 - [admin-upgraded-node-strands-the-rest](admin-upgraded-node-strands-the-rest.md): An upgraded node stranded the nodes that came up later
 - [all-fetch](all-fetch.md): One lost disk starts a new history, just after the other nodes have fetched (open)
@@ -379,6 +380,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [leave-out-after-upgrade](leave-out-after-upgrade.md): An upgrade kept publishing tables that `--leave-out` had missed
 - [leave-out-on-stand-in](leave-out-on-stand-in.md): The stand-in ignored `--leave-out`
 - [libpq-options](libpq-options.md): URLs that psql takes were refused
+- [limit-collecting-reader-loses-lease](limit-collecting-reader-loses-lease.md): A reader lost the lease during a garbage collection
 - [limit-starved-reader-keeps-log](limit-starved-reader-keeps-log.md): A reader that lacked cores kept the lease
 - [lingering-limit](lingering-limit.md): Unmounted hooks took the subscriptions of those on show
 - [link-go-busy-worker-loses-changes](link-go-busy-worker-loses-changes.md): A busy worker was ended as idle, and lost transactions
@@ -799,6 +801,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [trial-image-lacks-locale](trial-image-lacks-locale.md): The image had no locales
 - [trial-revoke-takes-unknown-issuer](trial-revoke-takes-unknown-issuer.md): `revoke` took a misspelt issuer
 - [trial-slow-plan-refuses-execute](trial-slow-plan-refuses-execute.md): A query that took long to plan lost its EXECUTE
+- [trial-status-blames-login](trial-status-blames-login.md): `status` blamed the login for a dropped schema
 - [trial-zones-replace-all-nodes](trial-zones-replace-all-nodes.md): Giving zones to a release replaced all its nodes at once
 - [two-readers-of-one-socket](two-readers-of-one-socket.md): A node could crash when its connection for the log failed early
 - [two-servers](two-servers.md): Nodes mixed up two servers that take writes

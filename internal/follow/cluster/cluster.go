@@ -84,8 +84,9 @@ type Cluster struct {
 	mu     sync.Mutex
 	member *member.Member
 	feed   *feed
-	// usesDatabase is what the member said at the last tick.
+	// usesDatabase is what the member said at the last tick, which was at tickedAt.
 	usesDatabase bool
+	tickedAt     time.Duration
 	holding      atomic.Pointer[holding] // nil while the node has no replica
 	// released is closed when the last holding has let go of the disk and the consumer.
 	released <-chan struct{}
@@ -207,8 +208,13 @@ func (c *Cluster) join(held *replica.Replica) {
 func (c *Cluster) tell(event func(m *member.Member, now time.Duration)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.ctx.Err() == nil {
-		event(c.member, time.Since(c.started))
+	if c.ctx.Err() != nil {
+		return
+	}
+	event(c.member, time.Since(c.started))
+	// The ticker may be far back among thousands of goroutines that are ready to run.
+	if now := time.Since(c.started); now-c.tickedAt > 2*member.TickEvery {
+		c.tick(c.member, now)
 	}
 }
 
@@ -256,6 +262,7 @@ func keepTicking(ctx context.Context, tick func()) error {
 
 func (c *Cluster) tick(m *member.Member, now time.Duration) {
 	used := c.usesDatabase
+	c.tickedAt = now
 	m.Tick(now)
 	if c.usesDatabase = m.UsesDatabase(); used && !c.usesDatabase {
 		c.workers.Go(c.database.StandDown)
