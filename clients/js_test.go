@@ -14,6 +14,7 @@ import (
 	"github.com/fanlight/fanlight/internal/lab/browsertest"
 	"github.com/fanlight/fanlight/internal/lab/jstest"
 	"github.com/fanlight/fanlight/internal/lab/local"
+	"github.com/fanlight/fanlight/internal/lab/pgtest"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/serve/auth"
 )
@@ -64,6 +65,20 @@ func TestTypeScriptOnACluster(t *testing.T) {
 	t.Setenv("FANLIGHT_TOKEN", token)
 	t.Setenv("OWNER_URL", cluster.DB)
 	runTests(t, "test/cluster")
+}
+
+func TestATestClusterLeavesItsDatabasesTablesAlone(t *testing.T) {
+	t.Parallel()
+	jstest.Build(t)
+	db := pgtest.Start(t).NewDatabase(t)
+	pgtest.Exec(t, db, "CREATE TABLE todos (id int PRIMARY KEY)")
+	jstest.Run(t, "node", "--input-type=module", "--eval", fmt.Sprintf(`import { startFanlight } from "@fanlight/client/testing";
+		await (await startFanlight({ db: %q, command: %q })).stop()`, db, program.Path(t)))
+	var tables string
+	testkit.Check(t, pgtest.Connect(t, db).QueryRow(t.Context(), "SELECT string_agg(tablename, ',') FROM pg_tables WHERE schemaname = 'public'").Scan(&tables))
+	if tables != "todos" {
+		t.Errorf("the database has %s", tables)
+	}
 }
 
 // servePage bundles a script, and gives a function that opens it in a browser as a user of a cluster.

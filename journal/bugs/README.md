@@ -362,6 +362,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [known-intervals-on-15](known-intervals-on-15.md): Malformed intervals were read otherwise on PostgreSQL 15
 - [known-left-out-column](known-left-out-column.md): A renamed left-out column is held again after a first copy
 - [known-outbox-after-failover](known-outbox-after-failover.md): A confirmed write that a failover lost was gone with no word
+- [known-preload-zone](known-preload-zone.md): A preload with a `Date` could have other rows than the live query
 - [known-revocation-forgotten](known-revocation-forgotten.md): Revocations were lost with all disks
 - [known-revocation-late](known-revocation-late.md): Rows went out after a revocation, and an early token signed in again
 - [known-saved-rows-lack-write](known-saved-rows-lack-write.md): After a crash, saved rows lacked a write that had left the outbox
@@ -387,7 +388,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [link-go-clock-step-calls-write-lost](link-go-clock-step-calls-write-lost.md): In Go, a step of the wall clock called a committed write lost
 - [link-go-tenant-switch-keeps-rows](link-go-tenant-switch-keeps-rows.md): In Go, another tenant's token left the last one's rows during an outage
 - [link-proxy-slow-link-never-live](link-proxy-slow-link-never-live.md): Behind a proxy, a large result on a slow link reloaded for ever
-- [link-svelte-async-render-connects](link-svelte-async-render-connects.md): A server's render of Svelte that awaits opens a connection (open)
+- [link-svelte-async-render-connects](link-svelte-async-render-connects.md): A render of Svelte that awaited opened a connection on the server
 - [link-svelte-derived-sees-half-transaction](link-svelte-derived-sees-half-transaction.md): Svelte's `derived` saw half of a transaction
 - [link-svelte-pages-start-again](link-svelte-pages-start-again.md): An endless list in Svelte dropped back to its first page
 - [link-tanstack-error-leaves-revoked-row](link-tanstack-error-leaves-revoked-row.md): A query over a collection kept a revoked row
@@ -396,6 +397,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [link-vue-3-4-render-connects](link-vue-3-4-render-connects.md): With Vue 3.4, a server's render opened a connection
 - [link-vue-changed-ref-keeps-old-query](link-vue-changed-ref-keeps-old-query.md): Vue kept the old query when a parameter was changed in place
 - [link-vue-failed-query-keeps-last-user](link-vue-failed-query-keeps-last-user.md): In Vue, a query's function that threw left the last user's rows live
+- [link-vue-store-connects-on-server](link-vue-store-connects-on-server.md): A store of Vue that was made before a server's render opened a connection
 - [link-vue-suspense-never-loads](link-vue-suspense-never-loads.md): Under Vue's Suspense, a setup that waited for its rows hung
 - [link-watch-warns-of-second-param](link-watch-warns-of-second-param.md): watch warned that only the last of two parameters counts
 - [list-places-rank](list-places-rank.md): Some lists ranked a hidden column
@@ -802,6 +804,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [trial-revoke-takes-unknown-issuer](trial-revoke-takes-unknown-issuer.md): `revoke` took a misspelt issuer
 - [trial-slow-plan-refuses-execute](trial-slow-plan-refuses-execute.md): A query that took long to plan lost its EXECUTE
 - [trial-status-blames-login](trial-status-blames-login.md): `status` blamed the login for a dropped schema
+- [trial-test-cluster-loads-demo](trial-test-cluster-loads-demo.md): `startFanlight({ db })` failed, or left the demo's tables in that database
 - [trial-zones-replace-all-nodes](trial-zones-replace-all-nodes.md): Giving zones to a release replaced all its nodes at once
 - [two-readers-of-one-socket](two-readers-of-one-socket.md): A node could crash when its connection for the log failed early
 - [two-servers](two-servers.md): Nodes mixed up two servers that take writes

@@ -10,6 +10,8 @@
 
 **Cost.** A position that has yet to be committed no longer delays a query then.
 
-**What is left.** A new client cannot tell a lost position from a later one, and waits for it.
+**A second fix.** A new client still waited. A receipt is from before a commit that has been made, so the TypeScript client drops it once it is fresh as of 2 s after the request, and still short of it.
 
-**Test.** `TestNothingWaitsForAPositionThatANewHistoryLacks`, and "a new history ends the waits…" in `clients/js/test/origin.test.ts`.
+**What is left.** A bare position that was lost cannot be told from a later one, for which a query has to wait.
+
+**Test.** `TestNothingWaitsForAPositionThatANewHistoryLacks`, and "a new history ends the waits…" and "a new client stops waiting for a receipt…" in `clients/js/test/origin.test.ts`.

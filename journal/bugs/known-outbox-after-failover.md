@@ -12,6 +12,6 @@
 
 **What is left.** The one write that is under way at the failover can reach the new primary before the repeats. Only the application's server could tell. Writes are not kept past a sign-out, a day or a full store.
 
-**Cost.** Arguments stay on the device a minute longer. While no node can be reached, a write that follows a recent one waits, where the first used to go.
+**Cost.** Arguments stay on the device a minute longer. While no node can be reached, a write that follows a recent one waits, where the first used to go. With 1,000 writes waiting, the whole change of format took saving one from 3.9 and 4.2 ms to 7.9 and 6.3, and sending one from 20 and 19 ms to 39 and 28 (two runs each, on a fake node).
 
-**Test.** "confirmed writes that a failover loses…" in `clients/js/test/outbox-store.test.ts`.
+**Test.** "confirmed writes that a failover loses…" and, for what is left, "known bug: the write that is under way…" in `clients/js/test/outbox-store.test.ts`.

@@ -1,11 +1,17 @@
-# A server's render of Svelte that awaits opens a connection (open)
+# A render of Svelte that awaited opened a connection on the server
 
-**Found by** a tester of the clients (a model).
+**Found by** a tester (a model) of the bindings.
 
-**How it shows.** With `await` in a component, each render opens a connection that nobody closes. On Node.js 20, which has no `WebSocket`, it also ended the server with an unhandled rejection.
+**How it showed.** With a list inside `{#if await …}`, five renders left five signed-in connections. With no `WebSocket`, each ended in an unhandled rejection.
 
-**Cause.** A store takes a subscriber that is still there a microtask later for a browser's. Such a render subscribes after its component has returned, and never leaves.
+**Cause.** A subscriber that was still there a microtask later was taken for a browser's.
 
-**What is fixed.** A failure to start is now the store's error, so no server ends. The test is "a store of Svelte whose client cannot start has that error".
+**Fix.** A failure to start is the store's error. Where there is no `window`, the binding loads Svelte. If that is the build for servers and has a component's context, the subscriber is a render's, and starts nothing.
 
-**Why the rest is open.** A missing `window` does not tell a render, since programs and tests use these stores in Node.js. Svelte's own context would, but the binding imports nothing of Svelte, and a bundler can give it another copy than the render's. Neither was built.
+**Weighed.** A missing `window` alone would stop programs that use the stores in Node.js. A static import would fail where Svelte is not installed, or under Jest.
+
+**What is left.** A render that reads a store in the moment before Svelte has loaded still connects. The binding must get the application's own copy of Svelte, which is why that is now an optional peer. This was not tried under SvelteKit.
+
+**Cost.** None in a browser.
+
+**Test.** "a render of Svelte that awaits…" in `clients/js/test/server-render.test.ts`.

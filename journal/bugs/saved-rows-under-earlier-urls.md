@@ -8,6 +8,8 @@
 
 **Fix.** A snapshot has its history's number, which no other cluster has. So a save erases what the same user saved in that history under other URLs. An error is followed by a save. It also erases what was saved under a list that shares a URL with its own, whatever the history.
 
-**What is left.** If the history changed together with every URL, the old rows stay until a sign-out, or until four later sets push them out. Nothing tells them from another cluster's, and erasing those would empty a user's second workspace. Nodes would have to name their cluster.
+**A second fix.** If the history changed together with every URL, the old rows still stayed. Nothing told them from another cluster's, and erasing those would empty a user's second workspace. Now a new history keeps the high 20 bits of the lease's last one, and the client compares those. A record that names the cluster would have needed a new flag in the protocol, and would not have known rows that were saved before.
 
-**Test.** "rows saved under other URLs go with a save from the same cluster only" in `clients/js/test/offline-owners.test.ts`.
+**Cost.** Two histories of one database differ in 32 random bits, down from 52. A copy of a database that keeps its lease counts as the same one, so without a `name`, a user's saved rows of the one replace those of the other. A database that is set up anew is another one.
+
+**Test.** "rows saved under other URLs go with a save from the same cluster only" and "rows go when all URLs and the history have changed…" in `clients/js/test/offline-owners.test.ts`.

@@ -4,7 +4,7 @@ import type { ClientEvent } from "./events.js";
 import { Listeners } from "./listeners.js";
 import { LiveQuery } from "./livequery.js";
 import { type Mutation, Overlay, patchesOf } from "./optimistic.js";
-import { formatPosition, type Position, parsePosition, type Receipt } from "./position.js";
+import { formatPosition, isReceipt, type Position, parsePosition, type Receipt } from "./position.js";
 import { type Compiled, compile, type Query, type RowOf, type RowOptions } from "./query.js";
 import { Results } from "./results.js";
 import type { OfflineStorage } from "./storage.js";
@@ -111,6 +111,7 @@ export class Client {
   /** @internal */
   open(query: Compiled, { after }: SubscribeOptions): LiveQuery {
     const subscription = new LiveQuery(this.results, query, after === undefined ? 0n : parsePosition(after));
+    if (after && isReceipt(after)) this.results.awaitReceipt(subscription);
     this.use();
     if (!this.results.keeper?.adopt(subscription)) this.results.request(subscription);
     if (this.error) subscription.drop(this.error);

@@ -2,6 +2,7 @@
 // so their values are compared, and one that cannot be seen through counts as different.
 
 import type { Maker, Shaper, Values } from "./drizzle.js";
+import { clearTimer, setTimer } from "./time.js";
 import { PreciseDate } from "./timestamp.js";
 
 const thrown = /* @__PURE__ */ Symbol();
@@ -103,31 +104,55 @@ export function drifted(rows: readonly Values[], maker: Maker, { shaper, convers
 const chainMs = 100;
 /** A conversion that reads the clock drifts at every render, so a chain follows only so many drifts. */
 const maxDrifts = 5;
-/** So many new rows in a row, at less than this time each, are faster than any screen and so a loop. */
-const loopLength = 200;
+/** After so many new rows in a row, one render keeps the last ones. That ends a loop, while an animation goes on. */
+const loopLength = 100;
+/** Renders that follow faster than this are a loop too, which another hook may keep going. */
 const loopMs = 4;
+/** An animation may end just then, but not so often in a row. */
+const loopProofs = 2;
 
 /** Chooses the render whose conversions a hook uses. */
 export class Conversions {
   #chain = 0;
   #firstAt = 0;
   #lastAt = 0;
+  #proofs = 0;
+  /** How far the test for a loop has come. */
+  #test: "rendering" | "committed" | "quiet" | undefined;
 
   constructor(public maker: Maker | undefined) {}
 
   /** Takes a render's conversions if they make other rows. */
   consider(rows: readonly Values[], maker: Maker): void {
     const [former, at] = [this.maker!, performance.now()];
-    if (former.shaper === looping) return;
-    if (at - this.#lastAt > chainMs) this.#chain = 0;
-    if (!differs(rows, maker, former) && !(this.#chain < maxDrifts && drifted(rows, maker, former))) {
+    if (former.shaper === looping || this.#test === "rendering") return;
+    if (this.#test) {
+      const loops = this.#test === "quiet" || at - this.#firstAt < loopLength * loopMs;
+      this.#proofs = loops ? this.#proofs + 1 : 0;
       this.#chain = 0;
+      this.#test = undefined;
+    } else if (at - this.#lastAt > chainMs) {
+      this.#chain = this.#proofs = 0;
+    }
+    if (!differs(rows, maker, former) && !(this.#chain < maxDrifts && drifted(rows, maker, former))) {
+      this.#chain = this.#proofs = 0;
       return;
     }
-    if (this.#chain++ === 0) this.#firstAt = at;
+    if (this.#chain === 0) this.#firstAt = at;
     this.#lastAt = at;
-    const loops = this.#chain >= loopLength && at - this.#firstAt < this.#chain * loopMs;
-    this.maker = loops ? { ...maker, shaper: looping } : maker;
+    if (++this.#chain > loopLength) this.#test = "rendering";
+    else this.maker = this.#proofs < loopProofs ? maker : { ...maker, shaper: looping };
+  }
+
+  /** An effect for each render. If that kept the last rows and no other follows, it asks for one. */
+  afterRender(render: () => void): (() => void) | undefined {
+    if (!this.#test) return undefined;
+    this.#test = "committed";
+    const timer = setTimer(() => {
+      this.#test &&= "quiet";
+      render();
+    }, chainMs);
+    return () => clearTimer(timer);
   }
 }
 

@@ -8,6 +8,9 @@ const renewEveryMs = 500;
 /** How long a node that says that it is busy is neither pinged nor asked for progress. */
 const busyForMs = 4000;
 
+/** For so long after a promotion, nodes may still get heartbeats from the former primary. */
+export const formerPrimaryMs = 2000;
+
 /** Two clocks differ in rate by at most one part in this many. */
 const driftRatio = 2000;
 

@@ -186,9 +186,11 @@ export class Overlay {
 
   #apply(real: readonly unknown[], patches: Patch[]): readonly unknown[] {
     const { params, key } = this.query;
-    mend(this.#before, (patch, met) => this.#before.set(patch, met));
-    const stays = new Set(patches);
-    for (const patch of this.#before.keys()) if (!stays.has(patch)) this.#before.delete(patch);
+    if (patches.filter((patch) => this.#before.has(patch)).length < this.#before.size) {
+      mend(this.#before, (patch, met) => this.#before.set(patch, met));
+      const stays = new Set(patches);
+      for (const patch of this.#before.keys()) if (!stays.has(patch)) this.#before.delete(patch);
+    }
     /** Whether each patch so far has been applied. */
     let whole = true;
     let waiting: Step[] = [];

@@ -82,14 +82,21 @@ function useBehind({ history, position }: Origin, client: Client): boolean {
   return useSyncExternalStore(watch, behind, () => false);
 }
 
-function preloadedResult(query: Query, { results }: Preloaded, client: Client): Result<unknown> | undefined {
+/** It is `ofOtherZone` if the query means something else here than it did on the server. */
+function preloadedResult(query: Query, { results }: Preloaded, client: Client) {
   const { options } = client.results;
-  const { sql, portableParams, rowMaker } = compile(query, options);
-  const params = JSON.stringify(portableParams!());
-  const found = results.find((one) => one.sql === sql && JSON.stringify(one.params) === params);
+  const { sql, params, portableParams, rowMaker } = compile(query, options);
+  const portable = JSON.stringify(portableParams!());
+  const found = results.find((one) => one.sql === sql && JSON.stringify(one.params) === portable);
   if (!found) return undefined;
-  const { columns, rows } = found;
-  return { state: "stale", rows: rows.map(rowMaker(columns, options)), columns, error: undefined };
+  const { columns, rows, localParams = params } = found;
+  const result: Result<unknown> = {
+    state: "stale",
+    rows: rows.map(rowMaker(columns, options)),
+    columns,
+    error: undefined,
+  };
+  return { result, ofOtherZone: JSON.stringify(localParams) !== JSON.stringify(params) };
 }
 
 /**
@@ -147,7 +154,13 @@ function useEarly(query: Query, preloaded: Preloaded, live: Result<unknown>): Re
   const key = over ? "" : compile(query, client.results.options, true).key;
   // biome-ignore lint/correctness/useExhaustiveDependencies: the key stands for the query
   const early = useMemo(() => (key ? preloadedResult(query, preloaded, client) : undefined), [key, preloaded, client]);
+  // The page that is hydrated has the rows already.
+  const misfits = useSyncExternalStore(
+    handover.watch,
+    () => !!early?.ofOtherZone,
+    () => false,
+  );
   const behind = useBehind(origin, client) && live.state === "live";
   useEffect(() => handover.join(client, answered, behind), [handover, client, answered, behind]);
-  return live.state === "error" ? undefined : early;
+  return live.state === "error" || misfits ? undefined : early?.result;
 }

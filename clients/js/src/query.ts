@@ -46,8 +46,8 @@ export interface Compiled extends Statement {
   /** Tells apart queries of one text whose rows have other keys or conversions. */
   readonly shape?: string;
   rowMaker(columns: readonly Column[], options: RowOptions): RowMaker;
-  /** The parameters with every Date in UTC, so that they are the same in any zone. */
-  portableParams?(): Cell[];
+  /** The parameters with every Date in UTC, so that they are the same in any zone, or with those in the device's zone printed so. */
+  portableParams?(printLocal?: (date: Date) => string): Cell[];
   readonly maker?: Maker | undefined;
 }
 
@@ -91,7 +91,8 @@ function compiled(
 ): Compiled {
   const params = asDriver ? given.map(driverParameter) : given;
   const cells = Array.from(params, (parameter) => toCell(parameter, asDriver ? printDriverDate : undefined));
-  const portableParams = () => Array.from(params, (parameter) => toCell(parameter));
+  const portableParams: Compiled["portableParams"] = (printLocal) =>
+    Array.from(params, (parameter) => toCell(parameter, asDriver ? printLocal : undefined));
   const shape = JSON.stringify(variant);
   return { sql, params: cells, key: JSON.stringify([sql, cells]) + shape, shape, rowMaker, portableParams };
 }

@@ -104,6 +104,8 @@ function useOwnRows<R extends Result<unknown>>(result: R, { maker, key }: Partia
   // biome-ignore lint/correctness/useExhaustiveDependencies: a maker fits only the rows of its key
   const last = useMemo(() => new Conversions(maker), [key]);
   if (maker) last.consider(result.rows as Values[], maker);
+  const [, render] = useState<object>();
+  useEffect(() => last.afterRender(() => render({})));
   const own = last.maker;
   return useMemo(() => withOwnRows(result, own), [result, own]);
 }

@@ -1,7 +1,7 @@
 import type { Claims } from "./claims.js";
 import { FanlightError, Violation } from "./errors.js";
 import type { ClientEvent } from "./events.js";
-import { Freshness } from "./freshness.js";
+import { Freshness, formerPrimaryMs } from "./freshness.js";
 import type { Keeper } from "./keeper.js";
 import type { LiveQuery, Registry } from "./livequery.js";
 import { mendMet, type Patch, unsettled } from "./optimistic.js";
@@ -13,7 +13,7 @@ import { type Arrived, type Item, nowhere, type Place, type Progress, type Step 
 import * as requests from "./requests.js";
 import { type Change, loading, type Result } from "./subscription.js";
 import { applyPatch, splice, summarize } from "./summary.js";
-import { type Moment, now } from "./time.js";
+import { type Moment, now, plus } from "./time.js";
 
 /** How long attempts may fail before loading results say why. A failover takes less, and should not show. */
 const explainAfterMs = 3000;
@@ -46,6 +46,8 @@ export class Results implements Registry {
   /** In the order of their ids, which a connection needs. */
   readonly byID = new Map<number, LiveQuery>();
   private lastID = 0;
+  /** As of when the client must be fresh to give up on each. */
+  private readonly afterReceipts = new Map<LiveQuery, Moment>();
   /** Whether the node takes a summary with a subscribe. It is not known before a connection's first pong. */
   private continues: boolean | undefined;
   /** Set if the client has a `storage`. */
@@ -230,6 +232,7 @@ export class Results implements Registry {
       for (const { held } of this.all) if (held) held.origin.claims = this.owner;
       this.onOutdated?.();
     }
+    this.passLostReceipts();
     this.keeper?.advanced(record);
     // Under other claims a patch stays only while no result is replaced. Nobody may have looked at it in between.
     const patchCount = this.patches.length;
@@ -255,6 +258,24 @@ export class Results implements Registry {
   renew(id: number, cursor: Uint8Array): void {
     const held = this.byID.get(id)?.held;
     if (held) held.cursor = cursor;
+  }
+
+  /** Notes that a subscription's `after` is a receipt's, and so from before a commit that has been made. */
+  awaitReceipt(subscription: LiveQuery): void {
+    this.afterReceipts.set(subscription, plus(now(), formerPrimaryMs));
+  }
+
+  /** Stops waiting for the receipts that the database is proved not to reach. They are of writes that it has lost. */
+  private passLostReceipts(): void {
+    for (const [subscription, due] of this.afterReceipts) {
+      const waits = subscription.after > this.place.position && this.byID.has(subscription.id);
+      if (waits && !this.freshness.covers(due)) continue;
+      this.afterReceipts.delete(subscription);
+      if (!waits) continue;
+      subscription.after = 0n;
+      this.remove(subscription);
+      subscription.restart();
+    }
   }
 
   /** A failover may have lost an `after`. A subscribe holds every commit before it all the same. */

@@ -8,6 +8,7 @@ import { formatPosition, isReceipt, type Position, parsePosition, type Receipt }
 import { compile, type Query, type RowOf, type RowOptions } from "./query.js";
 import type { Column } from "./records.js";
 import type { Statement } from "./requests.js";
+import { dependsOnZone } from "./zoned.js";
 
 export { appliedWritesSql, applyOnce, type PoolConnection, RefusedWrite, type WriteRequest } from "./once.js";
 export { firstPage } from "./pages.js";
@@ -32,21 +33,34 @@ export interface Preloaded {
   readonly history?: string | undefined;
   /** A hash of its token's claims, or `public` for any visitor's. A client with other claims does not show it. */
   readonly owner: string;
-  readonly results: readonly (Statement & { readonly columns: readonly Column[]; readonly rows: readonly Cell[][] })[];
+  readonly results: readonly PreloadedResult[];
+}
+
+/** Its parameters have every Date in UTC. */
+interface PreloadedResult extends Statement {
+  readonly columns: readonly Column[];
+  readonly rows: readonly Cell[][];
+  /** The parameters in the server's time zone, if the rows may depend on that. A device in another does not show them. */
+  readonly localParams?: readonly Cell[];
 }
 
 /** Answers queries at one position, for `usePreloadedQuery`. It rejects with the first error of any. */
 export async function preload(queries: readonly Query[], options: RequestOptions): Promise<Preloaded> {
   const compiled = queries.map((one) => compile(one, options));
-  const statements = compiled.map(({ sql, params }) => ({ sql, params }));
-  const after =
-    options.after && isReceipt(options.after) ? formatPosition(parsePosition(options.after)) : options.after;
-  const answer = await ask(JSON.stringify({ queries: statements, after }), options);
+  const [answer, ...zoned] = await Promise.all([
+    ask(compiled, options),
+    ...compiled.map((one) => dependsOnZone(one, (probe) => ask([probe], options))),
+  ]);
   const claims = claimsOf(options.token);
   return {
     ...answer,
     owner: arePublic(claims) ? "public" : ownerOf(claims),
-    results: compiled.map((one, i) => ({ ...answer.results[i]!, sql: one.sql, params: one.portableParams!() })),
+    results: compiled.map((one, i) => ({
+      ...answer.results[i]!,
+      sql: one.sql,
+      params: one.portableParams!(),
+      ...(zoned[i] && { localParams: one.params }),
+    })),
   };
 }
 
@@ -56,14 +70,18 @@ export async function query<Q extends Query>(
   options: RequestOptions,
 ): Promise<{ rows: RowOf<Q>[]; columns: readonly Column[]; position: Position }> {
   const compiled = compile(query, options);
-  const { position, results } = await preload([compiled], options);
+  const { position, results } = await ask([compiled], options);
   const { columns, rows } = results[0]!;
   return { rows: rows.map(compiled.rowMaker(columns, options)) as RowOf<Q>[], columns, position };
 }
 
 type Answer = Omit<Preloaded, "owner">;
 
-async function ask(body: string, { url, token, signal, timeoutMs = 10_000 }: RequestOptions): Promise<Answer> {
+async function ask(statements: readonly Statement[], options: RequestOptions): Promise<Answer> {
+  const { url, token, signal, timeoutMs = 10_000 } = options;
+  const after =
+    options.after && isReceipt(options.after) ? formatPosition(parsePosition(options.after)) : options.after;
+  const body = JSON.stringify({ queries: statements.map(({ sql, params }) => ({ sql, params })), after });
   const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
   let failure: Error = new TypeError("no url: want a node's address");
   for (const node of [url ?? []].flat()) {

@@ -1,4 +1,4 @@
-// Stores, which need no code of Svelte's own.
+// Stores. They need Svelte's own code only to know a server's render.
 
 import type { Client, SubscribeOptions } from "./client.js";
 import { Listeners } from "./listeners.js";
@@ -12,6 +12,27 @@ export type { Page, PagesResult };
 /** A readable store of Svelte. */
 export interface Store<R> {
   subscribe(this: void, run: (result: R) => void, invalidate?: () => void): () => void;
+}
+
+/** That of a server's Svelte, once it has loaded. It throws outside a component. */
+let hasContext: ((key: unknown) => boolean) | undefined;
+if (!globalThis.window) {
+  import("svelte").then(
+    (svelte) => {
+      // In the build for servers, these two are one function that does nothing.
+      if (Object.is(svelte.onMount, svelte.afterUpdate)) hasContext = svelte.hasContext;
+    },
+    () => {}, // A program may use the stores without Svelte.
+  );
+}
+
+/** A render that awaits may never leave its stores. */
+function isRenderingOnServer(): boolean {
+  try {
+    return hasContext?.(undefined) !== undefined;
+  } catch {
+    return false;
+  }
 }
 
 interface Subscriber {
@@ -69,9 +90,10 @@ function storeOf<R extends Result<unknown>>(stores: Stores, source: Source<R>, l
     };
     const subscriber = { isBehind: () => told !== source.read(), invalidate, catchUp };
     catchUp();
+    if (isRenderingOnServer()) return () => {};
     own.add(subscriber);
     stores.subscribers.add(subscriber);
-    // A server's render has left again by then, so it opens no connection.
+    // Any other render on a server has left again by then, so it opens no connection.
     void Promise.resolve().then(start);
     return () => {
       stores.subscribers.delete(subscriber);

@@ -1,5 +1,8 @@
 import {
+  type App,
   computed,
+  getCurrentInstance,
+  getCurrentScope,
   type InjectionKey,
   inject,
   type MaybeRefOrGetter,
@@ -29,9 +32,11 @@ export type ResultRefs<R> = { readonly [Name in keyof R]: Readonly<Ref<R[Name]>>
 type Flat<R> = Pick<R, keyof R>;
 
 const clientKey: InjectionKey<MaybeRefOrGetter<Client>> = Symbol("fanlight");
+const appKey: InjectionKey<App> = Symbol("fanlight's app");
 
 /** Gives an app its client: `app.use(fanlight, client)`. With a ref, every query is loading again when that changes. */
-export const fanlight: Plugin<[client: MaybeRefOrGetter<Client>]> = (app, client) => app.provide(clientKey, client);
+export const fanlight: Plugin<[client: MaybeRefOrGetter<Client>]> = (app, client) =>
+  app.provide(clientKey, client).provide(appKey, app);
 
 /** Gives the components inside this one a client. */
 export const provideClient = (client: MaybeRefOrGetter<Client>): void => provide(clientKey, client);
@@ -48,9 +53,22 @@ export function useClient(): Readonly<Ref<Client>> {
 function follow<R>(source: Readonly<Ref<Source<R>>>): () => R {
   const changes = shallowRef({});
   const changed = () => triggerRef(changes);
+  const start = () => watch(source, (one, _, onStop) => onStop(one.watch(changed)), { immediate: true });
+  const [app, scope] = [inject(appKey, null), getCurrentScope()];
+  // A store may be made before its app is rendered, so that only its first reader tells whether this is a server.
+  let unsure = app && !getCurrentInstance() && !globalThis.window;
+  const startUnlessRendered = () => {
+    if (app!.runWithContext(() => inject(ssrContextKey, null))) return;
+    if (!scope) start();
+    else if (scope.active) scope.run(start);
+  };
   // It starts at once, since a setup under Suspense may wait for the rows.
-  if (!inject(ssrContextKey, null)) watch(source, (one, _, onStop) => onStop(one.watch(changed)), { immediate: true });
-  return () => changes.value && source.value.read();
+  if (!unsure && !inject(ssrContextKey, null)) start();
+  return () => {
+    if (unsure) void Promise.resolve().then(startUnlessRendered);
+    unsure = false;
+    return changes.value && source.value.read();
+  };
 }
 
 function refs<R>(read: () => R, names: readonly (keyof R)[]): ResultRefs<R> {

@@ -1,5 +1,6 @@
 import type { Connection } from "./connection.js";
 import { WriteError } from "./errors.js";
+import { formerPrimaryMs } from "./freshness.js";
 import { isReceipt, type Position, parsePosition, type Receipt } from "./position.js";
 import { absent, committed, type Finding, unknown } from "./records.js";
 import { awaitPosition, findReceipt } from "./requests.js";
@@ -9,8 +10,6 @@ import { clearTimer, type Moment, now, plus, setTimer, type Timer } from "./time
 
 /** Half the usual time between a cluster's heartbeats. */
 const askAgainAfterMs = 50;
-/** For so long after a promotion, nodes may still get heartbeats from the former primary. */
-const formerPrimaryMs = 2000;
 /** Each wait brings records of its own. So a record pays for looking at only this many, and a timer does the rest. */
 const waitersPerRecord = 16;
 const settleWithinMs = 10;

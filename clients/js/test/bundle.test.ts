@@ -23,7 +23,7 @@ test("the client and its hook are under 25 kB compressed", (t) => {
   const code = bundle('export * from "@fanlight/client"; export * from "@fanlight/client/react"');
   const compressed = gzipSync(code, { level: 9 }).length;
   t.diagnostic(`${code.length} bytes minified, ${compressed} with gzip`);
-  assert.ok(compressed < 24_300);
+  assert.ok(compressed < 24_600);
 });
 
 test("only a program that imports offline storage has its code, which is under 7 kB compressed", (t) => {

@@ -478,7 +478,8 @@ test("an inline mapWith that reads a store follows it", async (t) => {
   assert.equal(app.page.textContent, "10 EUR");
 });
 
-function Looping() {
+function Looping({ work }: { work?: () => void }) {
+  work?.();
   const fields = { id: expression`id`.mapWith((id) => new Money(Number(id))), title: expression`title` };
   const { rows, error } = useLiveQuery(new QueryBuilder().select(fields).from(expression`jobs`));
   const [, setCopy] = useState<typeof rows>([]);
@@ -486,14 +487,39 @@ function Looping() {
   return error?.message;
 }
 
-test("an effect that loops on rows which cannot be compared ends with the remedy", async (t) => {
-  t.mock.method(console, "error", () => {}); // React warns of the loop too.
+for (const renderMs of [0, 20]) {
+  test(`an effect that loops on rows which cannot be compared ends with the remedy: ${renderMs} ms a render`, async (t) => {
+    t.mock.method(console, "error", () => {}); // React warns of the loop too.
+    const world = fakeWorld(t);
+    const app = mount(t, world.client());
+    app.render(<Looping work={() => world.work(renderMs)} />);
+    const node = await world.connect();
+    node.step(reset(node.ids[0]!, ["10", "a"]));
+    await world.pass(20);
+    for (let task = 0; task < 2000 && !app.page.textContent; task++) await world.pass(1);
+    assert.match(app.page.textContent, /useCallback/);
+  });
+}
+
+function Animated({ frame }: { frame: number }) {
+  const fields = { id: expression`id`.mapWith(() => [new Money(frame), frame] as const), title: expression`title` };
+  const { rows, error } = useLiveQuery(new QueryBuilder().select(fields).from(expression`jobs`));
+  return error?.message ?? rows[0]?.id[1];
+}
+
+test("an animation of such rows is no loop, and its last frame shows wherever it ends", async (t) => {
   const world = fakeWorld(t);
   const app = mount(t, world.client());
-  app.render(<Looping />);
+  app.render(<Animated frame={0} />);
   const node = await world.connect();
   node.step(reset(node.ids[0]!, ["10", "a"]));
-  await world.pass(20);
-  for (let task = 0; task < 2000 && !app.page.textContent; task++) await new Promise(setImmediate);
-  assert.match(app.page.textContent, /useCallback/);
+  let frame = 0;
+  for (const frames of [500, 99, 100, 101, 101, 102]) {
+    await world.pass(300);
+    assert.equal(app.page.textContent, `${frame}`);
+    for (let left = frames; left > 0; left--) {
+      app.render(<Animated frame={++frame} />);
+      await world.pass(10);
+    }
+  }
 });

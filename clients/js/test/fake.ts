@@ -274,6 +274,10 @@ export function fakeWorld(t: TestContext) {
     sockets,
     WebSocket,
     pass,
+    /** The clocks run, and no timer does. */
+    work(ms: number) {
+      monotonic += ms;
+    },
     /** Only the wall clock runs. */
     sleep(ms: number) {
       asleep += ms;

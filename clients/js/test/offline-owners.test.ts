@@ -111,6 +111,29 @@ for (const [history, url, left] of [
   });
 }
 
+for (const [later, left] of [
+  [(5n << 33n) | 9n, []],
+  [(6n << 33n) | 7n, ["boiler"]],
+] as const) {
+  test(`rows go when all URLs and the history have changed, unless the database is another: ${later}`, async (t) => {
+    const world = await device(t);
+    world.disk.clear();
+    for (const [url, history, title] of [
+      ["ws://a", (5n << 33n) | 7n, "boiler"],
+      ["ws://b", later, "roof"],
+    ] as const) {
+      const client = world.client({ url, token: ann, storage: offlineStorage({ store: world.tab() }) });
+      client.subscribe(jobs);
+      await world.pass(10);
+      const node = Object.assign(await world.connect(), { history });
+      node.step(reset(node.ids[0]!, ["1", title]));
+      await world.pass(100);
+      client.close();
+    }
+    assert.deepEqual(["boiler", "roof"].filter(world.has), [...left, "roof"]);
+  });
+}
+
 test("claims are told apart by every digit, and not by their order", () => {
   const owners = ["9007199254740992", "9007199254740993", '"9007199254740993"', '"#9007199254740993"'].map((tenant) =>
     claimsOf(jwt(`{"tenant":${tenant}}`)),

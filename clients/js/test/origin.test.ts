@@ -144,3 +144,17 @@ test("an earlier outage does not make a former primary's heartbeat prove a loss"
   while (client.position !== "0/9") node.step();
   await waited;
 });
+
+test("a new client stops waiting for a receipt that the database does not reach, but not for a position", async (t) => {
+  const world = fakeWorld(t);
+  const client = world.client();
+  client.subscribe({ sql: "position" }, { after: "0/99" });
+  client.subscribe({ sql: "receipt" }, { after: `0/99.1.${"0".repeat(36)}` });
+  const node = await world.connect();
+  for (let ms = 0; ms < 3000; ms += 500) {
+    assert.ok(ms > 2000 || node.ids.length === 2);
+    node.step();
+    await world.pass(500);
+  }
+  assert.deepEqual([node.ids.length, node.after, client.results.all.at(-1)!.query.sql], [3, 0, "receipt"]);
+});

@@ -182,6 +182,21 @@ for (const restarts of [false, true]) {
   });
 }
 
+// It fails once that no longer happens. See journal/bugs/known-outbox-after-failover.md.
+test("known bug: the write that is under way at a failover can commit before one that was lost", async (t) => {
+  const world = office(t);
+  const { client } = world.tab(ann);
+  await client.write("add", "a");
+  await world.pass(1000);
+  world.nodesUp = false;
+  world.db.failOver(1);
+  await client.write("add", "b");
+  await world.pass(3000);
+  world.nodesUp = true;
+  await world.pass(6000);
+  assert.deepEqual(world.db.notesOf(ann), ["b", "a"]);
+});
+
 test("a confirmed write shows over saved rows that lack it, and only there", async (t) => {
   const world = office(t);
   const first = world.tab(ann);

@@ -204,22 +204,33 @@ test("saved rows replace preloaded ones only if they are later", async (t) => {
 
 const State = ({ query, from }: { query: Query; from: Preloaded }) => usePreloadedQuery(query, from).state;
 
-test("a preload with a Date is found in another time zone", async (t) => {
-  const world = fakeWorld(t);
-  const zone = process.env.TZ;
-  t.after(() => (zone ? Object.assign(process.env, { TZ: zone }) : delete process.env.TZ));
-  const jobs = pgTable("jobs", { title: text() });
-  const due = new QueryBuilder()
-    .select()
-    .from(jobs)
-    .where(expression`due < ${new Date(1e12)}`);
-  process.env.TZ = "UTC";
-  const from = await fetched(t, tokenOf("ann"), due);
-  process.env.TZ = "Europe/Berlin";
-  const { page, render } = mount(t, world.client({ token: tokenOf("ann") }));
-  render(<State query={due} from={from} />);
-  assert.equal(page.textContent, "stale");
-});
+for (const [type, browserZone, state] of [
+  ["timestamp with time zone", "Europe/Berlin", "stale"],
+  ["date", "Europe/Berlin", "loading"],
+  ["date", "UTC", "stale"],
+]) {
+  test(`a preload with a Date shows where it means the same: ${type}, ${browserZone}`, async (t) => {
+    const world = fakeWorld(t);
+    const zone = process.env.TZ;
+    t.after(() => (zone ? Object.assign(process.env, { TZ: zone }) : delete process.env.TZ));
+    const jobs = pgTable("jobs", { title: text() });
+    const due = new QueryBuilder()
+      .select()
+      .from(jobs)
+      .where(expression`${expression.identifier(type!)} < ${new Date(1e12)}`);
+    process.env.TZ = "UTC";
+    t.mock.method(globalThis, "fetch", async (_: URL, { body }: { body: string }) =>
+      body.includes("2001-09-09")
+        ? Response.json({ position: "0/1", history: "7", results: [{ columns, rows: [["open"]] }] })
+        : Response.json({ code: "22007", message: `invalid input syntax for type ${type}: "?"` }, { status: 400 }),
+    );
+    const from = await preload([due], { url: "ws://a", token: tokenOf("ann") });
+    process.env.TZ = browserZone;
+    const { page, render } = mount(t, world.client({ token: tokenOf("ann") }));
+    render(<State query={due} from={from} />);
+    assert.equal(page.textContent, state);
+  });
+}
 
 test("an old preload does not hide later rows that Drizzle has converted", async (t) => {
   const world = fakeWorld(t);

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { offlineStorage } from "../src/offline/index.js";
 import { ann, device, jobs, notes, shown } from "./device.js";
-import { reset, tokenOf } from "./fake.js";
+import { jwt, reset, tokenOf } from "./fake.js";
 
 const bob = tokenOf("bob");
 const revoked = "invalid JWT: the token was revoked";
@@ -32,6 +32,16 @@ test("a sign-out ends its user's other clients of that store and name, and no ot
     assert.equal(list.result.error?.message, "the user has signed out");
   }
   assert.deepEqual(spared.map(shown), ["loading", "loading", "loading"]);
+});
+
+test("a client that never had a token signs everybody out, but no visitor", async (t) => {
+  const { launch } = await device(t);
+  const others = [await launch(bob), await launch(jwt('{"role":"anon"}'))];
+  await (await launch(() => null)).client.signOut();
+  assert.deepEqual(
+    others.map(({ list }) => shown(list)),
+    ["error", "loading"],
+  );
 });
 
 test("a client that is made right after a sign-out lives, and so does one after a clear", async (t) => {

@@ -38,3 +38,19 @@ func (p *Position) UnmarshalText(text []byte) (err error) {
 // History identifies one unbroken line of positions. Positions of two histories are unrelated,
 // because a primary that is restored to its past uses the same numbers again. Zero is no history.
 type History uint64
+
+// ownBits is how many low bits differ between the histories of one database.
+const ownBits = 33
+
+// Next draws the history that follows h, or a first one. It stays below 2^53, so that any JSON reader keeps it whole.
+// It keeps the high bits, by which a client knows the rows that it saved from this database under other URLs.
+func (h History) Next(random uint64) History {
+	next := History(random>>11 | 1)
+	if h>>ownBits != 0 {
+		next = h>>ownBits<<ownBits | next&(1<<ownBits-1)
+	}
+	if next == h {
+		next ^= 2
+	}
+	return next
+}

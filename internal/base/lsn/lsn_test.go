@@ -13,3 +13,15 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestADatabasesHistoriesShareOnlyTheirHighBits(t *testing.T) {
+	first := History(0).Next(^uint64(0))
+	if first != 1<<53-1 {
+		t.Fatalf("the first is %#x", uint64(first))
+	}
+	for _, random := range []uint64{0, 0x123456789abcdef, ^uint64(0)} {
+		if next := first.Next(random); next == first || next>>33 != first>>33 {
+			t.Errorf("%#x follows %#x", uint64(next), uint64(first))
+		}
+	}
+}

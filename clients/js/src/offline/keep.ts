@@ -5,7 +5,7 @@ import type { ClientEvent } from "../events.js";
 import type { Keeper } from "../keeper.js";
 import { LiveQuery } from "../livequery.js";
 import { mayShow } from "../origin.js";
-import { hasUser, userOf } from "../owner.js";
+import { arePublic, hasUser, userOf } from "../owner.js";
 import type { Item, Progress, Step } from "../records.js";
 import type { Statement } from "../requests.js";
 import type { Results } from "../results.js";
@@ -228,7 +228,7 @@ export class ResultKeeper implements Keeper {
     if (!claims) {
       // A token that has yet to be asked for is the next sign-in's.
       if (this.#started || this.connection.running) this.#left.add(user);
-    } else if (user === userOf(claims) || user === anybody) {
+    } else if ((user === userOf(claims) || user === anybody) && !arePublic(claims)) {
       this.#signedOutElsewhere = true;
       this.#saver.end();
       this.signedOut();

@@ -68,6 +68,9 @@ function parse<T>(text: string | null | undefined): T | undefined {
   }
 }
 
+/** The histories of one database share their high bits. */
+const lineOf = (history: bigint) => history >> 33n || history;
+
 const isAsLate = (claims: Claims, place: Place, other: Place) =>
   mayShow({ ...place, claims }, claims, { ...other, claims });
 
@@ -202,7 +205,10 @@ export class Shelf {
     atOnce?.catch(() => {}); // It is awaited in its turn.
     await this.#write(owner, !!atOnce, async () => {
       if (!leads && (await this.#isOvertaken(claims, place))) return;
-      await (atOnce ?? put());
+      await (atOnce ?? put()).catch(async (error) => {
+        await this.#eraseRows(ownerOf(claims)); // Those of version 0.3.0 would show in their place.
+        throw error;
+      });
       await this.#evict(claims, place);
     });
   }
@@ -403,7 +409,7 @@ export class Shelf {
       const moved =
         its?.person === userOf(spared) &&
         its.user !== userOf(spared, this.cluster) &&
-        (its.place[0] === `${history}` || its.urls?.some((url) => this.#urls.includes(url)));
+        (lineOf(BigInt(its.place[0])) === lineOf(history) || its.urls?.some((url) => this.#urls.includes(url)));
       if (moved || owner === ownerOf(spared)) await this.#erase(owner);
       else dated.push({ owner, at: its?.at ?? 0 });
     }

@@ -220,10 +220,10 @@ export class Entries {
     this.#keys = new Map();
     this.names = [];
     for (const key of keys) {
-      if (!key.startsWith("fanlight")) continue;
+      if (key.startsWith(this.#prefix)) ids.add(key.slice(this.#prefix.length));
+      if (!key.startsWith("fanlight") || key.startsWith(bodies)) continue;
       const [folder, user, id] = key.split("/") as [string, string, string];
       if (folder === "fanlight" && id === "era") this.names.push(decodeURIComponent(user));
-      else if (key.startsWith(this.#prefix)) ids.add(id);
       else if (user === this.user && !this.#keys.get(id)?.push(key)) this.#keys.set(id, [key]);
     }
     for (const id of this.#doubted) if (!ids.has(id)) this.#doubted.delete(id);

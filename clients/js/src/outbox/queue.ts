@@ -257,8 +257,8 @@ export class Queue implements Outbox {
 
   /** Whether a write has left the outbox. One of another writer's is not sent again. */
   #hasLeft(entry: Entry | undefined): boolean {
-    const isOwn = entry && this.#last?.writer.owns(entry.owner);
-    return !!entry?.confirmed && !(isOwn && isDue(entry, this.client.results.servedHistory));
+    if (!entry?.confirmed) return false;
+    return !(isDue(entry, this.client.results.servedHistory) && this.#last?.writer.owns(entry.owner));
   }
 
   #unsent(entries: Entries, ids: readonly string[]): string[] {
@@ -350,7 +350,7 @@ export class Queue implements Outbox {
       if (!last) return { id, name, args: listedArgs, madeAt: new Date(madeAt), refusal, error };
       return last.error === error && last.refusal?.message === refusal?.message ? last : { ...last, refusal, error };
     });
-    this.#show(writes, scope.held.length);
+    this.#show(writes, own.length === entries.byID.size ? 0 : scope.held.length);
     sender.look();
     if (writes.every(({ refusal }) => refusal)) this.#restUnlessUsed();
   }

@@ -30,8 +30,8 @@ export async function startFanlight({ db, nodes = 1, command }: ClusterOptions =
   // The fake client is of use where these are not.
   const [{ spawn }, { createHmac }] = await Promise.all([import("node:child_process"), import("node:crypto")]);
   const program = command ?? process.env.FANLIGHT_COMMAND ?? "fanlight";
-  const source = db ? ["--db", db] : ["--empty"];
-  const child = spawn(program, ["dev", "--json", "--port", "0", "--nodes", `${nodes}`, ...source]);
+  const source = db ? ["--db", db] : [];
+  const child = spawn(program, ["dev", "--empty", "--json", "--port", "0", "--nodes", `${nodes}`, ...source]);
   const end = () => void child.kill();
   process.once("exit", end);
   const ended = new Promise<void>((resolve) => child.once("close", () => resolve()));

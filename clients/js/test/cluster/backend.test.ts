@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Param, sql as raw, type SQL } from "drizzle-orm";
+import { QueryBuilder } from "drizzle-orm/pg-core";
 import WebSocket from "ws";
 import { sql } from "../../src/index.js";
 import { preload, query } from "../../src/server.js";
@@ -25,6 +27,26 @@ test("a query over HTTP gives a subscription's values and errors", async () => {
     body: JSON.stringify({ queries: [{ sql: "SELECT 1", after: "FF/0" }] }),
   });
   assert.match((await misplaced.json()).message, /unknown field "after"/);
+});
+
+test("a preload says which of its results depend on the server's time zone", async () => {
+  const at = new Date(1e12);
+  const ask = (value: SQL) => new QueryBuilder().select({ value: value.as("value") }).from(raw`(SELECT 1) one`);
+  const { results } = await preload(
+    [
+      ask(raw`${at}::timestamptz`),
+      ask(raw`${new Param([at])}::timestamptz[]`),
+      sql`SELECT ${at}::date`,
+      ask(raw`${at}::date`),
+      ask(raw`${at}::timestamptz < ${at}::timestamp`),
+      ask(raw`${at}::text`),
+    ],
+    options,
+  );
+  assert.deepEqual(
+    results.map(({ localParams }) => !!localParams),
+    [false, false, false, true, true, true],
+  );
 });
 
 test("a receipt serves as after, over HTTP and for a subscription", async () => {

@@ -267,8 +267,7 @@ func (m *Member) newHistory() {
 		m.start(Feed{})
 	}
 	if r.wanted == nil || r.wanted.History == r.lease.History {
-		// Histories stay below 2^53, so that any JSON reader keeps them whole.
-		r.created, r.createdAt = lsn.History(m.rand.Uint64()>>11|1), m.awake
+		r.created, r.createdAt = r.lease.History.Next(m.rand.Uint64()), m.awake
 		wanted := r.lease
 		wanted.History, wanted.Generation, wanted.Roster = r.created, r.lease.Generation+1, nil
 		r.wanted = &wanted
