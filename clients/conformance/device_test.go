@@ -1,7 +1,9 @@
 package conformance
 
 import (
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"strings"
@@ -29,10 +31,14 @@ type device struct {
 func newDevice(t *testing.T) *device {
 	t.Parallel()
 	f := &findings{in: map[lsn.History]receipt.Finding{gt.History: committedAt(0x20)}}
+	return &device{t, gt.Start(t, f.serve), newFolder(t)}
+}
+
+func newFolder(t *testing.T) string {
 	folder, err := os.MkdirTemp("", "fanlight-device") //nolint:usetesting // t.TempDir fails the test if a client that closes is still saving.
 	gt.Check(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(folder) })
-	return &device{t, gt.Start(t, f.serve), folder}
+	return folder
 }
 
 // open starts a client on the store. With a token that it must ask for, and is not given, it stays offline.
@@ -246,11 +252,12 @@ func TestASignOutLeavesAnotherDatabasesWrites(t *testing.T) {
 	d := newDevice(t)
 	token := gt.Token(t, "ann")
 	d.open(command{Token: token, Name: "work"}).write("for work")
+	d.open(command{Token: token}).write("for the unnamed")
 	club := d.open(command{Token: token, Name: "club"})
 	club.write("for the club")
-	club.awaitWrites("[for the club] and 0 held")
+	club.awaitWrites("[for the club] and 1 held")
 	club.do(command{Do: "signOut"})
-	if club.expect(reached, "signed out"); !d.has("for work") || d.has("for the club") {
+	if club.expect(reached, "signed out"); !d.has("for work") || !d.has("for the unnamed") || d.has("for the club") {
 		t.Error("the sign-out erased the wrong writes")
 	}
 }
@@ -277,4 +284,42 @@ func TestALinkThatANodeClosesLeavesNoThread(t *testing.T) {
 	s.giveTokens("bad", "worse", "worst")
 	s.expect(steps, "failed 28000")
 	testkit.Eventually(t, "no thread is left", func() bool { return s.answers(command{Do: "showThreads", Text: d.node.Address}, "0") })
+}
+
+// A value of the store is a format, a checksum and a body. A confirmed write's body ends in the time of that.
+func TestAWriteThatWasConfirmedDaysAgoIsNotSentAgain(t *testing.T) {
+	d := newDevice(t)
+	s := d.signIn()
+	session, _ := d.load(s)
+	stop := keepFlushing(t, session, 0x20)
+	file := filepath.Join(d.folder, s.write("old"))
+	s.expect(asks, "write old")
+	s.do(command{Do: "answer", Receipt: aWrite.Receipt})
+	later := &device{t, d.node, newFolder(t)}
+	testkit.Eventually(t, "the confirmation is saved", func() bool {
+		value, _ := os.ReadFile(file)
+		if len(value) == 0 || value[len(value)-1] == 0 {
+			return false
+		}
+		_, sumBytes := binary.Uvarint(value[1:])
+		_, sizeBytes := binary.Uvarint(value[1+sumBytes:])
+		body := value[1+sumBytes+sizeBytes:]
+		aged := binary.AppendVarint(nil, time.Now().Add(-48*time.Hour).UnixMilli())
+		copy(body[len(body)-len(aged):], aged)
+		sealed := binary.AppendUvarint(binary.AppendUvarint(value[:1:1], uint64(crc32.ChecksumIEEE(body))), uint64(len(body)))
+		gt.Check(t, os.WriteFile(filepath.Join(later.folder, filepath.Base(file)), append(sealed, body...), 0o600))
+		return true
+	})
+	stop()
+	s.do(command{Do: "closeClient"})
+	next := later.signIn()
+	next.subscribe("q")
+	session = d.node.Session()
+	first := resetStep(0x10, gt.Expect[delivery.Subscription](session).ID, delivery.ReasonInitial)
+	first.History = gt.History + 1
+	session.Send(first)
+	next.expect(steps, "0/10 q:reset[]")
+	if !next.answers(command{Do: "showWrites"}, "[] and 0 held") {
+		t.Error("the write is due again")
+	}
 }

@@ -118,6 +118,9 @@ func TestTheChartTakesValuesAsTheyAreMeantOrRefusesThem(t *testing.T) {
 			t.Errorf("%s gives\n%s", values, printed)
 		}
 	}
+	if printed, _ := helm(t, "autoscaling: {enabled: true}", "template"); strings.Contains(printed, " replicas:") {
+		t.Error("a release that has always had an autoscaler records a number, which a rollback would put back")
+	}
 	for _, values := range []string{"replica: 6", "replicas: -1", `autoscaling: {enabled: "false"}`, "networkPolicy: {adminFom: []}", "env: {FANLIGHT_ROLES: {a: b}}", "zones: a"} {
 		if _, ok := helm(t, values, "template"); ok {
 			t.Errorf("%s is taken", values)
@@ -134,6 +137,7 @@ func TestNewZonesOrAutoscalingKeepTheNodesThatRun(t *testing.T) {
 	for _, step := range []struct{ values, want string }{
 		{"replicas: 6", "replicas: 6"},
 		{"autoscaling: {enabled: true}", "replicas: 6"},
+		{"{autoscaling: {enabled: true}, cpu: 3}", "replicas: 6"},
 		{"zones: [a, b, c]", "would delete 6 nodes at once"},
 		{`zones: ["", a, b, c]`, "replicas: 6"},
 		{"replicas: 1", "would delete 3 nodes at once"},

@@ -210,6 +210,10 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [edge-7](edge-7.md): A client never resumed over a slow uplink
 - [edge-8](edge-8.md): edge-8: Kysely's dates selected the wrong day, and `bytea` was no Buffer
 - [edge-9](edge-9.md): edge-9: `keepPrevious` showed the former user's rows
+- [edge2-kotlin-discard-erases-unnamed-writes](edge2-kotlin-discard-erases-unnamed-writes.md): In Kotlin, a named client's sign-out erased an unnamed one's writes
+- [edge2-kotlin-repeats-write-after-days](edge2-kotlin-repeats-write-after-days.md): After a fix, Kotlin sent a write again a week later
+- [edge2-rollback-undoes-autoscaling](edge2-rollback-undoes-autoscaling.md): After a fix, a rollback undid the autoscaler's work
+- [edge2-upgrade-holds-saved-writes](edge2-upgrade-holds-saved-writes.md): After a fix, an upgrade held saved writes back
 - [error-ranks-hidden-key](error-ranks-hidden-key.md): Errors listed a view's rows in the order of its hidden key
 - [expired-token-erases-saved-rows](expired-token-erases-saved-rows.md): An expired token erased the saved rows, and a hanging request hid them
 - [extension-off-path](extension-off-path.md): `citext` compared by case on Supabase

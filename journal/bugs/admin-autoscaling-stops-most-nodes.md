@@ -6,8 +6,9 @@
 
 **Cause.** The chart left the field out under autoscaling, so it went back to its default.
 
-**Fix.** It gives the number that the set has now, and at least the autoscaler's minimum.
+**Fix.** A set that has once been given a number goes on getting the one that it has now. One that began under an autoscaler gets none.
+The first fix gave every set its number, and [a rollback then put an old one back](edge2-rollback-undoes-autoscaling.md).
 
-**Cost.** A pipeline that applies the output of `helm template` gets the minimum, and should ignore that field as is usual under an autoscaler.
+**Cost.** `helm template` cannot look at the running set, so a pipeline that applies its output still meets the bug.
 
 **Test.** `TestNewZonesOrAutoscalingKeepTheNodesThatRun`.

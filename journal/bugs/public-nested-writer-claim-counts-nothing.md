@@ -8,6 +8,7 @@
 
 **Fix.** Both clients follow a path [as a node does](../claim-paths.md). If a name finds nothing, all claims count, since it may be a slip for the one that matters.
 
-**Cost.** Writes that were saved under plain names which the token has keep their owner. Others are `held` after the upgrade, until `adopt()`. So are a user's writes when any claim changes, if their token lacks a listed one.
+**Cost.** Writes that were saved under a path are `held` after the upgrade, until `adopt()`. [Those under plain names are not.](edge2-upgrade-holds-saved-writes.md)
+ So are a user's writes when any claim changes, if their token lacks a listed one.
 
 **Tests.** `writer.test.ts`, and `TestAWriteIsHeldInAnotherTenantHoweverThatClaimIsNamed` for Kotlin.

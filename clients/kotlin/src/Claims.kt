@@ -32,6 +32,11 @@ internal class Claims(token: String) {
         return digest(listOf(user, lasting.filterKeys { listed?.contains(it) ?: (it !in sessionClaims) }) + nested)
     }
 
+    /** What writes were saved under while a name that found nothing was ignored. A path meant more than that, so it gives none. */
+    fun earlierWriter(counted: Set<String>?): String? = counted
+        ?.takeIf { names -> names.all { it in lasting || '.' !in it && '/' !in it } }
+        ?.let { names -> digest(listOf(user, lasting.filterKeys { it in names })) }
+
     private companion object {
         val sessionClaims = "aal acr aio amr at_hash auth_time c_hash event_id fva nonce origin_jti rh session_id session_state sid uti".split(" ")
 

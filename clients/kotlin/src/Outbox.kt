@@ -87,7 +87,7 @@ public class Outbox internal constructor(
         when (answer) {
             is Answer.Applied -> {
                 val position = client.position
-                entries[entry.write.id] = entry.copy(write = entry.write.copy(error = null), confirmedIn = history)
+                entries[entry.write.id] = entry.copy(write = entry.write.copy(error = null), confirmedIn = history, confirmedAtMs = System.currentTimeMillis())
                 if (client.results.heldUpBefore(position)) lacking.add(entry.write.id)
                 client.scope.launch { runCatching { noteInStore(entry.write.id, position) } } // Otherwise the next start sends it again.
             }
@@ -129,7 +129,9 @@ public class Outbox internal constructor(
         client.results.version.first { !keeps.value || client.freshness.leftMs > 0 }
     }
 
-    private fun isDone(entry: Entry) = entry.confirmedIn != 0L && client.results.place.history.let { it == 0L || it == entry.confirmedIn }
+    /** After a day the server may have forgotten a write's key, and would apply it twice. */
+    private fun isDone(entry: Entry) = entry.confirmedIn != 0L &&
+        (client.results.place.history in setOf(0L, entry.confirmedIn) || System.currentTimeMillis() - entry.confirmedAtMs > REPEATED_WITHIN_MS)
 
     private fun unsent() = entries.filterValues { it == null || !isDone(it) }
 
@@ -137,12 +139,18 @@ public class Outbox internal constructor(
     internal suspend fun leave(discard: Boolean): Int {
         val writer = lastWriter ?: return onDisk { store().keys().count { it.startsWith(WRITES) } }
         return edit(writer) {
-            for (id in entries.keys - if (discard) emptySet() else unsent().keys) remove(id)
-            entries.size
+            // One that was saved under no name may be another database's.
+            val ours = entries.filterValues { it == null || it.database == database || owns(writer, it) }.keys
+            for (id in ours - if (discard) emptySet() else unsent().keys) remove(id)
+            ours.count { it in entries }
         }
     }
 
-    internal fun ownerOf(claims: Claims) = digest(listOf(cluster, claims.writer(writerClaims)))
+    private fun ownerOf(claims: Claims) = digest(listOf(cluster, claims.writer(writerClaims)))
+
+    private fun ownersOf(claims: Claims) = listOfNotNull(ownerOf(claims), claims.earlierWriter(writerClaims)?.let { digest(listOf(cluster, it)) })
+
+    internal fun owns(claims: Claims, entry: Entry) = entry.owner in ownersOf(claims)
 
     /** The last user's writes go out of sight at once. */
     internal fun followClaims() {
@@ -206,8 +214,8 @@ public class Outbox internal constructor(
     }
 
     private fun own(claims: Claims): List<Entry> {
-        val owner = ownerOf(claims)
-        return entries.values.filterNotNull().filter { it.owner == owner }.sortedBy { it.order }
+        val owners = ownersOf(claims)
+        return entries.values.filterNotNull().filter { it.owner in owners }.sortedBy { it.order }
     }
 
     private fun publish() {
@@ -232,6 +240,7 @@ public class Outbox internal constructor(
 
         /** How long the client must stay live in a write's history before the write is forgotten. */
         const val KEPT_MS = 60_000
+        const val REPEATED_WITHIN_MS = 24 * 60 * 60 * 1000L
         const val LOOK_EVERY_MS = 10_000L
         val random = SecureRandom()
 

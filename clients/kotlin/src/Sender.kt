@@ -54,7 +54,7 @@ internal class Sender(private val client: Client, private val writes: Map<String
         client.outbox.awaitTurn()
         client.tokens.ensure()
         val token = client.tokens.current
-        check(client.outbox.ownerOf(Claims(token)) == entry.owner) { "the client has no token of the write's user" }
+        check(client.outbox.owns(Claims(token), entry)) { "the client has no token of the write's user" }
         val run = checkNotNull(writes[entry.write.name]) { "the client has no write named \"${entry.write.name}\"" }
         // It may block its thread, or ignore a cancellation.
         val call = client.scope.async(Dispatchers.IO) { run(entry.write.args, Attempt(entry.key, token)) }

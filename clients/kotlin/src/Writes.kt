@@ -49,9 +49,17 @@ public enum class Unsent { KEEP_AND_THROW, KEEP, DISCARD }
 
 /**
  * A write as the store has it. Only under the same [owner] is it shown or sent. [database] stands for its client's name,
- * if that had one. [confirmedIn] is the history in which a node has seen its commit, or zero.
+ * if that had one. [confirmedIn] is the history in which a node has seen its commit, or zero, and [confirmedAtMs] when.
  */
-internal data class Entry(val owner: String, val order: Long, val key: String, val write: SavedWrite, val database: String?, val confirmedIn: Long = 0) {
+internal data class Entry(
+    val owner: String,
+    val order: Long,
+    val key: String,
+    val write: SavedWrite,
+    val database: String?,
+    val confirmedIn: Long = 0,
+    val confirmedAtMs: Long = 0,
+) {
     fun encode() = seal {
         string(owner)
         uint(order)
@@ -63,6 +71,7 @@ internal data class Entry(val owner: String, val order: Long, val key: String, v
         cell(write.refusal?.code)
         cell(database)
         fixed64(confirmedIn)
+        int(confirmedAtMs)
     }
 
     companion object {
@@ -71,7 +80,7 @@ internal data class Entry(val owner: String, val order: Long, val key: String, v
             val write = SavedWrite(id, string(), string(), int())
             val (refusal, code) = cell() to cell()
             val entry = Entry(owner, order, key, write.copy(refusal = refusal?.let { Answer.Refused(it, code) }), database = null)
-            if (isEmpty) entry else entry.copy(database = cell(), confirmedIn = fixed64())
+            if (isEmpty) entry else entry.copy(database = cell(), confirmedIn = fixed64(), confirmedAtMs = int())
         }
     }
 }

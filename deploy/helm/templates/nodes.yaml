@@ -13,10 +13,13 @@
 {{- end }}
 {{- /* The sets that run now, which only a live release can show. */}}
 {{- $running := dict }}
+{{- $numbered := dict }}
 {{- $leaving := 0 }}
 {{- range (lookup "apps/v1" "StatefulSet" .Release.Namespace "").items }}
   {{- if eq (toString .spec.serviceName) (printf "%s-peers" $app) }}
     {{- $_ := set $running .metadata.name .spec.replicas }}
+    {{- $scaler := lookup "autoscaling/v2" "HorizontalPodAutoscaler" .metadata.namespace .metadata.name }}
+    {{- $_ := set $numbered .metadata.name (or (not $scaler) (dig "annotations" "fanlight/numbered" "" .metadata)) }}
     {{- if not (has .metadata.name (values $names)) }}{{ $leaving = add $leaving .spec.replicas }}{{ end }}
   {{- end }}
 {{- end }}
@@ -30,13 +33,20 @@
 ---
 apiVersion: apps/v1
 kind: StatefulSet
+{{- /* A number is left to the autoscaler, since a rollback would put an old one back. But once it has been given, leaving it out means 1. */}}
+{{- $hasNumber := or (not .Values.autoscaling.enabled) (eq $replicas 0) (get $numbered $name) }}
 metadata:
   name: {{ $name }}
+  {{- if $hasNumber }}
+  annotations: {fanlight/numbered: "true"}
+  {{- end }}
 spec:
   serviceName: {{ $app }}-peers
-  {{- /* An autoscaler's set keeps its number, and so does one that the operator is emptying into zones. Left out, it would be 1. */}}
+  {{- /* An autoscaler's set keeps its number, and so does one that the operator is emptying into zones. */}}
   {{- $keeps := or .Values.autoscaling.enabled (and (not $zone) (gt (len $zones) 1)) | and (gt $replicas 0) }}
+  {{- if $hasNumber }}
   replicas: {{ $keeps | ternary (max $replicas (get $running $name | default 0)) $replicas }}
+  {{- end }}
   # After an outage the first node may need another's log before it is ready.
   podManagementPolicy: Parallel
   minReadySeconds: 10

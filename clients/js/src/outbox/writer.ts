@@ -50,12 +50,21 @@ function countedClaims(all: Record<string, unknown>, counted: readonly string[] 
   return [...whole.map(([, key, value]) => [key, value]), ...nested.map((path) => claimsAt(all, path))];
 }
 
+/** What counted for saved writes while a name that found nothing was ignored. A path meant more than that, so it gives none. */
+function earlierClaims(all: Record<string, unknown>, counted: readonly string[]): unknown[] | undefined {
+  const present = counted.filter((path) => membersOf(all).some(([name]) => name === path));
+  return counted.every((path) => present.includes(path) || !/[./]/.test(path))
+    ? countedClaims(all, present)
+    : undefined;
+}
+
 /** As whom writes are made. */
 export class Writer {
   /** Names the person, whose writes all lie together. It is empty for a token with no `sub`, which cannot write. */
   readonly user: string;
   /** Names the person, the cluster and the claims that count. Only under the same is a write shown or sent. */
   readonly owner: string;
+  readonly #earlierOwner: string;
   readonly #sub: string;
   #asked = { claims: "", owner: "" };
 
@@ -70,11 +79,14 @@ export class Writer {
     const kept = countedClaims(all, counted);
     this.#sub = typeof sub === "string" ? decodeUTF8(sub.slice(1)) : "";
     this.user = this.#sub && userOf(claims);
-    this.owner = this.#sub && digest(JSON.stringify([cluster, this.user, kept]));
+    const ownerOf = (claims?: unknown[]) =>
+      this.#sub && claims ? digest(JSON.stringify([cluster, this.user, claims])) : "";
+    this.owner = ownerOf(kept);
+    this.#earlierOwner = ownerOf(counted && earlierClaims(all, counted));
   }
 
   owns(owner: string): boolean {
-    return mayShow({ claims: owner, history: 0n, position: 0n }, this.owner);
+    return [this.owner, this.#earlierOwner].some((own) => mayShow({ claims: owner, history: 0n, position: 0n }, own));
   }
 
   /** Whether some claims are of this writer too. */
