@@ -44,7 +44,7 @@ With `wal_level = logical`, a heap record has the whole new row and the old key.
 - **It may leave any transaction out.** Each commit that it does make names the last one before it that may have an entry. The **merge** passes it only once that one has passed, from either side.
   So falling back takes no decision, as with the witness.
 - **The logical stream stays whole,** and moves the slot. Of a commit that has passed, the decoder computes only a digest. A difference, a missing commit or an extra one ends the stream,
-  has all tables copied, and turns transcripts off. That comes some milliseconds after the delivery, so it limits the harm of a bug, and is no proof. If the stream ends in between, that commit [is never compared](bugs/transcript-not-compared.md).
+  has all tables copied, and turns transcripts off. That comes some milliseconds after the delivery, so it limits the harm of a bug, and is no proof. If the stream ends in between, [the next one compares it](bugs/transcript-not-compared.md).
 - Once the scribe has left nothing out for a second, the logical stream is read 8 ms late, in full packets. The gate waits for the witness in any case.
 
 ## What it assumes

@@ -15,6 +15,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/cluster/replica"
 	"github.com/fanlight/fanlight/internal/follow/source"
 	"github.com/fanlight/fanlight/internal/follow/stages"
+	"github.com/fanlight/fanlight/internal/format/entry"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 	"github.com/fanlight/fanlight/internal/tables/image"
 	"github.com/fanlight/fanlight/internal/tables/store"
@@ -165,8 +166,13 @@ func (c *Cluster) openStream(ctx context.Context, f *feed, held *holding) (*sour
 	if err != nil {
 		return nil, err
 	}
+	uncompared, err := held.Uncompared()
+	if err != nil {
+		c.config.Logger.Warn("the last commits of the log cannot be compared with the database's", "error", err)
+		uncompared = entry.Uncompared{} // Whoever next reads that part of the log deals with the damage.
+	}
 	stream, err := c.database.Lead(ctx, source.Start{
-		Generation: f.Generation, Head: head.Position, HeadMicros: head.CommitMicros, Catalog: tables, Skip: f.Skip, Offer: held.Offer,
+		Generation: f.Generation, Head: head.Position, HeadMicros: head.CommitMicros, Catalog: tables, Skip: f.Skip, Offer: held.Offer, Uncompared: uncompared,
 	})
 	if err == nil {
 		c.tell(func(m *member.Member, _ time.Duration) { f.stream = stream; m.Opened(f.ID, stream.Start()) })

@@ -28,7 +28,7 @@ const askStandbys = `SELECT CASE WHEN current_setting('synchronous_standby_names
 	int8in(xid8out(pg_snapshot_xmin(pg_current_snapshot())))`
 
 // run passes on the positions that the stream's user confirms, until ctx ends. It posts a failure that lasts.
-func (g *confirmGuard) run(ctx context.Context, db querier, confirmed *atomic.Uint64, problems *board) {
+func (g *confirmGuard) run(ctx context.Context, db querier, confirmed func() uint64, problems *board) {
 	const topic = "confirming"
 	defer problems.post(topic)
 	workedAt := time.Now()
@@ -36,7 +36,7 @@ func (g *confirmGuard) run(ctx context.Context, db querier, confirmed *atomic.Ui
 	var held uint64
 	var heldUntil int64
 	for wait.Sleep(ctx, reportEvery) == nil {
-		position := confirmed.Load()
+		position := confirmed()
 		var next *int64
 		var oldest int64
 		if position == g.safe.Load() {

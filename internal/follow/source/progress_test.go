@@ -76,7 +76,7 @@ func TestAStreamEndsWhenItCannotMoveTheSlot(t *testing.T) {
 		st := &Stream{source: &Source{stallLimit: stallLimit}, guard: &confirmGuard{}, fence: &fence.Fence{}}
 		ended := make(chan error, 1)
 		go func() { ended <- st.watchProgress(t.Context()) }()
-		go st.guard.run(t.Context(), failingDatabase{}, &st.confirmed, new(board))
+		go st.guard.run(t.Context(), failingDatabase{}, st.confirmed.Load, new(board))
 		st.passage.arrived.Store(1) // Nobody asks for it, as when the node's own tables are behind.
 		if time.Sleep(10 * stallLimit); len(ended) > 0 {
 			t.Fatalf("with nothing to do, it ended with %v", <-ended)

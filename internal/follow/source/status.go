@@ -70,7 +70,7 @@ func (st *Stream) keepTables(ctx context.Context) {
 	s := st.source
 	st.recopier, st.guard = newRecopier(s, st.fence), &confirmGuard{passed: make(chan struct{}, 1)}
 	st.running.Go(func() { st.recopier.run(ctx) })
-	st.running.Go(func() { st.guard.run(ctx, s.pool, &st.confirmed, &s.waits) })
+	st.running.Go(func() { st.guard.run(ctx, s.pool, st.confirmable, &s.waits) })
 }
 
 // watch notices a connection that died without a sign. Silence alone proves nothing, since a sender

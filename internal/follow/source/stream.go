@@ -92,6 +92,8 @@ type Start struct {
 	Catalog    *catalog.Catalog
 	// Skip is zero or a commit before Head. PostgreSQL leaves out the commits up to it.
 	Skip lsn.Position
+	// Uncompared ends at Head. Those commits are never skipped, and the stream fails with ErrHistory unless it bears them out.
+	Uncompared entry.Uncompared
 	// Unless Offer is nil, large transactions are packed as they arrive, and it is called from several goroutines with each of their parts.
 	Offer func(*entry.Part)
 
@@ -111,6 +113,8 @@ func (s *Source) open(ctx context.Context, from Start, duties func(context.Conte
 	generation, head, headMicros, cat, offer := from.Generation, from.Head, from.HeadMicros, from.Catalog, from.Offer
 	if !cat.OnPostgreSQL() {
 		from.Skip = 0
+	} else if len(from.Uncompared.Commits) > 0 {
+		from.Skip = min(from.Skip, from.Uncompared.After)
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	unpin := func() {}
@@ -140,6 +144,9 @@ func (s *Source) open(ctx context.Context, from Start, duties func(context.Conte
 	if cat.OnPostgreSQL() {
 		st.commits = queue.New[*decode.Commit]()
 		st.merge = transcript.NewMerge(st.commits, st.noteArrival)
+		if st.merge.Inherit(from.Uncompared, slot.Confirmed) {
+			decoder.MakeDigests()
+		}
 		st.fence = fence.New(st.withWitness(decoder, fence.Config{
 			Lookout: s.conns.Lookout, Replicate: s.conns.ReplicateBeside, Head: head, HeadMicros: headMicros, Catalog: cat,
 			In: st.commits, Out: st.entries, Expect: decoder.Expect, Seals: s.seals, HasEarlierPeer: s.config.HasEarlierPeer,
@@ -202,6 +209,11 @@ func (st *Stream) Time(delays *stages.Delays) { st.delays.Store(delays) }
 
 // Confirm lets the primary drop the log up to an entry's position. It does not wait.
 func (st *Stream) Confirm(position lsn.Position) { st.confirmed.Store(uint64(position)) }
+
+// confirmable holds the slot at what has been compared, so that the next reader can compare the rest.
+func (st *Stream) confirmable() uint64 {
+	return uint64(st.merge.ComparedBy(lsn.Position(st.confirmed.Load())))
+}
 
 // Close ends the stream, and frees the slot for another.
 func (st *Stream) Close() {

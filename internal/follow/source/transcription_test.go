@@ -1,7 +1,9 @@
 package source
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -15,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/follow/source/transcript"
 	"github.com/fanlight/fanlight/internal/format/entry"
@@ -350,5 +353,44 @@ func transcribeHistory(t *testing.T, random *rand.Rand) {
 	t.Logf("%d commits were transcribed", early)
 	if early < 15 {
 		t.Errorf("only %d commits were transcribed", early)
+	}
+}
+
+func TestWhatAStreamHadNotComparedIsComparedByTheNext(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t, "autovacuum=off")
+	for name, misread := range map[string]uint64{"as sent": 0, "misread": 1} {
+		t.Run(name, func(t *testing.T) {
+			m := follow(t, server.NewDatabase(t), notes)
+			var end entry.Uncompared
+			m.observe = func(e *entry.Entry) {
+				end.After = cmp.Or(e.Claim.ComparedTo, e.Position)
+				end.Commits = slices.DeleteFunc(append(end.Commits, entry.Claimed{Position: e.Position, CommitMicros: e.CommitMicros, Digest: e.Claim.Digest}),
+					func(c entry.Claimed) bool { return c.Position <= end.After })
+			}
+			m.lead()
+			m.exec("INSERT INTO notes VALUES (2, 'small')")
+			m.exec(fill("notes", 100, 10_000))
+			m.beatAndApply()
+			head := m.tables.Head()
+			m.stream.Confirm(head)
+			wantEqual(t, "how far the slot may go", lsn.Position(m.stream.confirmable()), end.After)
+			m.stream.stop(errClosed)
+			m.stream.socket.Close() // The sender's commits are never read.
+			m.resumeSender()
+			m.stream.Close()
+
+			end.Commits[len(end.Commits)-3].Digest += misread
+			from := Start{Generation: m.generation, Head: head, Catalog: m.catalog(), Skip: end.Commits[len(end.Commits)-2].Position, Uncompared: end}
+			eventually(t, "the next stream", func() bool {
+				stream, err := m.source.Lead(t.Context(), from)
+				m.stream = stream
+				return err == nil
+			})
+			defer m.stream.Close()
+			if _, err := m.tryCatchUp(); errors.Is(err, ErrHistory) != (misread != 0) || misread == 0 && err != nil {
+				t.Errorf("it gave %v", err)
+			}
+		})
 	}
 }

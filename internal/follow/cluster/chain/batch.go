@@ -43,7 +43,7 @@ type Batch struct {
 	// Parts holds the ops of the large entries, which body leaves out. Like body, it ends with the items'.
 	Parts []*entry.Part
 
-	// body starts with a list of receipts, and ends with the items' entries. Between may be others, which were
+	// body starts with receipts and claims, and ends with the items' entries. Between may be others, which were
 	// cut off by slicing Items, so that overlapping batches join up without being encoded again.
 	body []byte
 	// plainBytes is the length of body before it was compressed, or zero if it was not.
@@ -69,7 +69,7 @@ type Run struct {
 // NewRun encodes one or more entries. It uses scratch, and returns it for the next call.
 func NewRun(entries []*entry.Entry, scratch []byte) (run *Run, _ []byte, err error) {
 	run = &Run{batch: Batch{Items: make([]Item, len(entries))}}
-	scratch = appendReceipts(scratch[:0], entries)
+	scratch = appendClaims(appendReceipts(scratch[:0], entries), entries)
 	for i, e := range entries {
 		start, inBody, parts := len(scratch), *e, e.Parts
 		if parts == nil {
@@ -192,16 +192,24 @@ func decompress(plain, compressed []byte) error {
 	return err
 }
 
+func (b *Batch) plainBody() ([]byte, error) {
+	if b.plainBytes == 0 {
+		return b.body, nil
+	}
+	body := make([]byte, b.plainBytes)
+	if err := decompress(body, b.body); err != nil {
+		return nil, fmt.Errorf("the batch at %s: %w", b.Last.Position, err)
+	}
+	return body, nil
+}
+
 // UnjoinedEntries is Entries for tables that have staged the parts. It leaves all of those packed.
 func (b *Batch) UnjoinedEntries(arena *entry.Arena) ([]*entry.Entry, error) {
-	body, parts := b.body, b.Parts
-	if b.plainBytes > 0 {
-		body = make([]byte, b.plainBytes)
-		if err := decompress(body, b.body); err != nil {
-			return nil, fmt.Errorf("the batch at %s: %w", b.Last.Position, err)
-		}
+	body, err := b.plainBody()
+	if err != nil {
+		return nil, err
 	}
-	entries := make([]*entry.Entry, len(b.Items))
+	entries, parts := make([]*entry.Entry, len(b.Items)), b.Parts
 	for i, item := range slices.Backward(b.Items) {
 		start := len(body) - item.bytes
 		e, err := arena.Decode(body[start:])
@@ -217,5 +225,6 @@ func (b *Batch) UnjoinedEntries(arena *entry.Arena) ([]*entry.Entry, error) {
 		}
 		entries[i], body = e, body[:start]
 	}
-	return entries, readReceipts(body, entries)
+	_, err = readReceipts(body, entries)
+	return entries, err
 }

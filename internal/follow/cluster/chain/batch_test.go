@@ -157,3 +157,39 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+// The commits are cut into batches that overlap, as two readers' do. Some are large enough to be compressed.
+func TestBatchesTellWhichCommitsAreYetToBeCompared(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		all := commits(10, 200, []int{10, 30_000}[seed%2])
+		var want entry.Uncompared
+		for i, e := range all {
+			if i == 0 || random.IntN(6) == 0 {
+				want = entry.Uncompared{After: e.Position}
+				continue
+			}
+			for len(want.Commits) > 0 && random.IntN(3) == 0 {
+				want.After, want.Commits = want.Commits[0].Position, want.Commits[1:]
+			}
+			e.Claim = entry.Claim{Digest: random.Uint64(), ComparedTo: want.After}
+			want.Commits = append(want.Commits, entry.Claimed{Position: e.Position, CommitMicros: e.CommitMicros, Digest: e.Claim.Digest})
+		}
+		var batches []*Batch
+		for head, from := Origin(7, 0), 0; from < len(all); {
+			to := min(len(all), from+1+random.IntN(5))
+			b := link(t, head, all[random.IntN(from+1):to])
+			batches, head, from = append(batches, b), b.Last, to
+		}
+		var got entry.Uncompared
+		var err error
+		got.After, err = batches[len(batches)-1].ComparedTo()
+		for _, b := range batches {
+			_, decodeErr := b.Entries(new(entry.Arena))
+			err = errors.Join(err, decodeErr, b.AddClaims(&got))
+		}
+		if err != nil || got.After != want.After || !slices.Equal(got.Commits, want.Commits) {
+			t.Fatalf("seed %d: got %v and %v, want %v", seed, got, err, want)
+		}
+	}
+}

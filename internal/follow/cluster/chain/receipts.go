@@ -37,12 +37,13 @@ func appendReceipts(dst []byte, entries []*entry.Entry) []byte {
 }
 
 // readReceipts gives entries their receipts from what is before them in a body. That may list entries which were cut off.
-func readReceipts(front []byte, entries []*entry.Entry) error {
+// It returns what follows the list.
+func readReceipts(front []byte, entries []*entry.Entry) ([]byte, error) {
 	if len(front) == 0 || front[0] != receiptsMark {
 		for _, e := range entries {
 			e.ReceiptsMissing = true
 		}
-		return nil
+		return nil, nil
 	}
 	d := decoder{rest: front[1:]}
 	for position := lsn.Position(d.number()); position != 0 && !d.failed; position = lsn.Position(d.number()) {
@@ -59,7 +60,7 @@ func readReceipts(front []byte, entries []*entry.Entry) error {
 		}
 	}
 	if d.failed {
-		return ErrMalformed
+		return nil, ErrMalformed
 	}
-	return nil
+	return d.rest, nil
 }

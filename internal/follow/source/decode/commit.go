@@ -24,7 +24,7 @@ type Commit struct {
 	Open []uint32
 	// Misfits lists the tables of PostgreSQL's that had changes which Ops lacks. They must be copied again.
 	Misfits []Misfit
-	// Digest covers the changes to tables, if the decoder has a Rival.
+	// Digest covers the changes to tables, if the decoder has a Rival or makes digests.
 	Digest uint64
 
 	runs    []*run

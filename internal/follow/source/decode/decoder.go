@@ -167,6 +167,8 @@ func (d *Decoder) addChange(tx *transaction, id uint32, message []byte) error {
 	tx.matters = true
 	if !tx.known || rel.own == controlTable {
 		tx.add(rel, message, d.catalog.Load())
+	} else if tx.digests {
+		tx.digest = nextDigest(tx.digest, rel, message)
 	}
 	return nil
 }

@@ -24,6 +24,9 @@ func (d *Decoder) Race(rival Rival) {
 	d.rival, d.tx.digests, d.repeat.Entry = rival, true, new(entry.Entry)
 }
 
+// MakeDigests has each Commit get one, also without a rival. It precedes Feed.
+func (d *Decoder) MakeDigests() { d.tx.digests = true }
+
 func nextDigest(digest uint64, rel *relation, message []byte) uint64 {
 	const odd = 0x9E3779B97F4A7C15
 	return (bits.RotateLeft64(digest, 29) ^ rel.digest ^ xxhash.Sum64(message)) * odd

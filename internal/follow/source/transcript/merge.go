@@ -3,7 +3,8 @@
 //
 // A Scribe makes the messages that the logical sender will send, for each transaction that it can be sure of. A Merge passes on whichever
 // copy of a commit comes first, in order, and compares the sender's with the scribe's when that comes. So the logical stream stays whole, and
-// whatever a scribe leaves out costs only time. journal/transcribing-the-log.md has the assumptions.
+// whatever a scribe leaves out costs only time. What a stream has yet to compare when it ends, the next one does.
+// journal/transcribing-the-log.md has the assumptions.
 package transcript
 
 import (
@@ -16,6 +17,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/physical"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
+	"github.com/fanlight/fanlight/internal/format/entry"
 )
 
 // maxLead bounds the commits that have been passed on and not compared, and those that wait for their turn.
@@ -59,6 +61,9 @@ type Merge struct {
 	waitingBytes int
 	claims       []claim
 	drafted      map[uint32]bool
+	// sent is the position of the stream's last commit.
+	sent      lsn.Position
+	inherited inheritance
 }
 
 // NewMerge calls note from any goroutine, one at a time. Only the stream waits for room in the queue.
@@ -90,6 +95,8 @@ func (m *Merge) Sent(c *decode.Commit, arrival physical.Arrival) error {
 	defer m.mu.Unlock()
 	delete(m.drafted, c.Transaction)
 	switch {
+	case m.inherited.refutedBy(c):
+		return fmt.Errorf("%w, in the last reader's commits up to %s", ErrMistaken, c.Position)
 	case !m.Passed(c.RecordAt) && len(m.claims) == 0:
 		m.pass(c, arrival, false)
 	case len(m.claims) == 0 || m.claims[0] != claimOf(c):
@@ -97,8 +104,27 @@ func (m *Merge) Sent(c *decode.Commit, arrival physical.Arrival) error {
 	default:
 		m.claims = m.claims[1:]
 	}
+	m.sent = c.Position
 	m.advance()
 	return nil
+}
+
+// comparedTo is a commit up to which the stream has borne out all, while some are yet to be compared.
+func (m *Merge) comparedTo() lsn.Position {
+	if len(m.inherited.Commits) > 0 {
+		return m.inherited.After
+	}
+	return m.sent
+}
+
+// ComparedBy gives a position that has been passed on, or an earlier one if some commits up to it are yet to be compared.
+func (m *Merge) ComparedBy(position lsn.Position) lsn.Position {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(m.claims)+len(m.inherited.Commits) > 0 {
+		return min(position, m.comparedTo())
+	}
+	return position
 }
 
 // Unproven reports whether a commit up to the position has been passed on, and the logical stream has yet to bear it out.
@@ -132,6 +158,7 @@ func (m *Merge) advance() {
 				break
 			}
 			m.claims = append(m.claims, claimOf(t.Commit))
+			t.Claim = entry.Claim{Digest: t.Digest, ComparedTo: m.comparedTo()}
 			m.pass(t.Commit, t.arrival, true)
 		}
 		n, m.waitingBytes = n+1, m.waitingBytes-bytes

@@ -94,3 +94,42 @@ func TestAMergeFindsEachMistakeThatItHasPassedOn(t *testing.T) {
 		}
 	}
 }
+
+func TestTheNextStreamComparesWhatTheLastHadNot(t *testing.T) {
+	claimed := func(numbers ...int) (all []entry.Claimed) {
+		for _, i := range numbers {
+			all = append(all, entry.Claimed{Position: commitAt(i).Position, Digest: commitAt(i).Digest})
+		}
+		return all
+	}
+	misread, lost := claimed(3, 4, 6), claimed(3, 4, 6)
+	misread[1].Digest++
+	lost[1].Digest, lost[2].CommitMicros = 0, 1
+	for name, c := range map[string]struct {
+		claims  []entry.Claimed
+		start   int
+		refuted bool
+	}{
+		"as sent":               {claims: claimed(3, 4, 6)},
+		"a misread commit":      {claims: misread, refuted: true},
+		"a missed one":          {claims: claimed(3, 6), refuted: true},
+		"an invented one":       {claims: claimed(3, 4, 5, 6), refuted: true},
+		"compared meanwhile":    {claims: misread, start: 4},
+		"another server's past": {claims: lost},
+	} {
+		m := NewMerge(queue.New[*decode.Commit](), func(*decode.Commit, physical.Arrival, bool) {})
+		m.Inherit(entry.Uncompared{After: commitAt(2).Position, Commits: c.claims}, commitAt(c.start).Position)
+		var err error
+		for _, i := range []int{1, 2, 3, 4, 6, 7} {
+			if held := m.ComparedBy(1000); i <= 6 && held > commitAt(max(2, c.start)).Position {
+				t.Errorf("with %s, the slot may go to %s before the commit %d", name, held, i)
+			}
+			if i > c.start && err == nil {
+				err = m.Sent(commitAt(i), physical.Arrival{})
+			}
+		}
+		if errors.Is(err, ErrMistaken) != c.refuted || err == nil && m.ComparedBy(1000) != 1000 {
+			t.Errorf("with %s it gave %v, and the slot may go to %s", name, err, m.ComparedBy(1000))
+		}
+	}
+}
