@@ -14,6 +14,6 @@ The tester's script then showed no handover. The pauses were 8.8 s, 14.9 s and 3
 **What is left.** [A warm standby](../warm-standby.md) has since cut a takeover from about 100 round trips to about 22.
 
 **From about 200 ms, other limits end the stream.** Of six runs of the migration at 200 ms on busy cores, three took 36 to 40 s, one took 135 s, and two had not ended after 150 s. The tester's one run before the fix took 58 s. At 230 ms, runs with and without the fix had mostly not ended after 48 s, so we do not know whether the fix made this worse.
-In the two that did not end, each stream was given up after about 24 s, since the address "no longer leads to the server". In a later run, that check's login had failed with `AfterNetConnect failed: timeout`. So it probably waited behind the reader's own logins, and the driver's timeout replaced `errNoPlace`, which `WatchAddress` would have excused. Other streams ended for 20 s without progress. Neither was mended.
+In the two that did not end, each stream was given up after about 24 s, since the address "no longer leads to the server". In a later run, that check's login had failed with `AfterNetConnect failed: timeout`. So it probably waited behind the reader's own logins, and the driver's timeout replaced `errNoPlace`, which `WatchAddress` would have excused. That error now keeps its name (`TestALoginThatWaitedInVainForItsTurnSaysSo`), but the runs were not repeated. Other streams ended for 20 s without progress, which was not mended.
 
 **Test.** `TestAReaderThatIsFarFromTheDatabaseHandsOverOnlyToANearerOne` in the simulation. `source`'s `TestAStreamOpensInTimeForATakeoverAtADistance` is expected to fail.

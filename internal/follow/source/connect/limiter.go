@@ -78,7 +78,7 @@ func (l *limiter) enter(ctx context.Context) error {
 	select {
 	case l.door <- struct{}{}:
 	case <-ctx.Done():
-		return errors.Join(errNoPlace, ctx.Err())
+		return noPlace(ctx)
 	}
 	for {
 		taken, err := l.take()
@@ -90,12 +90,20 @@ func (l *limiter) enter(ctx context.Context) error {
 			case <-l.freed:
 				continue
 			case <-ctx.Done():
-				err = errors.Join(errNoPlace, ctx.Err())
+				err = noPlace(ctx)
 			}
 		}
 		<-l.door
 		return err
 	}
+}
+
+// noPlace leaves a timeout out, since the driver would give that in place of the whole error.
+func noPlace(ctx context.Context) error {
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return errNoPlace
+	}
+	return errors.Join(errNoPlace, ctx.Err())
 }
 
 // take refuses where waiting would be for a connection to go idle, which the pool would not pass on.
