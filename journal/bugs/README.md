@@ -127,6 +127,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [copy-locked-view-brings-unread-column](copy-locked-view-brings-unread-column.md): A locked view brings a new column to the disks
 - [copy-restarts](copy-restarts.md): A table's copy never ended while a job refilled another
 - [copy-runs-late-expression](copy-runs-late-expression.md): A copy ran the function of an index that was made after its check
+- [copy-status-hides-wait-for-vacuum](copy-status-hides-wait-for-vacuum.md): `status` did not say that a copy waited for a vacuum
 - [core-distant-readers-pass-lease-round](core-distant-readers-pass-lease-round.md): Healthy readers handed over when the database was far away
 - [core-edited-policy-goes-unseen](core-edited-policy-goes-unseen.md): A policy that was edited in its catalog went unseen
 - [core-first-event-sends-revoked-rows](core-first-event-sends-revoked-rows.md): A stream's first event brought a row that had been revoked
@@ -799,7 +800,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [tools-on-standby](tools-on-standby.md): The tools stopped at a standby that the URL listed first
 - [totals-by-catalog](totals-by-catalog.md): Resuming users added up a whole table at each catalog
 - [traceless-left-out](traceless-left-out.md): A left-out table that leaves no trace gets published
-- [transcript-not-compared](transcript-not-compared.md): A transcribed commit may never be compared
+- [transcript-not-compared](transcript-not-compared.md): A transcribed commit might never be compared
 - [trial-chart-admin-tls-fails-probes](trial-chart-admin-tls-fails-probes.md): With TLS on the admin port, the chart's probes failed
 - [trial-chart-misreads-values](trial-chart-misreads-values.md): The chart misread an empty value, a list and zero
 - [trial-claim-path-ignored](trial-claim-path-ignored.md): A claim's path in another spelling found nothing, in silence
@@ -884,3 +885,4 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [zone-minority-starves-first-copy](zone-minority-starves-first-copy.md): Two sides of a cut kept restarting the first copy
 - [zone-refusal-opens-ninth-connection](zone-refusal-opens-ninth-connection.md): Nodes that could not hear each other had nine connections
 - [zone-restarted-standby-resets-roles](zone-restarted-standby-resets-roles.md): A rolling restart reset the readers of row security
+- [zone-young-standby-pauses-failover](zone-young-standby-pauses-failover.md): A failover to a young standby paused updates for 13 s

@@ -28,7 +28,9 @@ func (s *Source) holdExpressions(ctx context.Context, conn *pgx.Conn, table cata
 	var held bool
 	if err := conn.QueryRow(ctx, "SELECT fanlight.hold_expressions($1::oid)", uint32(table)).Scan(&held); err != nil {
 		return err
-	} else if !held {
+	}
+	s.setbacks.noteHeld(table, !held)
+	if !held {
 		return errHeld
 	}
 	var seen, latest []uint32

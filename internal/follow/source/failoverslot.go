@@ -15,6 +15,7 @@ import (
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
+	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 // From version 17, standbys can keep a copy of a slot that is marked for failover, and a stream then goes on from the
@@ -31,9 +32,10 @@ const standbyLookEvery, standbyLooks = time.Second, 3
 const returnLooks = 12
 
 // askRestarted tests whether a slot has the mark, while some standbys have not connected since the server started. A promoted
-// server's former primary will not be back so soon.
+// server's former primary will not be back so soon, so the timeline must be $3, if that is known.
 const askRestarted = `SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND failover
 			AND (NOT synced OR now() < pg_postmaster_start_time() + interval '1 min'))
+		AND $3::text IN ('', left(pg_walfile_name(pg_current_wal_lsn()), 8))
 		AND cardinality($2::text[]) = (SELECT count(*) FROM pg_replication_slots WHERE slot_name::text = ANY ($2::text[]) AND slot_type = 'physical'
 			AND restart_lsn IS NOT NULL AND inactive_since < pg_postmaster_start_time() + interval '1 min')`
 
@@ -88,8 +90,8 @@ func (s *Source) mayFailOver(conn *pgconn.PgConn) bool {
 	return (!s.config.Private || s.config.KeepSlot) && setup.HasFailoverSlots(conn)
 }
 
-// decideMark decides whether the next stream's slot is to have the mark.
-func (s *Source) decideMark(ctx context.Context, conn *pgx.Conn, slot string) error {
+// decideMark decides whether the next stream's slot is to have the mark. The catalog is that at the stream's head.
+func (s *Source) decideMark(ctx context.Context, conn *pgx.Conn, slot string, head *catalog.Catalog) error {
 	if !s.mayFailOver(conn.PgConn()) {
 		return nil
 	}
@@ -101,8 +103,8 @@ func (s *Source) decideMark(ctx context.Context, conn *pgx.Conn, slot string) er
 	}
 	marked := err == nil && len(away) == 0 && !s.standbyStalled.Load()
 	returning := false
-	if err == nil && len(away) > 0 && !s.standbyStalled.Load() {
-		if err := conn.QueryRow(ctx, askRestarted, slot, away).Scan(&returning); err != nil && !sqlstate.StatementFailed(err) {
+	if err == nil && len(away) > 0 && !s.standbyStalled.Load() && head.OnPostgreSQL() {
+		if err := conn.QueryRow(ctx, askRestarted, slot, away, head.Stamp.Server.Timeline).Scan(&returning); err != nil && !sqlstate.StatementFailed(err) {
 			return err
 		}
 	}

@@ -30,6 +30,8 @@ type setback struct {
 	invested time.Duration
 	// interruptions counts the waits behind autovacuum since the table's last whole read.
 	interruptions int
+	// held is set if the last read that needed it could not have the lock which keeps new expressions out.
+	held bool
 }
 
 // note counts a copy that was lost, and how long it had run.
@@ -77,6 +79,17 @@ func (s *setbacks) keepMarked(cat *catalog.Catalog) {
 			delete(s.tables, id)
 		}
 	}
+}
+
+// noteHeld says whether another session has that lock.
+func (s *setbacks) noteHeld(table catalog.TableID, held bool) {
+	s.update(table, func(b *setback) { b.held = held })
+}
+
+func (s *setbacks) isHeld(table catalog.TableID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.tables[table].held
 }
 
 // of gives a table's count, and how long its lost copies had run.

@@ -72,7 +72,7 @@ func (s *Source) makeWay(ctx context.Context, from Start) error {
 	if err := s.widen(ctx); err != nil {
 		return err
 	}
-	return s.conns.With(ctx, func(conn *pgx.Conn) error { return s.decideMark(ctx, conn, s.slotName(from.Generation)) })
+	return s.conns.With(ctx, func(conn *pgx.Conn) error { return s.decideMark(ctx, conn, s.slotName(from.Generation), from.Catalog) })
 }
 
 // requestLog asks for the commits after a position, or after the confirmed one if that is later, and reports whether they come.

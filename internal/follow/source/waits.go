@@ -37,6 +37,8 @@ type waitingTable struct {
 	crowded bool
 	// setbacks counts how often its copy has had to start again.
 	setbacks int
+	// held is set if its copy needs the lock that a vacuum or an index build has.
+	held bool
 	// name is quoted for SQL.
 	name string
 }
@@ -94,6 +96,7 @@ func (s *Source) explainTables(ctx context.Context, waiting map[uint32]*waitingT
 	ids = slices.DeleteFunc(ids, func(id uint32) bool {
 		w := waiting[id]
 		w.setbacks, _ = s.setbacks.of(w.ID)
+		w.held = s.setbacks.isHeld(w.ID)
 		return time.Since(w.since) < explainAfter && w.setbacks < namedAfter
 	})
 	if err != nil || len(ids) == 0 {
@@ -160,6 +163,8 @@ func (w *waitingTable) waitsBehind(lock holders.Lock) bool {
 		return false
 	case w.Publication == "":
 		return w.keyless || lock.BarsPublishing()
+	case w.held && lock.BarsPublishing(): // That takes the same lock.
+		return true
 	}
 	// A copy waits for no writer that began after the mark.
 	return lock.Mode == "AccessExclusiveLock" || lock.Mode == "RowExclusiveLock" && lock.Since.Sub(w.since) < explainEvery

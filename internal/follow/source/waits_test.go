@@ -176,3 +176,19 @@ func TestQueriesStopWaitingForAKeylessTableThatIsNeverFree(t *testing.T) {
 	m.awaitNoWait()
 	wantEqual(t, "the failure once it is published", m.table("busy").CopyFailure, "")
 }
+
+// A query on a less trusted owner's table, as for a generated column or a range, needs the lock that a vacuum has.
+func TestACopyThatWaitsBehindAVacuumNamesIt(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t, "autovacuum=off").URL(), `CREATE ROLE app;
+		CREATE TABLE held (id int PRIMARY KEY, n int, twice int GENERATED ALWAYS AS (2 * id) STORED); ALTER TABLE held OWNER TO app; INSERT INTO held VALUES (1, 1)`)
+	m.verify()
+	m.stream.Close()
+	m.exec("ALTER TABLE held ALTER n TYPE bigint")
+	holder := pgtest.Connect(t, m.ownerURL)
+	must(holder.Exec(t.Context(), "BEGIN; LOCK held IN SHARE UPDATE EXCLUSIVE MODE"))(t)
+	check(t, m.connect())
+	m.awaitWait("public.held", fmt.Sprintf("pg_terminate_backend(%d)", holder.PgConn().PID()))
+	must(holder.Exec(t.Context(), "COMMIT"))(t)
+	m.awaitNoWait()
+}

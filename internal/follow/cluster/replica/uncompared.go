@@ -20,7 +20,8 @@ func (r *Replica) Uncompared() (end entry.Uncompared, err error) {
 		end.After, err = last.ComparedTo()
 		return err
 	})
-	if end.After = max(end.After, start); err == nil {
+	if err == nil {
+		end.After = max(end.After, start)
 		err = r.eachAfter(end.After, func(b *chain.Batch) error { return b.AddClaims(&end) })
 	}
 	if errors.Is(err, changelog.ErrTrimmed) {

@@ -49,7 +49,8 @@ func (p *Pool) join(ctx context.Context, t *Ticket) *Ticket {
 		for t.purpose == urging && at > 0 && p.line[at-1].purpose != urging {
 			at--
 		}
-		if p.line = slices.Insert(p.line, at, t); ctx.Err() != nil {
+		p.line = slices.Insert(p.line, at, t)
+		if ctx.Err() != nil {
 			p.answer(t, nil, ctx.Err())
 		}
 	})
@@ -123,7 +124,8 @@ func (t *Ticket) Withdraw() {
 		case t.purpose == reserving && t.err == nil:
 			p.reserved--
 		}
-		if t.session = nil; t.err == nil {
+		t.session = nil
+		if t.err == nil {
 			t.err = context.Cause(t.ctx)
 		}
 	})

@@ -69,10 +69,11 @@ func (p *Pool) beginLogin(t *Ticket) {
 				}
 				return
 			}
-			if p.open, s.usedAt = append(p.open, s), time.Now(); !s.began.Before(p.outdatedAt) {
+			p.open, s.usedAt, t.loggingIn = append(p.open, s), time.Now(), false
+			if !s.began.Before(p.outdatedAt) {
 				p.retire(p.outdatedAt)
 			}
-			if t.loggingIn = false; waits && (p.line[0].purpose != urging || t.purpose == urging || s.began.Before(p.notBefore)) {
+			if waits && (p.line[0].purpose != urging || t.purpose == urging || s.began.Before(p.notBefore)) {
 				p.take(s, t.purpose)
 				p.answer(t, s, nil)
 			} else {
