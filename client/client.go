@@ -85,6 +85,8 @@ type Client struct {
 	putOff        int  // how often releaseWaiters has been called since the waiters were last judged
 	makingUp      bool // set while a timer is due to judge them
 	lastInquiry   uint32
+	ahead         []askedAhead
+	leftHistory   bool      // After may then be a position of the last one, and is no longer sent
 	interrupted   time.Time // when it last turned live again, entered another history or found a write lost, as after a failover
 	askingAgain   bool
 	expiry        *time.Timer // nil until watchExpiry needs it

@@ -109,7 +109,7 @@ func (c *Client) markStaleness(now time.Time) time.Duration {
 	c.mu.Lock()
 	c.stale = stale
 	if !stale {
-		c.doubtPositions()
+		c.interrupted = time.Now()
 	}
 	c.notifyAll()
 	c.mu.Unlock()

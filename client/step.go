@@ -24,7 +24,7 @@ func (c *Client) advance(record *protocol.Record) error {
 		c.applyItem(&record.Items[i], before)
 	}
 	if leaves {
-		c.doubtPositions()
+		c.leaveHistory()
 	}
 	c.mu.Unlock()
 

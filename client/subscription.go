@@ -37,8 +37,12 @@ func (c *Client) Subscribe(query Query) *Subscription {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := &Subscription{client: c, query: query, err: c.err}
-	if s.err == nil {
-		s.subscribe()
+	if s.err != nil {
+		return s
+	}
+	s.subscribe()
+	if query.After > c.position {
+		c.ahead = append(c.ahead, askedAhead{s, time.Now()})
 	}
 	return s
 }
@@ -117,7 +121,7 @@ func (s *Subscription) subscribe() {
 	c.lastID++
 	s.id, c.subscriptions[c.lastID] = c.lastID, s
 	request := &protocol.Request{Kind: protocol.RequestSubscribe, ID: s.id, SQL: s.query.SQL, Params: s.query.Params}
-	if s.history == 0 && c.interrupted.IsZero() { // A failover may have lost After.
+	if s.history == 0 && !c.leftHistory {
 		request.Position = s.query.After
 	}
 	c.send(request)

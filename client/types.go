@@ -46,7 +46,8 @@ type Query struct {
 	SQL string
 	// Params are the values of $1, $2 and so on, as untyped text.
 	Params []Cell
-	// After, if set, makes the node plan and answer the query only at or past this position.
+	// After, if set, makes the node plan and answer the query only at or past this position, unless the history changes.
+	// If the database is short of it after an outage, the subscription ends with [ErrLostPosition].
 	After Position
 	// Tag is for the application's own use, such as finding its state in Config.OnEvent.
 	Tag any

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -124,7 +123,7 @@ func (c *Client) judgeWaiters() {
 		if err != nil {
 			w.outcome <- err
 			if c.interrupted.IsZero() {
-				c.doubtPositions()
+				c.interrupted = time.Now()
 			}
 			return true
 		}
@@ -151,22 +150,6 @@ func (c *Client) hasLost(w *waiter) bool {
 		failedOver = c.interrupted
 	}
 	return c.position < w.position && c.freshness.covers(w.called) && c.freshness.covers(failedOver)
-}
-
-// doubtPositions asks again for what waits for a position that a failover may have lost. A first result
-// holds every commit before its request all the same.
-func (c *Client) doubtPositions() {
-	c.interrupted = time.Now()
-	for _, id := range slices.Sorted(maps.Keys(c.subscriptions)) {
-		s := c.subscriptions[id]
-		if s.history != 0 || s.query.After <= c.position {
-			continue
-		}
-		if s.retry == nil {
-			c.send(&protocol.Request{Kind: protocol.RequestUnsubscribe, ID: id})
-			s.subscribe()
-		}
-	}
 }
 
 // askAgain asks for another progress record in a moment, in case the one that follows the heartbeat seems too old.

@@ -61,7 +61,7 @@ func TestNothingWaitsForAPositionThatAnOutageLost(t *testing.T) {
 func loseAPosition(t *testing.T, newHistory bool) {
 	n := gt.Start(t)
 	c := start(t, client.Config{}, n)
-	c.Subscribe(client.Query{SQL: "q", After: 500})
+	first := c.Subscribe(client.Query{SQL: "q", After: 500})
 	session := n.Session()
 	gt.Expect[delivery.Subscription](session)
 	session.Sink.Flush(gt.History, 400, 0)
@@ -76,13 +76,19 @@ func loseAPosition(t *testing.T, newHistory bool) {
 		})
 	}
 	session.Sink.Flush(history, position, 0)
-	for asked := (delivery.Subscription{}); asked.ID == 0; {
+	for asked := (delivery.Subscription{}); asked.ID == 0 && newHistory; {
 		if asked, _ = gt.Expect[any](session).(delivery.Subscription); asked.After != 0 {
 			t.Fatalf("it still asks for a result after %s", asked.After)
 		}
 	}
-	c.Subscribe(client.Query{SQL: "later", After: 500})
-	for asked := (delivery.Subscription{}); asked.SQL != "later"; {
+	later := c.Subscribe(client.Query{SQL: "later", After: 500})
+	if !newHistory {
+		testkit.Eventually(t, "both queries end", func() bool {
+			session.Sink.Flush(history, position, 0)
+			return errors.Is(first.Result().Err, client.ErrLostPosition) && errors.Is(later.Result().Err, client.ErrLostPosition)
+		})
+	}
+	for asked := (delivery.Subscription{}); asked.SQL != "later" && newHistory; {
 		if asked, _ = gt.Expect[any](session).(delivery.Subscription); asked.After != 0 {
 			t.Fatalf("a later query asks for a result after %s", asked.After)
 		}

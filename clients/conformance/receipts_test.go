@@ -110,3 +110,15 @@ func TestANodeThatKnowsNoReceiptsIsNotAskedAboutThem(t *testing.T) {
 		s.expectNone(drops)
 	})
 }
+
+func TestAQueryIsNotAnsweredBeforeItsPositionAfterAnOutage(t *testing.T) {
+	each(t, func(t *testing.T, s *subject) {
+		n := gt.Start(t)
+		session, _ := s.hold(n, n.URL)
+		s.do(command{Do: "subscribe", SQL: "later", Position: "A/5"})
+		s.expect(marks, "stale")
+		keepFlushing(t, session, 0x10)
+		s.expect(steps, "0/10 later:end[]")
+		s.shows("later", "error 08007")
+	})
+}

@@ -10,8 +10,8 @@
 
 **Cost.** A position that has yet to be committed no longer delays a query then.
 
-**A second fix.** A new client still waited. A receipt is from before a commit that has been made, so the TypeScript client drops it once it is fresh as of 2 s after the request, and still short of it.
+**A second fix.** A new client still waited. A receipt is from before a commit that has been made, so the TypeScript and Kotlin clients drop it once they are fresh as of 2 s after the request, and still short of it.
 
-**What is left.** A bare position that was lost cannot be told from a later one, for which a query has to wait.
+**What is left.** A bare position that was lost cannot be told from a later one, for which a query has to wait, [unless there was an outage](link-go-after-is-dropped.md).
 
 **Test.** `TestNothingWaitsForAPositionThatANewHistoryLacks`, and "a new history ends the waits…" and "a new client stops waiting for a receipt…" in `clients/js/test/origin.test.ts`.

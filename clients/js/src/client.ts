@@ -111,7 +111,7 @@ export class Client {
   /** @internal */
   open(query: Compiled, { after }: SubscribeOptions): LiveQuery {
     const subscription = new LiveQuery(this.results, query, after === undefined ? 0n : parsePosition(after));
-    if (after && isReceipt(after)) this.results.awaitReceipt(subscription);
+    if (after) this.results.askAhead(subscription, isReceipt(after));
     this.use();
     if (!this.results.keeper?.adopt(subscription)) this.results.request(subscription);
     if (this.error) subscription.drop(this.error);

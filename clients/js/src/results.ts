@@ -1,5 +1,5 @@
 import type { Claims } from "./claims.js";
-import { FanlightError, Violation } from "./errors.js";
+import { FanlightError, Violation, WriteError } from "./errors.js";
 import type { ClientEvent } from "./events.js";
 import { Freshness, formerPrimaryMs } from "./freshness.js";
 import type { Keeper } from "./keeper.js";
@@ -37,7 +37,7 @@ export class Results implements Registry {
   pending: Result<never> = loading;
   readonly freshness = new Freshness(
     () => {
-      if (!this.freshness.stale) this.doubtPositions();
+      if (!this.freshness.stale) this.interrupted = now();
       this.notifyAll();
       this.emit({ kind: this.freshness.stale ? "stale" : "live" });
     },
@@ -46,8 +46,10 @@ export class Results implements Registry {
   /** In the order of their ids, which a connection needs. */
   readonly byID = new Map<number, LiveQuery>();
   private lastID = 0;
-  /** As of when the client must be fresh to give up on each. */
-  private readonly afterReceipts = new Map<LiveQuery, Moment>();
+  /** The subscriptions that may wait for their `after`, with the time by which a commit there would be known. */
+  private readonly ahead = new Map<LiveQuery, { due: Moment; isReceipt: boolean }>();
+  /** An `after` may then be a position of the last history, and is no longer sent. */
+  private leftHistory = false;
   /** Whether the node takes a summary with a subscribe. It is not known before a connection's first pong. */
   private continues: boolean | undefined;
   /** Set if the client has a `storage`. */
@@ -114,7 +116,7 @@ export class Results implements Registry {
     this.byID.delete(subscription.id);
     subscription.id = ++this.lastID;
     this.byID.set(subscription.id, subscription);
-    const after = this.interrupted ? 0n : subscription.after;
+    const after = this.leftHistory ? 0n : subscription.after;
     this.pacer.open(subscription.id, requests.subscribe(subscription.id, subscription.query, after, summary));
   }
 
@@ -226,13 +228,12 @@ export class Results implements Registry {
     const changes = items.flatMap((item) => this.byID.get(item.id)?.apply(item, before.position) ?? []);
     this.servedHistory = record.history;
     if (record.history !== before.history) this.awaited = 0n;
-    if (before.history && record.history !== before.history) this.doubtPositions();
+    if (before.history && record.history !== before.history) this.leaveHistory();
     if (record.kind === "progress" && this.owner !== this.accepted) {
       this.owner = this.accepted;
       for (const { held } of this.all) if (held) held.origin.claims = this.owner;
       this.onOutdated?.();
     }
-    this.passLostReceipts();
     this.keeper?.advanced(record);
     // Under other claims a patch stays only while no result is replaced. Nobody may have looked at it in between.
     const patchCount = this.patches.length;
@@ -246,6 +247,7 @@ export class Results implements Registry {
       this.emit({ kind: "progress", position: formatPosition(record.position) });
     }
     if (this.patches.length < patchCount) this.notifyAll();
+    this.passLostPositions();
   }
 
   /** Ends a subscription that the node turned down without a step. */
@@ -260,31 +262,37 @@ export class Results implements Registry {
     if (held) held.cursor = cursor;
   }
 
-  /** Notes that a subscription's `after` is a receipt's, and so from before a commit that has been made. */
-  awaitReceipt(subscription: LiveQuery): void {
-    this.afterReceipts.set(subscription, plus(now(), formerPrimaryMs));
+  /** Notes a subscription that has an `after`. */
+  askAhead(subscription: LiveQuery, isReceipt: boolean): void {
+    this.ahead.set(subscription, { due: plus(now(), formerPrimaryMs), isReceipt });
   }
 
-  /** Stops waiting for the receipts that the database is proved not to reach. They are of writes that it has lost. */
-  private passLostReceipts(): void {
-    for (const [subscription, due] of this.afterReceipts) {
-      const waits = subscription.after > this.place.position && this.byID.has(subscription.id);
-      if (waits && !this.freshness.covers(due)) continue;
-      this.afterReceipts.delete(subscription);
-      if (!waits) continue;
-      subscription.after = 0n;
-      this.remove(subscription);
-      subscription.restart();
+  /**
+   * Answers the queries that wait for a lost write. A bare position may be a later one, so its query cannot be answered.
+   * After an outage it ends, since a failover may have lost the position.
+   */
+  private passLostPositions(): void {
+    const { freshness, interrupted } = this;
+    for (const [subscription, { due, isReceipt }] of this.ahead) {
+      const waits = subscription.after > this.place.position && this.byID.has(subscription.id) && !this.leftHistory;
+      const isLost = waits && (interrupted ? freshness.covers(interrupted) : isReceipt) && freshness.covers(due);
+      if (isLost || !waits) this.ahead.delete(subscription);
+      if (isLost && isReceipt) this.dropAfter(subscription);
+      else if (isLost) this.reject(subscription.id, new WriteError("unknown"));
     }
   }
 
-  /** A failover may have lost an `after`. A subscribe holds every commit before it all the same. */
-  doubtPositions(): void {
+  private leaveHistory(): void {
     this.interrupted = now();
-    for (const subscription of this.all.filter(({ after }) => after > this.place.position)) {
-      this.remove(subscription);
-      subscription.restart();
-    }
+    this.leftHistory = true;
+    for (const one of this.all) if (one.after > this.place.position) this.dropAfter(one);
+  }
+
+  /** A first result holds every commit before its request all the same. */
+  private dropAfter(subscription: LiveQuery): void {
+    subscription.after = 0n;
+    this.remove(subscription);
+    subscription.restart();
   }
 
   private announce(changes: Change[], step: Pick<Step, "commitMicros" | "first" | "replayed">): void {

@@ -128,7 +128,7 @@ export class Waits {
       const failure = this.#failure(waiter);
       if (failure) {
         waiter.settle(failure);
-        if (!results.interrupted) results.doubtPositions();
+        results.interrupted ??= now();
       } else if (!freshness.covers(called)) {
         if (results.reached(position) && !freshness.stale) this.#askAgain();
       } else if (this.#isKnown(waiter) && position <= results.place.position) {

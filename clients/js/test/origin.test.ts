@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import type { FanlightError } from "../src/errors.js";
 import { sql } from "../src/index.js";
 import { fakeWorld, reset, seeded, tokenOf } from "./fake.js";
 
@@ -109,7 +110,7 @@ for (const failover of ["a new history", "an outage", "a failover that never sho
     client
       .mutate({ optimistic: ({ patch }) => patch(jobs, () => [{ id: 1n, title: "lost" }]), run: () => "0/99" })
       .catch((error) => (code = error.code));
-    client.subscribe({ sql: "later" }, { after: "0/99" });
+    const later = client.subscribe({ sql: "later" }, { after: "0/99" });
     await world.pass(10);
     if (failover === "an outage") await world.pass(2000);
     else if (failover === "a new history") node.restore();
@@ -124,9 +125,17 @@ for (const failover of ["a new history", "an outage", "a failover that never sho
       node.step();
       await world.pass(10);
     }
-    assert.deepEqual([code, list.result.rows, node.after], ["08007", [], 0]);
-    client.subscribe({ sql: "still later" }, { after: "0/99" });
-    assert.equal(node.after, 0);
+    assert.deepEqual([code, list.result.rows], ["08007", []]);
+    const afters = [node.after];
+    const both = [later, client.subscribe({ sql: "still later" }, { after: "0/99" })];
+    afters.push(node.after);
+    for (let second = 0; second < 4; second++) {
+      await world.pass(1000);
+      node.step();
+    }
+    const codes = both.map(({ result }) => (result.error as FanlightError | undefined)?.code);
+    if (failover === "a new history") assert.deepEqual([...afters, ...codes], [0, 0, undefined, undefined]);
+    else assert.deepEqual([...afters, ...codes], [0x99, 0x99, "08007", "08007"]);
   });
 }
 

@@ -101,7 +101,7 @@ public class Client(
     public fun subscribe(sql: String, params: List<Any?> = emptyList(), after: String? = null): Subscription {
         val statement = Statement(sql, params.map(::parameter))
         val from = after?.let(Position::parse) ?: Position.ZERO
-        return Subscription(this).also { post { results.open(it, statement, from) } }
+        return Subscription(this).also { post { results.open(it, statement, from, afterReceipt = after?.contains('.') == true) } }
     }
 
     /** Gives several of the client's results at one position, so that none shows a transaction which another lacks. */

@@ -39,13 +39,16 @@ internal class Results(private val client: Client, private val keepClosed: Int) 
             trim()
         }
 
+    /** An `after` may then be a position of the last history, and is no longer sent. */
+    private var leftHistory = false
+
     val all: Collection<LiveQuery> get() = byId.values
 
-    fun open(subscription: Subscription, statement: Statement, after: Position) {
+    fun open(subscription: Subscription, statement: Statement, after: Position, afterReceipt: Boolean) {
         // Only a screen that is open already may go on with the rows of earlier claims until the node has answered.
         if (origin?.context != client.tokens.claims?.context) closed.filter { it.statement == statement }.forEach(::forget)
         val kept = closed.find { after == Position.ZERO && it.statement == statement }?.also(closed::remove)
-        val query = kept ?: LiveQuery(statement, after)
+        val query = kept ?: LiveQuery(statement, if (leftHistory) Position.ZERO else after, afterReceipt)
         query.subscription = subscription
         subscription.query = query
         open.add(subscription)
@@ -108,11 +111,27 @@ internal class Results(private val client: Client, private val keepClosed: Int) 
         if (query.subscription != null) request(query)
     }
 
-    /** Asks again for what waits for a position that a failover may have lost. A first result holds every earlier commit all the same. */
-    fun doubtPositions() {
-        for (query in all.filter { it.after > place.position }) {
-            query.after = Position.ZERO
-            if (query.retry == null) restart(query)
+    /** A first result holds every commit before its request all the same. */
+    private fun dropAfter(query: LiveQuery) {
+        query.after = Position.ZERO
+        if (query.retry == null) restart(query)
+    }
+
+    private fun leaveHistory() {
+        leftHistory = true
+        client.waits.interrupt()
+        all.filter { it.after > place.position }.forEach(::dropAfter)
+    }
+
+    /** Answers the queries that wait for a lost write, and ends those that wait for a lost position. */
+    fun passLostPositions(isLost: (LiveQuery) -> Boolean) {
+        for (query in all.filter { it.after > place.position && isLost(it) }) {
+            if (query.afterReceipt) {
+                dropAfter(query)
+            } else {
+                client.send(Requests.unsubscribe(query.id))
+                reject(Item.End(query.id, WriteException(lost = false)))
+            }
         }
     }
 
@@ -188,7 +207,7 @@ internal class Results(private val client: Client, private val keepClosed: Int) 
         val changes = outcomes.mapNotNull { (query, outcome) -> if (byId[query.id] === query) apply(query, outcome.first, outcome.second) else null }
         if (outcomes.isNotEmpty() || enters) publish(outcomes.keys)
         client.shelf?.touch(onlyPosition = outcomes.isEmpty())
-        if (leaves) client.waits.interrupt()
+        if (leaves) leaveHistory()
         if (changes.isNotEmpty()) client.emit(Event.Step(place.position, changes, place.commitMicros / 1000, step.first, step.replayed))
     }
 

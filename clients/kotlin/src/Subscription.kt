@@ -30,7 +30,8 @@ public class Subscription internal constructor(private val client: Client) : Aut
 internal class Held(val table: Table, val cursor: ByteArray, val frozenAt: Position? = null)
 
 /** The client's side of a subscription. One with no [subscription] is kept only to be saved. */
-internal class LiveQuery(val statement: Statement, var after: Position = Position.ZERO) {
+internal class LiveQuery(val statement: Statement, var after: Position = Position.ZERO, val afterReceipt: Boolean = false) {
+    val asked = now()
     var subscription: Subscription? = null
     var id = 0L
 

@@ -52,7 +52,6 @@ internal class Waits(private val client: Client) {
 
     fun interrupt() {
         interrupted = now()
-        client.results.doubtPositions()
     }
 
     fun hear(finding: Record.Finding) {
@@ -71,8 +70,12 @@ internal class Waits(private val client: Client) {
                 if (!client.freshness.covers(waiter.called)) askAgain() else if (found) waiter.done.complete(Unit)
             } catch (error: WriteException) {
                 waiter.done.completeExceptionally(error)
-                client.results.doubtPositions()
+                if (interrupted == NEVER) interrupt()
             }
+        }
+        // A receipt is of a commit that has been made. A position may be a later one, unless there was an outage.
+        client.results.passLostPositions { query ->
+            (query.afterReceipt || interrupted != NEVER) && client.freshness.covers(maxOf(query.asked + FORMER_PRIMARY_MS, interrupted))
         }
     }
 
