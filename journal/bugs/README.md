@@ -213,8 +213,10 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [edge-9](edge-9.md): edge-9: `keepPrevious` showed the former user's rows
 - [edge2-kotlin-discard-erases-unnamed-writes](edge2-kotlin-discard-erases-unnamed-writes.md): In Kotlin, a named client's sign-out erased an unnamed one's writes
 - [edge2-kotlin-repeats-write-after-days](edge2-kotlin-repeats-write-after-days.md): After a fix, Kotlin sent a write again a week later
+- [edge2-old-tab-write-passes-new-one](edge2-old-tab-write-passes-new-one.md): An old tab's write passed an earlier one of a new tab
 - [edge2-rollback-undoes-autoscaling](edge2-rollback-undoes-autoscaling.md): After a fix, a rollback undid the autoscaler's work
 - [edge2-upgrade-holds-saved-writes](edge2-upgrade-holds-saved-writes.md): After a fix, an upgrade held saved writes back
+- [edge2-write-due-again-does-not-show](edge2-write-due-again-does-not-show.md): A write that was due again after a failover did not show
 - [error-ranks-hidden-key](error-ranks-hidden-key.md): Errors listed a view's rows in the order of its hidden key
 - [expired-token-erases-saved-rows](expired-token-erases-saved-rows.md): An expired token erased the saved rows, and a hanging request hid them
 - [extension-off-path](extension-off-path.md): `citext` compared by case on Supabase
@@ -389,6 +391,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [limit-collecting-reader-loses-lease](limit-collecting-reader-loses-lease.md): A reader lost the lease during a garbage collection
 - [limit-starved-reader-keeps-log](limit-starved-reader-keeps-log.md): A reader that lacked cores kept the lease
 - [lingering-limit](lingering-limit.md): Unmounted hooks took the subscriptions of those on show
+- [link-go-after-is-dropped](link-go-after-is-dropped.md): A query was answered before its `after`, once results had been stale
 - [link-go-busy-worker-loses-changes](link-go-busy-worker-loses-changes.md): A busy worker was ended as idle, and lost transactions
 - [link-go-clock-step-calls-write-lost](link-go-clock-step-calls-write-lost.md): In Go, a step of the wall clock called a committed write lost
 - [link-go-tenant-switch-keeps-rows](link-go-tenant-switch-keeps-rows.md): In Go, another tenant's token left the last one's rows during an outage

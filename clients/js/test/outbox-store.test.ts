@@ -182,6 +182,39 @@ for (const restarts of [false, true]) {
   });
 }
 
+test("a write that is due again shows until it has gone, also after a start with no signal", async (t) => {
+  const world = office(t);
+  const { proxy } = world;
+  const first = world.tab(ann);
+  const list = first.client.subscribe(notes);
+  await first.client.write("add", "a");
+  await world.pass(1000);
+  world.proxy = noSignal;
+  world.db.failOver(1);
+  await world.pass(2000);
+  assert.deepEqual([titles(list), first.waiting()], [["a"], ["a"]]);
+  first.kill();
+  world.nodesUp = false;
+  const { client, waiting } = world.tab(ann);
+  const again = client.subscribe(notes);
+  await world.pass(100);
+  assert.deepEqual([titles(again), waiting()], [["a"], ["a"]]);
+  await Object.assign(world, { nodesUp: true, proxy }).pass(4000);
+  assert.deepEqual([titles(again), waiting(), client.results.patches], [["a"], [], []]);
+});
+
+test("what a tab of that release writes later goes after this one's writes", async (t) => {
+  const { world } = upgraded(t);
+  const { client, waiting } = world.tab(ann);
+  await client.write("add", "new");
+  const [key, text] = [...world.disk].find(([, value]) => value.includes("untried"))!;
+  await world.pass(5000);
+  const later = { id: "later", key: "later", order: 9, args: printArgs("later"), madeAt: Date.now() };
+  world.disk.set(key.replace(/\w+$/, "later"), JSON.stringify({ ...JSON.parse(text), ...later }));
+  await client.write("add", "last");
+  assert.deepEqual(waiting(), ["no! refused", "tried", "untried", "new", "later", "last"]);
+});
+
 // It fails once that no longer happens. See journal/bugs/known-outbox-after-failover.md.
 test("known bug: the write that is under way at a failover can commit before one that was lost", async (t) => {
   const world = office(t);

@@ -18,6 +18,8 @@ import type { Writer } from "./writer.js";
 
 /** How often a write is asked for, of a store that gives other values, before it counts as unreadable. */
 const readTries = 5;
+/** Orders of format 1 count from 1, and later ones from the clock. */
+const leastTimedOrder = 1e9;
 
 /** The users of whom a store has writes. */
 export const usersIn = async (store: Store): Promise<string[]> => [
@@ -66,7 +68,15 @@ export class Entries {
   /** All that can be read, in the order of sending. */
   get all(): Entry[] {
     const all = [...this.byID.values()].filter((entry) => !!entry);
-    return all.sort((a, b) => a.order - b.order || (a.id < b.id ? -1 : 1));
+    all.sort((a, b) => a.order - b.order || (a.id < b.id ? -1 : 1));
+    if (!(all[0] && all[0].order < leastTimedOrder)) return all;
+    // A tab of an earlier release counts its writes apart, so only the clock can place them among the others.
+    let latest = 0;
+    const timed = all.map((entry) => {
+      if (entry.order < leastTimedOrder) latest = Math.max(latest, entry.madeAt);
+      return { entry, at: entry.order < leastTimedOrder ? latest : entry.order };
+    });
+    return timed.sort((a, b) => a.at - b.at).map(({ entry }) => entry);
   }
 
   of(writer: Writer): Entry[] {
@@ -79,7 +89,8 @@ export class Entries {
 
   /** The clock puts it after those that cannot be read just now. */
   get nextOrder(): number {
-    return [...this.byID.values()].reduce((last, entry) => Math.max(last, entry?.order ?? 0), Date.now()) + 1;
+    const later = (last: number, entry: Entry | undefined) => Math.max(last, entry?.order ?? 0, entry?.madeAt ?? 0);
+    return [...this.byID.values()].reduce(later, Math.max(Date.now(), leastTimedOrder)) + 1;
   }
 
   /** Returns whether the notice is about this user. */

@@ -46,7 +46,7 @@ export interface Entry extends Mark {
   readonly madeAt: number;
 }
 
-/** Whether a write is to be sent by a client that nodes serve in a history. A new one may lack what was confirmed in the last. */
+/** Whether a write is to be sent by a client whose rows are of a history. A new one may lack what was confirmed in the last. */
 export const isDue = ({ refusal, confirmed }: Entry, history: bigint): boolean =>
   !refusal &&
   (!confirmed || (!!history && confirmed.stand[0] !== `${history}` && Date.now() - confirmed.at < keptAtMostMs));
@@ -86,7 +86,7 @@ function isSound({ owner, key, order, sent, confirmed }: Mark): boolean {
 export function parseBody(head: Head, pieces: readonly (string | null | undefined)[]): Entry | undefined {
   try {
     const args = head.parts ? pieces.map((piece) => JSON.parse(piece ?? "")).join("") : head.args;
-    const named = typeof head.id === "string" && typeof head.name === "string";
+    const named = typeof head.id === "string" && typeof head.name === "string" && Number.isFinite(head.madeAt);
     const sound = [1, format].includes(head.format) && named && isSound(head);
     return sound ? { ...head, args, listedArgs: parseArgs(args), retries: 0 } : undefined;
   } catch {

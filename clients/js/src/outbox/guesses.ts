@@ -3,7 +3,7 @@ import { type Patch, patchesOf } from "../optimistic.js";
 import type { Origin } from "../origin.js";
 import { formatPosition } from "../position.js";
 import { parseArgs } from "./args.js";
-import type { Entry, Stand } from "./entry.js";
+import { type Entry, isDue, type Stand } from "./entry.js";
 import type { Writes } from "./write.js";
 import type { Writer } from "./writer.js";
 
@@ -12,6 +12,8 @@ interface Guess {
   readonly patches: Patch[];
   /** Its write is confirmed, but this tab's rows may still lack it. */
   leaving?: true;
+  /** The history for which it was made anew, since that may lack its confirmed write. */
+  againIn?: bigint | undefined;
 }
 
 /** A patch's write whose origin follows the client. No rows have a write that was never sent. */
@@ -73,11 +75,15 @@ export class Guesses {
     }
     // An entry may turn up ahead of others, which must then meet the rows again.
     let overtaken = false;
-    for (const entry of entries) {
+    const { history } = this.client.results.place;
+    for (const saved of entries) {
+      const againIn = saved.confirmed && isDue(saved, history) ? history : undefined;
+      const entry = againIn ? { ...saved, confirmed: undefined } : saved;
       let guess = this.#all.get(entry.key);
-      if (!guess || (overtaken && guess.patches.some(isOpen))) {
+      if (!guess || (againIn && againIn !== guess.againIn) || (overtaken && guess.patches.some(isOpen))) {
         failed.push(...(guess?.patches ?? []));
         guess = this.#make(writer, entry);
+        guess.againIn = againIn;
         overtaken ||= guess.patches.length > 0;
         this.#all.delete(entry.key);
         this.#all.set(entry.key, guess);

@@ -79,7 +79,7 @@ export class Queue implements Outbox {
     client.onEvent(({ kind }) => {
       if (kind === "connected") this.wake();
       else if (kind === "failed") this.#failed();
-      else if (kind === "step" || kind === "progress") this.#advanced(kind);
+      else if (kind === "step" || kind === "progress" || kind === "stale") this.#advanced(kind);
     });
     this.#current();
     // Saved writes go with no subscription too, for which the client needs its token.
@@ -235,13 +235,14 @@ export class Queue implements Outbox {
     this.#foundFirst(undefined);
   }
 
-  #advanced(kind: "step" | "progress"): void {
+  /** Rows that are restored come with `stale`. */
+  #advanced(kind: "step" | "progress" | "stale"): void {
     const account = this.#account;
-    const { servedHistory, freshness } = this.client.results;
+    const { place, freshness } = this.client.results;
     if (kind === "step") this.#guesses.stepped();
     if (!account || this.#closed) return;
-    if (servedHistory !== this.#history) {
-      this.#history = servedHistory;
+    if (place.history !== this.#history) {
+      this.#history = place.history;
       this.#reread();
     }
     if (freshness.isStale || performance.now() - this.#retiredAt < retireEveryMs) return;
@@ -250,7 +251,7 @@ export class Queue implements Outbox {
     const old = () =>
       scope.covered.filter((id) => {
         const { stand, at = 0 } = entries.byID.get(id)?.confirmed ?? {};
-        return stand && Math.abs(Date.now() - at) >= (stand[0] === `${servedHistory}` ? keepConfirmedMs : keptAtMostMs);
+        return stand && Math.abs(Date.now() - at) >= (stand[0] === `${place.history}` ? keepConfirmedMs : keptAtMostMs);
       });
     if (old().length > 0) entries.edit(() => this.#retire(entries, old())).catch(this.#report);
   }
@@ -258,7 +259,7 @@ export class Queue implements Outbox {
   /** Whether a write has left the outbox. One of another writer's is not sent again. */
   #hasLeft(entry: Entry | undefined): boolean {
     if (!entry?.confirmed) return false;
-    return !(isDue(entry, this.client.results.servedHistory) && this.#last?.writer.owns(entry.owner));
+    return !(isDue(entry, this.client.results.place.history) && this.#last?.writer.owns(entry.owner));
   }
 
   #unsent(entries: Entries, ids: readonly string[]): string[] {

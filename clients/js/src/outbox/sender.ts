@@ -61,8 +61,8 @@ export class Sender {
   ) {}
 
   get #first(): Entry | undefined {
-    const { servedHistory } = this.owner.client.results;
-    return this.entries.of(this.writer).find((entry) => isDue(entry, servedHistory));
+    const { history } = this.owner.client.results.place;
+    return this.entries.of(this.writer).find((entry) => isDue(entry, history));
   }
 
   get #stand(): Stand {
