@@ -13,6 +13,12 @@ type Relay struct {
 	Subscriptions []*Subscription
 }
 
+// RowMeter is a Relay's connection that counts what it holds. The rows of a resume all come before any event.
+type RowMeter interface {
+	// ReplaceRows says what the input so far has come to. It fails if there is no room for that.
+	ReplaceRows(gone, come []Row) error
+}
+
 // Start resumes the queries with their claims, or subscribes to them if there are none.
 func (r *Relay) Start(config Config, queries []Query, from protocol.Standpoint, claims []protocol.Claim) error {
 	_, err := start(config, func(c *Client) {
@@ -43,6 +49,11 @@ func (c *Client) recall(record *protocol.Record) error {
 	}
 	if s.recalled == nil || c.link.served || held.From > len(s.rows) {
 		return protocol.Violation("held rows came for subscription %d, which does not await them", record.ID)
+	}
+	if meter, ok := c.link.conn.(RowMeter); ok {
+		if err := meter.ReplaceRows(s.rows[held.From:], held.Rows); err != nil {
+			return err
+		}
 	}
 	s.columns, s.rows = held.Columns, append(s.rows[:held.From], held.Rows...)
 	return nil

@@ -436,6 +436,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [native-giving-up-leaves-rows](native-giving-up-leaves-rows.md): In Kotlin and Go, a revoked user's rows stayed
 - [native-go-dead-spare-bars-its-node](native-go-dead-spare-bars-its-node.md): In Go, a dead spare link kept the client from its node
 - [native-go-slow-tls-never-loads](native-go-slow-tls-never-loads.md): In Go, a result never loaded over slow TLS
+- [native-large-stream-never-resumes](native-large-stream-never-resumes.md): A large stream of `/live` never resumed
 - [native-new-query-shows-last-tenant](native-new-query-shows-last-tenant.md): In Kotlin, a new query showed the last tenant's rows as live
 - [native-shared-okhttp-stops-at-64](native-shared-okhttp-stops-at-64.md): In Kotlin, the 65th client of one OkHttpClient never loaded
 - [native-slow-link-never-loads](native-slow-link-never-loads.md): In Kotlin, a result never loaded at 64 kbit/s

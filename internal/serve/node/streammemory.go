@@ -83,6 +83,15 @@ func (m *streamMemory) keepRows(rows []client.Row) bool { return m.keep(resultBy
 // keep counts the bytes of all rows, in place of the input that they came from.
 func (m *streamMemory) keep(bytes int) bool { return m.change(func() { m.rows, m.input = bytes, 0 }) }
 
+// ReplaceRows implements client.RowMeter.
+func (m *streamMemory) ReplaceRows(gone, come []client.Row) error {
+	grown := resultBytes(come) - resultBytes(gone)
+	if !m.change(func() { m.rows, m.input = m.rows+grown, 0 }) {
+		return errNoStreamMemory
+	}
+	return nil
+}
+
 // Reserve implements protocol.Meter.
 func (m *streamMemory) Reserve(bytes int) error {
 	if !m.change(func() { m.input += bytes }) {
@@ -110,7 +119,7 @@ func (r meteredReader) Read(p []byte) (int, error) {
 // meteredConn has the client charge the stream for what it decodes, too.
 type meteredConn struct {
 	net.Conn
-	protocol.Meter
+	*streamMemory
 	input io.Reader
 }
 

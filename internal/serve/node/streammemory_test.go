@@ -38,6 +38,20 @@ func TestStreamsShareOneBoundOnMemory(t *testing.T) {
 	}
 }
 
+func TestAResumesRowsCountAsRowsAndNotAsInput(t *testing.T) {
+	const part = 100 << 10
+	stream := streamOf(gateway.NewBudget(new(memory.Node), memory.Streams, 20*part, 0))
+	var conn client.RowMeter = meteredConn{streamMemory: stream}
+	rows := []client.Row{{{Text: strings.Repeat("x", part)}}}
+	parts := 0
+	for ; parts < 20 && stream.Reserve(bytesPerInputByte*part) == nil; parts++ {
+		testkit.Check(t, conn.ReplaceRows(nil, rows))
+	}
+	if parts < 10 || parts > 15 {
+		t.Errorf("%d parts fit into three quarters of twenty", parts)
+	}
+}
+
 func TestAStreamIsChargedForItsCellsAsTheyAreDecoded(t *testing.T) {
 	const rows, columns = 100, 1000
 	batch := binary.AppendUvarint([]byte{byte(protocol.RecordStep), 0, 0, 0, byte(protocol.ItemReset), 1, 0, 0}, columns)
