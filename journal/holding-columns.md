@@ -49,8 +49,7 @@ the reader drops nothing while [the lease lists such a node](bugs/admin-upgraded
 
 ## What it costs
 
-A column that is added in one transaction and granted in the next now has its table copied, if no client has a grant on the whole table.
-To remember that no value has been dropped yet would spare that. It was not built. Holding each new column for a while would too, but would put a new column of secrets on every disk.
+A column that is added, written and only then granted has its table copied, if no client has a grant on the whole table. One that is still [vacant](bugs/one-more-column-copies-table.md) does not.
 
 At first a column went as soon as nothing read it. The fault test of access that is taken and given back then failed: a `REVOKE` and a `GRANT` of one column cost a copy and a reset, as would
 a policy that is dropped and made again. So a column that was held now stays for ten minutes after the last such change. Its values were on the disks already. The time is in the stamp, so a change of reader does not start it again.

@@ -38,6 +38,8 @@ If an event trigger needs a schema that others can write, or the printed script 
 
 **Weighed again, and not built.** The check is a round trip of its own, so a lock would have to join each statement's transaction, which the driver's hook cannot do. The restore would still hand over the function.
 
-**Closed.** The hand-over was tried again on 18 without Fanlight: after the failed `CREATE FUNCTION` and the `ALTER FUNCTION … OWNER TO`, the other role's definer ran as the new owner. That owner made the nodes' role, so nodes add no power.
+**Why no fix is possible.** The hand-over was tried again on 18 without Fanlight: after the failed `CREATE FUNCTION` and the `ALTER FUNCTION … OWNER TO`, the other role's definer ran as the new owner. That owner made the nodes' role, so nodes add no power.
 With `--no-owner` nothing is handed over, but the function still stands under the dump's name, where the restore's own checks and indexes or the application would call it as a node does.
-A node must also have been held up inside one transaction for all the drops, and the server ends a pooled session after 5 s of that. The expected failure had to switch that timeout off, and is gone. [The limits](../../docs/reference/limits.md) give the remedy.
+A node must also have been held up inside one transaction for all the drops, and the server ends a pooled session after 5 s of that.
+
+**Listed again.** A sentence in the limits is no fix, so this is a known issue with its expected failure, `TestANodeThatIsHeldUpCallsNoFunctionOfAnothers`.

@@ -26,5 +26,7 @@ One login's databases share the setting, which [was a bug of its own](refix-simu
 
 **Tests.** `TestARestoreForgetsNoTableThatIsLeftOut`, `TestOptionsComeBackFromANodeUnlessASetupHasChangedThem`, `TestAnyNodeBringsBackTheOptionsOfADatabaseThatIsMadeAnew`, `TestOptionsComeBackFromTheServerIfNoNodeRemembersThem`, whose case without the comment needs the options again, `TestOptionsComeBackFromTheServerIfNodesHaveNoRole` and `TestOptionsComeBackFromTheLoginThatARestoreHasReplaced`.
 
-**Closed.** A new server and empty nodes get the same bytes whether or not a later setup left a table out, so any reader treats both alike. Grants apply, and the restore takes those back too.
-Only refusing every plain setup after a move would end it. [The limits](../../docs/reference/limits.md) say to give the options again.
+**Why no fix is possible.** A new server and empty nodes get the same bytes whether or not a later setup left a table out, so any reader treats both alike. Grants apply, and the restore takes those back too.
+Only refusing every plain setup after a move would end it, and that is how most copies for staging are made. To refuse only where the dump has a list would still miss the first `--leave-out`.
+
+**Listed again.** A sentence in the limits is no fix, so this is a known issue with its expected failure, `TestOptionsComeBackFromTheServerIfNoNodeRemembersThem`.

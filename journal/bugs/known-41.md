@@ -46,3 +46,6 @@ Refusing every such call in the planner would have failed `WITH locked AS (SELEC
 
 **Test.** `TestAJoinWhoseLockedRowChangedGivesWhatALaterStatementWould`, `TestOneMoreAttemptServesAllRowsThatChanged` and `TestCallsThatWouldMissTheirStatementsInsertsAreRefused`.
 `waited-joins.sql` and the end of `waited-functions.sql` in `pgwire`'s `TestScripts` have answers recorded from PostgreSQL 18.
+
+**Listed again.** A new reader checked the argument. The rows are those of a statement that starts a moment later, so nothing is stored that PostgreSQL could not have stored, but they are not that server's for the same race.
+To refuse those forms would fail a job queue only when two workers meet, which is worse. So it is a known issue, and `TestALockedRowThatChangedFindsNoNewPartner` is expected to fail.

@@ -36,5 +36,7 @@ With a slot, the old entries of another table that has just had the same name ca
 
 **Tests.** `TestATableThatNobodySawUnderItsLeftOutNameStaysOut`, `TestALeftOutNameWhoseTracesAreErasedIsNoticed`, `TestASequenceShowsTheFirstNameWithoutASlot`.
 
-**Closed.** Before a slot exists, a hidden rename and an innocent migration leave the same catalog and no log, so any reader treats both alike. The two cases with a slot are not proved so: we only know of no scan that tells them apart.
-None breaks a promise, since the table goes only to roles that may read it. [The limits](../../docs/reference/limits.md) say that `--leave-out` judges the names that it can see, and the expected failure is gone.
+**Why no fix is possible.** Before a slot exists, a hidden rename and an innocent migration leave the same catalog and no log, so any reader treats both alike. The two cases with a slot are not proved so: we only know of no scan that tells them apart.
+None breaks a promise, since the table goes only to roles that may read it.
+
+**Listed again.** A sentence in the limits is no fix, so this is a known issue with its expected failure, `TestARenameThatANewOwnerHidesIsNoticedWithoutASlot`.

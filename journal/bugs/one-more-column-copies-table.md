@@ -7,7 +7,17 @@ Subscribers who did not use the column were reset with `copy`, which 0.3.0 never
 By reading, a copy that was under way started again for that, and a partition that joined with a column that its siblings lacked had them all copied. Such a copy now keeps the column, and such a partition loses it.
 The tester also found that `SELECT INTO r * FROM t` in a definer's function was refused, since that `*` was taken for a product.
 
-**Still open.** The first grant or definition that needs a column which is not held has the table copied. That includes `ADD COLUMN` with its grant or view in a later transaction, if no client has a grant on the whole table.
-To fill in one column beside the table's readers was not built. To hold each new column for a while spares the second case, but would put a new column of secrets on every disk.
+**Fixed next: `ADD COLUMN`, with its grant or view in a later transaction.**
 
-**Tests.** `TestOnlyAColumnThatIsNeededCostsACopy`, whose last step is expected to fail, and `TestWhatNoClientReachesAddsNoColumn`.
+| option | verdict |
+|---|---|
+| Hold each new column for a while | It would put a new column of secrets on every disk. |
+| Mark it as not held, remember that no value was dropped, and take the mark back | The store and the windows count a table's blank columns, and rely on that only rising. Nodes of the last release would then miss a scrub. |
+| **Hold it while it is vacant** | Chosen. The decoder passes only NULL and the default of older rows. The first other value is left out, and its commit marks the column as not held, which nodes already know how to follow. |
+
+A rewrite or a copy ends the vacancy too, since the log does not show what those put in. That costs the decoder one test for each field, and nodes one checkpoint when a vacancy ends.
+
+**Still open.** The first grant or definition that needs a column which has values, and is not held, has the table copied. So has a new column of a partitioned or inherited table, or of one without a key.
+To fill in one column beside the table's readers was not built: a copy's rows replace whole rows, in the store and in the backlog.
+
+**Tests.** `TestANewColumnIsServedWithoutACopyUntilItsFirstValue`, `TestOnlyAColumnThatIsNeededCostsACopy`, whose last step is expected to fail, and `TestWhatNoClientReachesAddsNoColumn`.

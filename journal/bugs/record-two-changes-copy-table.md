@@ -6,10 +6,10 @@
 
 | the changes | why the table is copied |
 |---|---|
-| A column is dropped, and one of the same name is added, amid writes. | A row in between has the same fields whichever of the two it had, so `byNumber` cannot place it. |
+| A column is dropped, and one of the same name is added, amid writes in one transaction or with no witness. | A row in between has the same fields whichever of the two it had, and no [position](history-two-unused-columns-copy-table.md) tells them apart. |
 | A column that nodes hold is added, beside `VACUUM FULL` or `TRUNCATE`. | The table has a new file and a new column, as after a rewrite that computes values. [A dropped one is spared](history-vacuum-full-after-column-copies-table.md). |
 
-**Why it is open.** No fix was tried. A wrong guess in either would keep wrong values, and the catalogs at the two looks do not give the order of the changes. The physical log has it.
+**Why it is open.** A wrong guess in either would keep wrong values, and the catalogs at the two looks do not give the order of the changes. The physical log has it.
 
 **Cost.** The table's readers are stale during the copy, and then get the reset `copy`.
 

@@ -55,7 +55,7 @@ A capture that left no trace is not found either: a table renamed to an alias an
 
 **Why no fix is possible for those (known-40).** Such a directory holds the definition in its captured meaning, and no statements. A user who wrote that meaning on purpose has the same catalog.
 So a program that reads the directory treats both alike, and any sound definition can be reached that way. To refuse the first is to refuse every old view and policy, which the table above rejects.
-**That part is closed.** Nodes and the stand-in agree on what is stored, so every result is still the stand-in's. [The limits](../../docs/reference/limits.md) have it, and `TestAnEarlierCopyOfATableHasPlainColumns` shows such a table and its remedy.
+**That part is a known issue,** since a new reader found no gap in this argument, and `TestAnEarlierCopyOfATableKeepsItsCollation` is expected to fail. Nodes and the stand-in agree on what is stored, so every result is still the stand-in's. `TestAnEarlierCopyOfATableHasPlainColumns` shows such a table and its remedy.
 
 **Test.** `TestAnEarlierDefinitionOfUnknownMeaningIsRefusedUntilItIsMadeAgain` has 17 definitions, in directories that 4179e33, 5b3f869 and ea833c5 wrote, and in one that ea833c5 took over from 5b3f869.
 `TestReleasedDirectoriesOpenWhole` and `ddl`'s `TestOnlyTextThatCouldMeanSomethingElseIsRefused` have more.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -25,7 +26,7 @@ func followAsClient(t *testing.T, schema string, hasEarlierPeer func() bool) *mi
 
 func (m *mirror) unheld(table string) (names []string) {
 	for _, c := range m.table(table).Columns {
-		if c.Unheld {
+		if c.Unheld || c.Vacant {
 			names = append(names, c.Name)
 		}
 	}
@@ -225,4 +226,72 @@ func TestTheCatalogIsLoggedAgainOnceANodeThatCameBackHasBeenUpgraded(t *testing.
 	earlier.Store(false)
 	eventually(t, "another catalog", func() bool { m.beatAndApply(); return m.catalog() != stripped })
 	wantEqual(t, "the copies", countOps(m.verify(), entry.Truncate), 0)
+}
+
+func TestAColumnThatIsDroppedAndAddedAgainInOneLookNeedsNoCopy(t *testing.T) {
+	t.Parallel()
+	var pause sync.Mutex
+	var paused atomic.Bool
+	m := followAsClient(t, "CREATE TABLE t (id serial PRIMARY KEY, a int); GRANT SELECT ON t TO authenticated", func() bool {
+		if !pause.TryLock() { // The fence asks this amid its rounds.
+			paused.Store(true)
+			pause.Lock()
+			paused.Store(false)
+		}
+		pause.Unlock()
+		return false
+	})
+	check(t, m.connect())
+	eventually(t, "a round in which the witness keeps up", func() bool {
+		m.awaitWitness()
+		pause.Lock()
+		eventually(t, "the fence to pause", paused.Load)
+		for _, sql := range []string{
+			"INSERT INTO t (a) VALUES (1)", "ALTER TABLE t DROP a", "INSERT INTO t DEFAULT VALUES", "ALTER TABLE t ADD a int DEFAULT 7", "INSERT INTO t (a) VALUES (2)",
+		} {
+			m.exec(sql)
+		}
+		pause.Unlock()
+		return countOps(m.verify(), entry.Truncate) == 0
+	})
+}
+
+// Columns are added, written and granted at random. Only one that got a value before its grant costs a copy, and no such value is logged.
+func TestANewColumnIsServedWithoutACopyUntilItsFirstValue(t *testing.T) {
+	t.Parallel()
+	m := followAsClient(t, "CREATE TABLE t (id serial PRIMARY KEY, n int); INSERT INTO t (n) VALUES (0); GRANT SELECT (id, n) ON t TO authenticated", nil)
+	check(t, m.connect())
+	m.verify()
+	granted := false
+	m.observe = func(e *entry.Entry) {
+		if !granted && slices.ContainsFunc(e.Ops, func(op entry.Op) bool { return strings.Contains(string(op.Old+op.New), "secret") }) {
+			t.Errorf("the entry at %s has a value that nothing may read", e.Position)
+		}
+	}
+	fillers := []string{
+		"", "UPDATE t SET %s = 'secret' WHERE id = 1", "INSERT INTO t (%s) SELECT repeat('secret', 50) FROM generate_series(1, 2000)",
+		"ALTER TABLE t ALTER %s TYPE text USING 'secret'", "",
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for step := range 2 * len(fillers) {
+		column, filler := fmt.Sprint("c", step), fillers[step%len(fillers)]
+		granted = false
+		m.exec("ALTER TABLE t ADD " + column + " text" + []string{"", " NOT NULL DEFAULT 'none'"}[step%2] + "; UPDATE t SET n = n + 1 WHERE id = 1")
+		m.verify()
+		if m.exec("INSERT INTO t (n) VALUES (1)"); filler != "" {
+			m.exec(fmt.Sprintf(filler, column))
+		}
+		if random.IntN(2) == 0 {
+			m.stream.Close()
+			check(t, m.connect())
+		}
+		m.verify()
+		granted = true
+		m.exec("GRANT SELECT (" + column + ") ON t TO authenticated")
+		m.exec("UPDATE t SET " + column + " = 'open' WHERE id = 2")
+		wantEqual(t, "whether the table is copied after "+filler, countOps(m.verify(), entry.Truncate) > 0, filler != "")
+		wantEqual(t, "the columns that are not held", len(m.unheld("t")), 0)
+		m.exec("ALTER TABLE t DROP " + column + "; DELETE FROM t WHERE id > 2")
+		m.verify()
+	}
 }

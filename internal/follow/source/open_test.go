@@ -80,7 +80,7 @@ func TestAGrantInTheMomentOfTheNodesOwn(t *testing.T) {
 	testkit.KnownBug(t, "known-58", <-outcome)
 }
 
-// The transaction stands for two that a busy or absent reader sees in one look.
+// One position stands for both changes, so it places no row.
 func TestAColumnThatIsDroppedAndAddedAgainNeedsNoCopy(t *testing.T) {
 	t.Parallel()
 	m := follow(t, pgtest.Start(t).URL(), "CREATE TABLE t (id int PRIMARY KEY, a int)")
@@ -91,4 +91,22 @@ func TestAColumnThatIsDroppedAndAddedAgainNeedsNoCopy(t *testing.T) {
 		copied = errors.New("the table was copied")
 	}
 	testkit.KnownBug(t, "record-two-changes-copy-table", copied)
+}
+
+// The node's transaction has passed the check, and is then held up for most of a restore.
+func TestANodeThatIsHeldUpCallsNoFunctionOfAnothers(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), planter+"; RESET ROLE; ALTER DEFAULT PRIVILEGES GRANT ALL ON SCHEMAS TO planter")
+	check(t, m.source.conns.With(t.Context(), func(session *pgx.Conn) error {
+		must(session.Exec(t.Context(), "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = 0"))(t)
+		m.exec(`DROP SCHEMA fanlight CASCADE; CREATE SCHEMA fanlight; SET ROLE planter;
+			CREATE FUNCTION fanlight.check_strangers() RETURNS int8 LANGUAGE sql RETURN nextval('own.calls')`)
+		_, err := session.Exec(t.Context(), "SELECT fanlight.check_strangers() FROM pg_am; ROLLBACK")
+		return err
+	}))
+	var ran error
+	if m.ask("SELECT concat(is_called) FROM own.calls") == "t" {
+		ran = errors.New("another role's function ran as the nodes' role")
+	}
+	testkit.KnownBug(t, "known-25", ran)
 }

@@ -241,6 +241,9 @@ type Column struct {
 	// left out. Queries that read it are refused. LeftOut is the pattern that has named this very column, if any.
 	Unheld  bool   `json:"unheld,omitempty"`
 	LeftOut string `json:"left_out,omitempty"`
+	// Vacant is set by that reader on a new column which nothing may read, and in which each row has NULL or Missing. It becomes
+	// Unheld with its first other value. Until then, nodes can serve it with no copy.
+	Vacant bool `json:"vacant,omitempty"`
 }
 
 // Blank reports whether rows have NULL in a column that could have held values.

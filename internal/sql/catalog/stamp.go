@@ -124,6 +124,8 @@ type Rows struct {
 	// OwnNames may be set with Earlier. It has some of the columns that have come or gone since, each with the only name
 	// that it has had meanwhile, and that no other has had.
 	OwnNames map[int]string `json:"own_names,omitempty"`
+	// Has may be set with Earlier. It says of some columns that have gone since whether the next commit's rows still have them. It is never logged.
+	Has map[int]bool `json:"-"`
 	// Unwritten is set for a new partition that has never had a row. It is never logged.
 	Unwritten bool `json:"-"`
 	// Spelled lists the types whose Spellings the rows depend on.

@@ -73,9 +73,19 @@ func LeftOutOf(cat *catalog.Catalog) (leftOut []LeftOut) {
 	return leftOut
 }
 
-// Mark says in a catalog which columns nodes hold: those that are wanted, and are not left out. A table whose key is left out is refused.
+// Holding is what nodes keep of a column. See catalog.Column.
+type Holding int
+
+// The holdings.
+const (
+	Held Holding = iota
+	Vacant
+	Unheld
+)
+
+// Mark says in a catalog which columns nodes hold: those that are wanted, by their indexes, and are not left out. A table whose key is left out is refused.
 // It changes the catalog's tables, but none of their parts, which other catalogs may share.
-func Mark(cat *catalog.Catalog, wanted func(*catalog.Table, *catalog.Column) bool, leftOut []LeftOut) {
+func Mark(cat *catalog.Catalog, wanted func(*catalog.Table, int) Holding, leftOut []LeftOut) {
 	type place struct {
 		table  catalog.TableID
 		column int
@@ -94,20 +104,21 @@ func Mark(cat *catalog.Catalog, wanted func(*catalog.Table, *catalog.Column) boo
 	for _, t := range cat.Tables {
 		t.Columns = slices.Clone(t.Columns)
 		for i, column := range t.Columns {
-			unheld, pattern := false, ""
+			unheld, vacant, pattern := false, false, ""
 			switch {
 			case column.Dropped:
 			case !out.Has(column):
-				unheld = !wanted(t, column)
+				holding := wanted(t, i)
+				unheld, vacant = holding == Unheld, holding == Vacant
 			default:
 				unheld, pattern = !slices.Contains(t.Key, i), patterns[place{t.ID, i}]
 				if t.Unsupported == "" && !unheld {
 					t.Unsupported, t.Publication = fmt.Sprintf("its key has the column %s, which is left out by fanlight setup --leave-out", column.Name), ""
 				}
 			}
-			if unheld != column.Unheld || pattern != column.LeftOut {
+			if unheld != column.Unheld || vacant != column.Vacant || pattern != column.LeftOut {
 				t.Columns[i] = new(*column)
-				t.Columns[i].Unheld, t.Columns[i].LeftOut = unheld, pattern
+				t.Columns[i].Unheld, t.Columns[i].Vacant, t.Columns[i].LeftOut = unheld, vacant, pattern
 			}
 		}
 	}

@@ -15,8 +15,8 @@ type rowDecoder struct {
 	encoded  []byte
 }
 
-// change decodes an Insert, Update or Delete message.
-func (d *rowDecoder) change(l *layout, message string) (entry.Op, error) {
+// change decodes an Insert, Update or Delete message. It adds to filled the vacant columns whose values it leaves out.
+func (d *rowDecoder) change(l *layout, message string, filled *[]Filled) (entry.Op, error) {
 	if len(message) >= large.Bytes {
 		defer func() { *d = rowDecoder{} }() // Its values refer to the message.
 	}
@@ -25,7 +25,7 @@ func (d *rowDecoder) change(l *layout, message string) (entry.Op, error) {
 	tag := r.byte()
 	hasOld, wholeOld := tag == tupleKey || tag == tupleOld, tag == tupleOld
 	if hasOld {
-		d.old = l.tuple(&r, d.old)
+		d.old = l.tuple(&r, d.old, filled)
 	}
 	switch kind := message[0]; {
 	case kind == messageInsert && tag == tupleNew:
@@ -38,7 +38,7 @@ func (d *rowDecoder) change(l *layout, message string) (entry.Op, error) {
 		return op, errMalformed
 	}
 	if op.Kind != entry.Delete {
-		d.new = l.tuple(&r, d.new)
+		d.new = l.tuple(&r, d.new, filled)
 		if hasOld && d.compare(l.table.Key, wholeOld) {
 			op.Old = d.row(d.old)
 		}
@@ -75,7 +75,7 @@ func (l *layout) blank(buffer []value.Value) []value.Value {
 	return append(append(buffer[:0], make([]value.Value, len(l.table.Columns)-len(l.later))...), l.later...)
 }
 
-func (l *layout) tuple(r *reader, buffer []value.Value) []value.Value {
+func (l *layout) tuple(r *reader, buffer []value.Value, filled *[]Filled) []value.Value {
 	values := l.blank(buffer)
 	if r.number(2) != uint64(len(l.fields)) {
 		r.fail(errMalformed)
@@ -85,6 +85,8 @@ func (l *layout) tuple(r *reader, buffer []value.Value) []value.Value {
 		f := &l.fields[i]
 		switch kind, text := r.field(); {
 		case f.column < 0:
+		case f.fills(kind, text):
+			*filled = withFilled(*filled, Filled{l.table.ID, f.column})
 		case kind == fieldText:
 			values[f.column] = value.Stored(f.typ, text)
 		case kind == fieldUnchanged:

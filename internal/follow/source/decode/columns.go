@@ -41,6 +41,7 @@ func byPlace(table *catalog.Table, rows *catalog.Rows, rel *relation) (columns [
 	if len(rows.Earlier) > len(rows.Types) {
 		return nil, errAmbiguous
 	}
+	rows = settled(rows)
 	var unplaced []int
 	for i := range rows.Types {
 		name, hasOwn := rows.OwnNames[i]
@@ -57,6 +58,23 @@ func byPlace(table *catalog.Table, rows *catalog.Rows, rel *relation) (columns [
 	}
 	unplaced, err = byNumber(rows, unplaced, len(rel.columns)-len(columns))
 	return append(columns, unplaced...), err
+}
+
+// settled gives rows as if each column that the commit surely has had stayed, and each that it surely lacks had gone earlier.
+func settled(rows *catalog.Rows) *catalog.Rows {
+	if rows.Has == nil {
+		return rows
+	}
+	sure := *rows
+	sure.Types, sure.Earlier = slices.Clone(rows.Types), slices.Clone(rows.Earlier)
+	for i, has := range rows.Has {
+		if has {
+			sure.Types[i] = sure.Earlier[i]
+		} else {
+			sure.Earlier[i] = 0
+		}
+	}
+	return &sure
 }
 
 // maySend reports whether any row since Earlier can have a column. No column can become a generated one that the log leaves out.

@@ -42,6 +42,12 @@ func TestARowIsPlacedRightlyOrNotAtAll(t *testing.T) {
 					rel.columns, want = append(rel.columns, sentColumn{name: fmt.Sprint(i)}), append(want, i)
 				}
 			}
+			rows.Has = map[int]bool{}
+			for i, typ := range rows.Earlier {
+				if typ != 0 && rows.Types[i] == 0 && random.IntN(2) == 0 {
+					rows.Has[i] = state[i] != 0
+				}
+			}
 			got, err := byPlace(table, rows, &rel)
 			alike := func(a, b int) bool { return a == b || rows.Types[a]+rows.Types[b] == 0 }
 			if err != nil && allNamed || err == nil && !slices.EqualFunc(got, want, alike) {

@@ -24,6 +24,8 @@ type Commit struct {
 	Open []uint32
 	// Misfits lists the tables of PostgreSQL's that had changes which Ops lacks. They must be copied again.
 	Misfits []Misfit
+	// Filled lists the vacant columns that got values, which Ops lacks.
+	Filled []Filled
 	// Digest covers the changes to tables, if the decoder has a Rival or makes digests.
 	Digest uint64
 
@@ -39,6 +41,21 @@ type Commit struct {
 type Misfit struct {
 	Table catalog.TableID
 	Err   error
+}
+
+// Filled is a column, by its index.
+type Filled struct {
+	Table  catalog.TableID
+	Column int
+}
+
+func withFilled(list []Filled, more ...Filled) []Filled {
+	for _, f := range more {
+		if !slices.Contains(list, f) {
+			list = append(list, f)
+		}
+	}
+	return list
 }
 
 // Bytes is the size of the commit's messages.
@@ -64,7 +81,7 @@ func (c *Commit) Shelve(ops []entry.Op) (*entry.Part, error) {
 
 // resolve gives the catalog after the commit.
 func (c *Commit) resolve(cat *catalog.Catalog) (*catalog.Catalog, error) {
-	c.catalog, c.Ops, c.Parts, c.Misfits = cat, nil, nil, nil
+	c.catalog, c.Ops, c.Parts, c.Misfits, c.Filled = cat, nil, nil, nil, nil
 	cat = c.decodeRuns(cat)
 	count := 0
 	for _, r := range c.runs {
@@ -76,7 +93,7 @@ func (c *Commit) resolve(cat *catalog.Catalog) (*catalog.Catalog, error) {
 			c.Beat = r.beat
 		}
 		c.Tally = cmp.Or(r.tally, c.Tally)
-		c.Misfits = append(c.Misfits, r.misfits...)
+		c.Misfits, c.Filled = append(c.Misfits, r.misfits...), withFilled(c.Filled, r.filled...)
 		if r.part != nil {
 			c.Parts = append(c.Parts, r.part)
 		}

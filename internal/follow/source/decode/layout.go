@@ -33,6 +33,13 @@ type layout struct {
 type field struct {
 	column int
 	typ    value.Type
+	// vacant is the column, if it is that.
+	vacant *catalog.Column
+}
+
+// fills reports whether a value is one that a vacant column must not get.
+func (f *field) fills(kind byte, text string) bool {
+	return f.vacant != nil && (kind == fieldUnchanged || kind == fieldText && (f.vacant.Missing == nil || text != *f.vacant.Missing))
 }
 
 func stored(column *catalog.Column) bool { return !column.Blank() && column.Generated == "" }
@@ -71,6 +78,9 @@ func (l *layout) match(rel *relation, rows *catalog.Rows) (err error) {
 		l.fields[i].column = -1
 		if stored(l.table.Columns[column]) {
 			l.fields[i] = field{column: column, typ: l.table.Columns[column].Type}
+		}
+		if l.table.Columns[column].Vacant {
+			l.fields[i].vacant = l.table.Columns[column]
 		}
 	}
 	if rows == nil {

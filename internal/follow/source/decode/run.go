@@ -45,6 +45,7 @@ type outcome struct {
 	beat          entry.Beat
 	tally         Tally
 	misfits       []Misfit
+	filled        []Filled
 	err           error
 }
 
@@ -102,7 +103,7 @@ func (r *run) addChange(d *rowDecoder, rel *relation, message string) {
 	}
 	op, err := entry.Op{Kind: entry.Truncate, Table: rel.table}, l.err
 	if err == nil && message != "" {
-		op, err = d.change(l, message)
+		op, err = d.change(l, message, &r.filled)
 	}
 	switch {
 	case err == nil:

@@ -37,6 +37,8 @@ type account struct {
 	reload   *reload
 	survey   *awaitedSurvey
 	upgrade  upgrade
+	// drops has those of columns that are in doubt. One that the witness has not shown has no position.
+	drops []drop
 }
 
 // span is a doubt that lasts until a position. It also lasts for at least one commit, so that a change
@@ -124,7 +126,7 @@ func (a *account) doubting(cat *catalog.Catalog) *catalog.Catalog {
 	for _, table := range cat.Tables {
 		if rows := cat.Stamp.Rows[table.ID]; rows != nil && rows.Earlier != nil && (doubt == nil || !slices.Contains(doubt.Names, table.Name)) {
 			cat.Stamp.Rows[table.ID] = new(*rows)
-			cat.Stamp.Rows[table.ID].Earlier, cat.Stamp.Rows[table.ID].OwnNames = nil, nil
+			cat.Stamp.Rows[table.ID].Earlier, cat.Stamp.Rows[table.ID].OwnNames, cat.Stamp.Rows[table.ID].Has = nil, nil, nil
 		}
 	}
 	return cat
@@ -139,7 +141,7 @@ func (a *account) waits(position lsn.Position) bool {
 func (a *account) pass(c *decode.Commit, steps []Step) (*entry.Entry, error) {
 	a.position = c.Position
 	a.endSpans(c.Position)
-	if err := c.Resolve(a.catalog); err != nil {
+	if err := a.resolve(c); err != nil {
 		return nil, err
 	}
 	a.judgeReload(c)

@@ -47,6 +47,7 @@ func atMostWider(old, now *catalog.Rows) bool {
 	rest := *now
 	rest.Types, rest.Columns = old.Types, old.Columns
 	rest.Unique, rest.Earlier, rest.OwnNames, rest.Libraries = old.Unique, old.Earlier, old.OwnNames, old.Libraries
+	rest.Has = old.Has
 	return reflect.DeepEqual(old, &rest)
 }
 

@@ -40,7 +40,7 @@ func (h *holding) keepHeld(needed reach.Columns, cat, old *catalog.Catalog) {
 	unread, passing := len(cat.Stamp.Unread) > 0, reach.None(cat)
 	for table, i := range liveColumns(cat) {
 		was, column := tables[table.ID], table.Columns[i]
-		switch held := was != nil && followed(was) && i < len(was.Columns); {
+		switch held := was != nil && followed(was) && i < len(was.Columns) && !was.Columns[i].Vacant; {
 		case lacked.Has(column):
 		case held && len(was.Key) == 0:
 			needed.Add(table, column)
@@ -64,14 +64,21 @@ func (h *holding) keepHeld(needed reach.Columns, cat, old *catalog.Catalog) {
 	cat.Stamp.Surplus = surplus
 }
 
-// markColumns sets Unheld and LeftOut in a catalog that was just described, and follows old.
+// markColumns sets Unheld, LeftOut and Vacant in a catalog that was just described, and follows old.
 func (h *holding) markColumns(cat, old *catalog.Catalog) {
 	needed := reach.Needed(cat, h.Roles)
 	h.keepHeld(needed, cat, old)
 	// The publisher tells the record what old has left out, but may not have done so yet.
 	untold := slices.DeleteFunc(reach.LeftOutOf(old), func(c reach.LeftOut) bool { return !slices.Contains(h.Patterns, c.Pattern) })
-	reach.Mark(cat, func(table *catalog.Table, column *catalog.Column) bool {
-		return !cat.Stamp.Narrow || table.Unsupported != "" || needed.Has(column)
+	isVacant := mayBeVacant(cat, old)
+	reach.Mark(cat, func(table *catalog.Table, i int) reach.Holding {
+		switch {
+		case !cat.Stamp.Narrow || table.Unsupported != "" || needed.Has(table.Columns[i]):
+			return reach.Held
+		case isVacant(table, i):
+			return reach.Vacant
+		}
+		return reach.Unheld
 	}, append(untold, h.LeftOut...))
 }
 
@@ -92,9 +99,9 @@ func liveColumns(cat *catalog.Catalog) iter.Seq2[*catalog.Table, int] {
 func allHeld(columns []*catalog.Column) []*catalog.Column {
 	columns = slices.Clone(columns)
 	for i, column := range columns {
-		if column.Unheld || column.LeftOut != "" {
+		if column.Unheld || column.Vacant || column.LeftOut != "" {
 			columns[i] = new(*column)
-			columns[i].Unheld, columns[i].LeftOut = false, ""
+			columns[i].Unheld, columns[i].Vacant, columns[i].LeftOut = false, false, ""
 		}
 	}
 	return columns

@@ -345,5 +345,6 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 		f.pace.Reserve()
 		f.nudger.wantEntry()
 	}
+	f.findDrops(ctx, conn)
 	return nil
 }

@@ -18,12 +18,12 @@ func (f *finding) markTables(after *catalog.Catalog, mark int64) {
 			continue
 		case c.oldRows == nil || awaitsPublication(f.before, c.old):
 			if !f.unwritten[table.ID] {
-				table.Copying = mark
+				setMark(table, mark)
 			}
 			c.rows.Unwritten = f.unwritten[table.ID]
 			continue
 		case !c.sameRows() || c.holdsOtherwise() || f.distrusts(table.ID, c.rows) || f.respells(c.rows) && (f.unlabelled[table.ID] == nil || c.old.Copying != 0):
-			table.Copying = mark
+			setMark(table, mark)
 		default:
 			table.Copying, table.CopyFailure, table.CopyProgress, table.Drifted = c.old.Copying, c.old.CopyFailure, c.old.CopyProgress, c.old.Drifted
 		}
@@ -123,7 +123,10 @@ func sameMissing(was, is *catalog.Column) bool {
 
 // withMarks gives a catalog in which some tables have another mark.
 func withMarks(cat *catalog.Catalog, mark int64, ids ...catalog.TableID) *catalog.Catalog {
-	return amending(cat, func(t *catalog.Table) { t.Copying, t.CopyFailure, t.CopyProgress, t.Drifted = mark, "", nil, nil }, ids...)
+	return amending(cat, func(t *catalog.Table) {
+		setMark(t, mark)
+		t.CopyFailure, t.CopyProgress, t.Drifted = "", nil, nil
+	}, ids...)
 }
 
 // amending gives a catalog with amended copies of some tables.

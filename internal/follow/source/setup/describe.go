@@ -65,7 +65,7 @@ func readCatalog(ctx context.Context, conn *pgx.Conn, script string) (*catalog.C
 		if err := json.Unmarshal(row[2], &leftOut); err != nil {
 			return nil, err
 		}
-		reach.Mark(cat, func(*catalog.Table, *catalog.Column) bool { return true }, leftOut)
+		reach.Mark(cat, func(*catalog.Table, int) reach.Holding { return reach.Held }, leftOut)
 		if string(row[1]) == "t" {
 			return cat, nil
 		}

@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -227,6 +228,18 @@ func TestALeftOutNameWhoseTracesAreErasedIsNoticed(t *testing.T) {
 	}
 }
 
+func TestARenameThatANewOwnerHidesIsNoticedWithoutASlot(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t, "autovacuum=off").NewDatabase(t) // Its snapshot would keep dead rows as a slot does.
+	install(t, db, Options{LeaveOut: []string{"public.cards"}})
+	pgtest.Exec(t, db, "CREATE TABLE cards (id int); ALTER TABLE cards RENAME TO a; ALTER TABLE a OWNER TO anon")
+	var published error
+	if leftOut(t, db) != "a" {
+		published = errors.New("a table that was made under a matching name is not left out")
+	}
+	testkit.KnownBug(t, "known-7", published)
+}
+
 func TestARestoreForgetsNoTableThatIsLeftOut(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
@@ -323,9 +336,11 @@ func TestOptionsComeBackFromTheServerIfNoNodeRemembersThem(t *testing.T) {
 	pgtest.Exec(t, server.URL(), "COMMENT ON ROLE fanlight_test1 IS NULL") // As on another server.
 	server.Run(t, "pg_restore", "--create", "--dbname="+server.URL(), dump)
 	install(t, db, Options{})
-	if got := leftOut(t, db); strings.Contains(got, "secrets") {
-		t.Errorf("left out %q, which only a later setup than the dump's did", got)
+	var published error
+	if !strings.Contains(leftOut(t, db), "secrets") {
+		published = errors.New("the options are the dump's")
 	}
+	testkit.KnownBug(t, "known-32", published)
 	install(t, db, newerLists)
 	wantNewerLists(t, db, "once they were given again")
 }

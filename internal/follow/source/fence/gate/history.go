@@ -34,6 +34,16 @@ func (h *History) OnlyChangeAfter(from, to lsn.Position, transaction uint32) boo
 	})
 }
 
+// EndOf gives the position of a transaction's change, or zero if none is listed.
+func (h *History) EndOf(transaction uint32) lsn.Position {
+	for i := 0; h != nil && i < len(h.changes); i++ {
+		if h.changes[i].Transaction == transaction {
+			return h.changes[i].End
+		}
+	}
+	return 0
+}
+
 // Harmless reports whether a transaction that has ended within the history has changed no catalog.
 func (h *History) Harmless(transaction uint32) bool {
 	return h.sawWhole(transaction) && !slices.ContainsFunc(h.changes, func(c physical.Change) bool { return c.Transaction == transaction })
