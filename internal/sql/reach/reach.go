@@ -228,7 +228,8 @@ func (w *walk) outlineAll(readings []reading) {
 		if _, listed := w.outlines[r.text]; listed {
 			continue
 		}
-		if w.outlines[r.text] = nil; last != nil && (*last)[r.text] != nil {
+		w.outlines[r.text] = nil
+		if last != nil && (*last)[r.text] != nil {
 			w.outlines[r.text] = (*last)[r.text]
 		} else {
 			unknown = append(unknown, r.text)

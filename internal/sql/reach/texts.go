@@ -64,7 +64,8 @@ func (o *outline) addStatement(sql string) {
 	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt, *pg.Node_List, *pg.Node_ReturnStmt:
 		part.add(&part.uses, node)
 	}
-	if o.writes = o.writes || part.writes; !part.writes {
+	o.writes = o.writes || part.writes
+	if !part.writes {
 		o.columns, o.subqueries, o.calls = append(o.columns, part.columns...), append(o.subqueries, part.subqueries...), append(o.calls, part.calls...)
 	}
 }
