@@ -15,7 +15,7 @@ The tester also found that `SELECT INTO r * FROM t` in a definer's function was 
 | Mark it as not held, remember that no value was dropped, and take the mark back | The store and the windows count a table's blank columns, and rely on that only rising. Nodes of the last release would then miss a scrub. |
 | **Hold it while it is vacant** | Chosen. The decoder passes only NULL and the default of older rows. The first other value is left out, and its commit marks the column as not held, which nodes already know how to follow. |
 
-A rewrite or a copy ends the vacancy too, since the log does not show what those put in. That costs the decoder one test for each field, and nodes one checkpoint when a vacancy ends.
+The grantee's readers of the table still get the reset of any grant, but no stale span. A rewrite or a copy ends the vacancy too, since the log does not show what those put in. That costs the decoder one test for each field, and nodes one checkpoint when a vacancy ends.
 
 **Still open.** The first grant or definition that needs a column which has values, and is not held, has the table copied. So has a new column of a partitioned or inherited table, or of one without a key.
 To fill in one column beside the table's readers was not built: a copy's rows replace whole rows, in the store and in the backlog.

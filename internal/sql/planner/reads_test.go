@@ -57,9 +57,11 @@ func TestAnswersDependOnlyOnWhatPlanningLookedUp(t *testing.T) {
 }
 
 func TestAQueryUnderGrantsOnColumnsDependsOnOneOfThem(t *testing.T) {
-	cat := sqltest.Open(t, `CREATE TABLE people (a int, b int, secret text); GRANT SELECT (a, b) ON people TO authenticated`).Catalog()
+	cat := sqltest.Open(t, `CREATE TABLE people (a int PRIMARY KEY, b int, secret text);
+		CREATE ROLE guest; GRANT SELECT (a, b) ON people TO authenticated; GRANT SELECT (b) ON people TO guest`).Catalog()
 	for query, want := range map[[2]string]string{
-		{"authenticated", "SELECT b FROM people"}:        "b",
+		{"authenticated", "SELECT b FROM people"}:        "a b",
+		{"guest", "SELECT b FROM people"}:                "a b secret new", // Its ties go by all that it may read.
 		{"authenticated", "SELECT count(*) FROM people"}: "a",
 		{"anon", "SELECT count(*) FROM people"}:          "a b secret new",
 	} {

@@ -11,8 +11,9 @@ import (
 type outline struct {
 	uses
 	calls []name
-	// writes is set if a statement changes rows, which no query may.
-	writes bool
+	// writes is set if planning surely meets a statement that changes anything, which no query may. It also meets each call in sureCalls.
+	writes    bool
+	sureCalls []name
 	// buildsText is set if it runs a text that it computes.
 	buildsText bool
 }
@@ -75,8 +76,7 @@ func (o *outline) add(into *uses, tree proto.Message) {
 		o.writes = true
 		return
 	case *pg.FuncCall:
-		parts := append([]string{""}, words(n.GetFuncname())...)
-		o.calls = append(o.calls, name{parts[len(parts)-2], parts[len(parts)-1]})
+		o.calls = append(o.calls, nameOf(n))
 	case *pg.A_Indirection: // A field of any value may be a function of it.
 		for _, field := range words(n.GetIndirection()) {
 			o.calls = append(o.calls, name{name: field})
@@ -110,6 +110,11 @@ func words(nodes []*pg.Node) (all []string) {
 		all = append(all, node.GetString_().GetSval())
 	}
 	return all
+}
+
+func nameOf(call *pg.FuncCall) name {
+	parts := append([]string{""}, words(call.GetFuncname())...)
+	return name{parts[len(parts)-2], parts[len(parts)-1]}
 }
 
 func referenceOf(ref *pg.ColumnRef) reference {

@@ -252,6 +252,9 @@ func (w *walk) outlineAll(readings []reading) {
 
 func (w *walk) read(r reading) {
 	o, s := w.outlines[r.text], &scope{walk: w, path: r.path}
+	if s.isRefused(o, maxHelpers) {
+		return
+	}
 	if r.over != nil {
 		s.relations = []*relation{{name: r.over.Name}}
 		s.relations[0].add(r.over, r.over.Columns, nil)
@@ -270,9 +273,32 @@ func (w *walk) read(r reading) {
 	}
 }
 
+// maxHelpers bounds how deep a write is looked for in the functions that another calls.
+const maxHelpers = 3
+
+// isRefused reports whether a text surely writes, as a function that signs a user in does. No query can run it, so it needs no column.
+func (s *scope) isRefused(o *outline, helpers int) bool {
+	return o.writes || helpers > 0 && slices.ContainsFunc(o.sureCalls, func(n name) bool {
+		found := s.routinesNamed.find(n, s.schemas(s.path))
+		return found != nil && !s.isBuiltIn(n) && !slices.ContainsFunc(found, func(routine any) bool {
+			f, isOwn := routine.(*catalog.Function)
+			if !isOwn {
+				return true
+			}
+			r := reading{text: bodyOf(f), path: pathOf(f)}
+			s.outlineAll([]reading{r})
+			return !(&scope{walk: s.walk, path: r.path}).isRefused(s.outlines[r.text], helpers-1)
+		})
+	})
+}
+
+func (w *walk) isBuiltIn(n name) bool {
+	return w.builtins.Functions[resolve.Name{Schema: catalog.BuiltIn, Name: n.name}] != nil
+}
+
 // call reaches the functions that a name may stand for, and reports whether there are any.
 func (s *scope) call(n name) bool {
 	own := s.routinesNamed.find(n, s.schemas(s.path))
 	s.reach(own...)
-	return own != nil || s.builtins.Functions[resolve.Name{Schema: catalog.BuiltIn, Name: n.name}] != nil
+	return own != nil || s.isBuiltIn(n)
 }

@@ -18,7 +18,9 @@ const namesakes = `CREATE SCHEMA other;
 	CREATE TABLE session (id text PRIMARY KEY, account text, token text, s text);
 	CREATE TABLE account (id text PRIMARY KEY, login text, hash text, token text);
 	CREATE TABLE other.session (id text PRIMARY KEY, who text, token text);
-	CREATE FUNCTION f() RETURNS text STABLE SECURITY DEFINER SET search_path = public LANGUAGE sql AS 'SELECT NULL::text'`
+	CREATE FUNCTION f() RETURNS text STABLE SECURITY DEFINER SET search_path = public LANGUAGE sql AS 'SELECT NULL::text';
+	CREATE FUNCTION note() RETURNS void LANGUAGE sql AS 'DELETE FROM account';
+	CREATE FUNCTION note_twice() RETURNS void LANGUAGE plpgsql AS 'BEGIN PERFORM note(); PERFORM note(); END'`
 
 func namesakeCatalog(t testing.TB) *catalog.Catalog {
 	cat := *sqltest.Open(t, namesakes).Catalog()
@@ -139,6 +141,8 @@ var procedures = []string{
 	"BEGIN FOR i IN 1..length((%s)) LOOP END LOOP; RETURN ''; END", "BEGIN LOOP EXIT WHEN '' = (%s); END LOOP; RETURN ''; END",
 	"BEGIN RAISE '%%', (%s); END", "BEGIN RAISE USING MESSAGE = (%s); END", "BEGIN ASSERT true, (%s); RETURN ''; END",
 	"BEGIN EXECUTE 'SELECT $1' USING (%s); RETURN ''; END", "BEGIN RETURN ''; EXCEPTION WHEN OTHERS THEN RETURN (%s); END",
+	"BEGIN IF '' = (%s) THEN RETURN ''; END IF; RAISE 'denied'; DELETE FROM session; END",
+	"BEGIN IF '' = (%s) THEN RETURN ''; ELSE BEGIN RETURN ''; END; END IF; PERFORM note(); END",
 	"BEGIN RETURN (%s); EXCEPTION WHEN OTHERS THEN IF true THEN INSERT INTO session SELECT * FROM session; END IF; END",
 }
 
@@ -180,6 +184,23 @@ func TestAFunctionThatWritesNeedsNoColumn(t *testing.T) {
 				t.Errorf("%s needs %s", body[1], got)
 			}
 		}
+	}
+}
+
+func TestAFunctionThatWritesThroughAnotherNeedsNoColumn(t *testing.T) {
+	cat := namesakeCatalog(t)
+	for _, write := range []string{"PERFORM note()", "PERFORM public.note_twice()", "x := note()", "CALL some_procedure()", "NOTIFY logins"} {
+		body := "DECLARE x text; BEGIN SELECT id INTO x FROM account WHERE hash = ''; IF NOT FOUND THEN RETURN NULL; END IF; " + write + "; RETURN x; END"
+		if got := neededBy(cat, "plpgsql", body); got != nil {
+			t.Errorf("%s needs %s", body, got)
+		}
+	}
+}
+
+func TestAFunctionThatWritesIsRefusedForThatAndNotForAColumn(t *testing.T) {
+	cat := narrowed(sqltest.Open(t, schema, definer+"plpgsql AS 'BEGIN PERFORM token FROM session; DELETE FROM jobs; RETURN NULL; END'").Catalog())
+	if _, err := planner.Live(cat, "authenticated", "SELECT f()"); err == nil || !strings.Contains(err.Error(), "DELETE") {
+		t.Errorf("got %v", err)
 	}
 }
 

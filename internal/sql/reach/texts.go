@@ -1,6 +1,7 @@
 package reach
 
 import (
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -36,16 +37,12 @@ func bodyOf(f *catalog.Function) text {
 	return text{sql: f.Body}
 }
 
-// outline gives an empty one for a text that is refused for a write, wherever that stands. A function that signs a user in has one.
 func (t text) outline() *outline {
 	o := &outline{}
 	if t.head == "" {
 		o.addStatement(t.sql)
 	} else if f, err := parse.Procedure(t.head, t.parameters, t.sql); err == nil {
 		o.addProcedure(f)
-	}
-	if o.writes {
-		return &outline{}
 	}
 	return o
 }
@@ -54,6 +51,7 @@ func (t text) outline() *outline {
 func (o *outline) addStatement(sql string) {
 	stmts, err := parse.Script(sql)
 	if err != nil || len(stmts) != 1 {
+		o.writes = o.writes || len(stmts) > 1
 		return
 	}
 	node, part := stmts[0].GetStmt(), &outline{}
@@ -61,12 +59,21 @@ func (o *outline) addStatement(sql string) {
 		node = body
 	}
 	switch node.GetNode().(type) {
-	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt, *pg.Node_List, *pg.Node_ReturnStmt:
+	case *pg.Node_SelectStmt, *pg.Node_List, *pg.Node_ReturnStmt:
 		part.add(&part.uses, node)
+	case *pg.Node_VariableSetStmt: // The planner passes over some.
+	default:
+		part.writes = true
 	}
-	o.writes = o.writes || part.writes
-	if !part.writes {
-		o.columns, o.subqueries, o.calls = append(o.columns, part.columns...), append(o.subqueries, part.subqueries...), append(o.calls, part.calls...)
+	if part.writes {
+		o.writes = true
+		return
+	}
+	o.columns, o.subqueries, o.calls = append(o.columns, part.columns...), append(o.subqueries, part.subqueries...), append(o.calls, part.calls...)
+	for _, target := range node.GetSelectStmt().GetTargetList() {
+		if call := target.GetResTarget().GetVal().GetFuncCall(); call != nil {
+			o.sureCalls = append(o.sureCalls, nameOf(call))
+		}
 	}
 }
 
@@ -91,15 +98,42 @@ func (o *outline) addProcedure(f *parse.Function) {
 	o.addSteps([]parse.Statement{f.Action})
 }
 
-func (o *outline) addSteps(steps []parse.Statement) {
-	for _, step := range steps {
+// addSteps reports whether they may end the function or a loop on every way through them. What follows is then not surely planned.
+func (o *outline) addSteps(steps []parse.Statement) (ends bool) {
+	for i, step := range steps {
 		kind, st := step.Unwrap()
 		o.addStep(kind, st)
-		o.addSteps(st.Inner())
-		wrote := o.writes // A handler that no error can reach is not planned, so its writes refuse nothing.
-		o.addSteps(st.Handlers())
-		o.writes = wrote
+		ends = kind == "return" || kind == "raise" && st.Level >= parse.LevelError || kind == "exit" && st.Cond.Expr.Query == ""
+		if kind == "if" || kind == "case" {
+			ends = o.addArms(kind, st)
+		} else if o.addSteps(st.Inner()) && kind == "block" || kind == "loop" {
+			ends = true
+		}
+		o.addUnsure(st.Handlers()) // One that no error can reach is not planned.
+		if ends {
+			o.addUnsure(steps[i+1:])
+			return true
+		}
 	}
+	return false
+}
+
+// addArms is addSteps for the inside of an IF or a CASE.
+func (o *outline) addArms(kind string, st parse.Parts) bool {
+	ends := kind == "case" || o.addSteps(st.Then)
+	for _, arm := range slices.Concat(st.ElsIfs, st.Whens) {
+		armKind, parts := arm.Unwrap()
+		o.addStep(armKind, parts)
+		ends = o.addSteps(parts.Statements) && ends
+	}
+	return (o.addSteps(slices.Concat(st.Else, st.CaseElse)) || kind == "case" && !st.HasElse) && ends
+}
+
+// addUnsure takes steps whose writes may refuse nothing.
+func (o *outline) addUnsure(steps []parse.Statement) {
+	writes, sureCalls := o.writes, o.sureCalls
+	o.addSteps(steps)
+	o.writes, o.sureCalls = writes, sureCalls
 }
 
 // addStep takes a statement of PL/pgSQL, without those inside it.
@@ -110,6 +144,9 @@ func (o *outline) addStep(kind string, st parse.Parts) {
 			o.addValue(assigned.Subscript)
 			o.addValue(assigned.Value)
 		}
+	case "call", "commit", "rollback":
+		o.writes = true
+		return
 	case "perform":
 		o.addStatement(st.Expr.Expr.Query)
 	default:

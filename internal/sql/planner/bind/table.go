@@ -106,7 +106,8 @@ func (b *Binder) isDenied() bool {
 }
 
 func (b *Binder) refuseUnheld(t *catalog.Table, c *catalog.Column) {
-	if !b.isDenied() {
+	if !b.isDenied() && !b.AllHeld {
+		b.MetUnheld = true
 		refuseFor(fmt.Sprintf("column %s of table %s", c.Name, t.Name),
 			"nodes do not hold it, since fanlight setup --leave-out names it, or none of the reading node's --roles can reach it")
 	}

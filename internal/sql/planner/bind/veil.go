@@ -133,6 +133,19 @@ func (s *scope) hideKey(t *catalog.Table, scan *logical.Scan, row []*logical.Var
 		}
 	}
 	s.hidesOrder = s.hidesOrder || slices.ContainsFunc(scan.Vars, func(v *logical.Var) bool { return v.Hidden != nil || v.Ungranted })
+	if !s.reader.May("SELECT", &t.Object) {
+		s.noteTies(t, scan)
+	}
+}
+
+// noteTies is for a scan under grants on columns. Its order rests on its key's, and without those on all others.
+func (s *scope) noteTies(t *catalog.Table, scan *logical.Scan) {
+	for _, v := range scan.Key() {
+		s.catalog.NoteColumn(v.Name)
+		if v.Ungranted || len(scan.Table.Key) == 0 {
+			s.catalog.NoteWholeRow(t.Name)
+		}
+	}
 }
 
 // unranked gives the ties for some columns that are no table's key.
