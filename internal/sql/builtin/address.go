@@ -2,8 +2,10 @@ package builtin
 
 import (
 	"net/netip"
+	"strconv"
 	"strings"
 
+	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
@@ -12,6 +14,26 @@ var (
 	inet = value.Type{Base: value.BaseOpaque, Name: "pg_catalog.inet"}
 	cidr = value.Type{Base: value.BaseOpaque, Name: "pg_catalog.cidr"}
 )
+
+// IsAddress reports whether t is inet or cidr, or an array of one.
+func IsAddress(t value.Type) bool { return t.Element() == inet || t.Element() == cidr }
+
+// readAddress prints an address as PostgreSQL does. It refuses that server's short forms, such as 10/8, and whatever may be invalid.
+func readAddress(t value.Type, text string) (value.Value, error) {
+	p := prefixOf(value.Text(text))
+	if !p.IsValid() || strings.Contains(text, "%") || t == cidr && p != p.Masked() {
+		return value.Null, sqlerr.Unsupported("reading this text as a value of type %s", t)
+	}
+	printed := p.Addr().String()
+	// After exactly six groups of zeros, it writes the rest as in IPv4.
+	if b := p.Addr().As16(); p.Addr().Is6() && [12]byte(b[:12]) == [12]byte{} && b[12]|b[13] != 0 {
+		printed = "::" + netip.AddrFrom4([4]byte(b[12:])).String()
+	}
+	if t == cidr || !p.IsSingleIP() {
+		printed += "/" + strconv.Itoa(p.Bits())
+	}
+	return value.Text(printed), nil
+}
 
 // prefixOf reads what PostgreSQL has printed, or would have.
 func prefixOf(v value.Value) netip.Prefix {

@@ -1,7 +1,6 @@
 package builtin
 
 import (
-	"net/netip"
 	"slices"
 	"strings"
 
@@ -83,8 +82,8 @@ func isOutput(t value.Type, text string) bool {
 		return false
 	case strings.HasPrefix(name, "_") || strings.HasSuffix(name, "multirange"):
 		return text == "{}"
-	case name == "inet" || name == "cidr":
-		return isAddress(text, name == "cidr")
+	case name == "bit" || name == "varbit":
+		return strings.Trim(text, "01") == ""
 	case name == "timetz":
 		return printedZonedTime.MatchString(text)
 	case strings.HasSuffix(name, "range"):
@@ -94,29 +93,17 @@ func isOutput(t value.Type, text string) bool {
 	}
 }
 
-func isAddress(text string, network bool) bool {
-	address, err := netip.ParseAddr(text)
-	written := address.String()
-	if prefix, prefixErr := netip.ParsePrefix(text); prefixErr == nil {
-		address, written = prefix.Addr(), prefix.String()
-		if network && prefix != prefix.Masked() || !network && prefix.IsSingleIP() {
-			return false
-		}
-	} else if err != nil || network {
-		return false
-	}
-	// PostgreSQL writes the end of some addresses that start with zeros as IPv4.
-	return written == text && address.Zone() == "" && (!strings.HasPrefix(text, "::") || len(text) <= len("::1"))
-}
-
 // OpaqueCheck gives a function that passes on a value of an opaque type, or an array of them, if
-// that is already as PostgreSQL would write it. Fanlight cannot run the type's input function.
+// that is already as PostgreSQL would write it. Fanlight cannot run the type's input function, but for an address's.
 func OpaqueCheck(t value.Type) *Func {
 	if t.Element() == RegConfig {
 		return styledCheck("configuration", t, value.SearchConfigurations, func(s *value.Style, v value.Value) error {
 			_, err := configurationNamed(s, v.Str())
 			return err
 		})
+	}
+	if IsAddress(t) {
+		return elementwise("address", t, t.Element(), func(v value.Value) (value.Value, error) { return readAddress(t.Element(), v.Str()) })
 	}
 	return elementwise("output", t, t.Element(), func(v value.Value) (value.Value, error) {
 		if !isOutput(t, v.Str()) {

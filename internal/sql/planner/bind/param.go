@@ -39,6 +39,9 @@ func (b *Binder) canonicalParam(o operand) operand {
 	if builtin.IsBits(o.typ) {
 		return o.as(call(builtin.ReadBits, o.expr))
 	}
+	if builtin.IsAddress(o.typ) {
+		return o.as(call(builtin.OpaqueCheck(o.typ), o.expr))
+	}
 	if !o.typ.Composite || o.typ.Array {
 		return b.canonicalRange(o)
 	}
