@@ -145,6 +145,8 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [core-union-all-fallback-wins](core-union-all-fallback-wins.md): A default beat an override in `UNION ALL … LIMIT 1`
 - [core-unnest-after-view-loses-order](core-unnest-after-view-loses-order.md): Beside a hidden key, `unnest` gave its elements sorted
 - [core-with-read-twice-mixes-rows](core-with-read-twice-mixes-rows.md): Two readers of one `WITH` query saw different rows
+- [core2-sign-in-with-helper-brings-hash](core2-sign-in-with-helper-brings-hash.md): A function that writes through a helper brings what it reads
+- [core2-write-refuses-readable-function](core2-write-refuses-readable-function.md): A write that cannot run refuses a readable function
 - [crash-after-new-column-copies](crash-after-new-column-copies.md): A crash just after a new column had its table copied
 - [decoded-twice](decoded-twice.md): A takeover decoded a huge transaction twice
 - [default-tenant](default-tenant.md): A setting's default became every subscriber's tenant
@@ -299,6 +301,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [history-ninth-connection-at-roles-limit](history-ninth-connection-at-roles-limit.md): A refusal at the role's limit opened a ninth connection
 - [history-returning-node-ends-forgiven-user](history-returning-node-ends-forgiven-user.md): A node that had missed an undo refused a good token for good
 - [history-revoke-succeeds-on-one-starting-node](history-revoke-succeeds-on-one-starting-node.md): A starting node confirmed a revocation that no peer had
+- [history-two-unused-columns-copy-table](history-two-unused-columns-copy-table.md): A column that is dropped and added again has its table copied
 - [history-vacuum-full-after-column-copies-table](history-vacuum-full-after-column-copies-table.md): `VACUUM FULL` after a dropped column copies the table
 - [idle-node-keeps-dropped-table](idle-node-keeps-dropped-table.md): An idle node kept a dropped table on its disk
 - [index-hides-materialized-view](index-hides-materialized-view.md): An index does not hide a materialized view
@@ -799,6 +802,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [suite-restore-hang](suite-restore-hang.md): A test of restores hung once
 - [suite-snapshot-race](suite-snapshot-race.md): The race detector caught connections that part writing to one snapshot
 - [swap-keeps-copys-role](swap-keeps-copys-role.md): A copy that took over the name kept the copy's role
+- [test-server-takes-anothers-answer](test-server-takes-anothers-answer.md): A test took another server for its own
 - [tester-list-ranks-hidden-column](tester-list-ranks-hidden-column.md): A list in a view ranked a hidden column
 - [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md): Tests that failed now and then
 - [tools-on-standby](tools-on-standby.md): The tools stopped at a standby that the URL listed first
@@ -810,6 +814,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [trial-claim-path-ignored](trial-claim-path-ignored.md): A claim's path in another spelling found nothing, in silence
 - [trial-declarations-do-not-compile](trial-declarations-do-not-compile.md): The package's types failed without `skipLibCheck`
 - [trial-image-lacks-locale](trial-image-lacks-locale.md): The image had no locales
+- [trial-printed-address-refused](trial-printed-address-refused.md): An address is refused in the form that PostgreSQL prints
 - [trial-revoke-takes-unknown-issuer](trial-revoke-takes-unknown-issuer.md): `revoke` took a misspelt issuer
 - [trial-slow-plan-refuses-execute](trial-slow-plan-refuses-execute.md): A query that took long to plan lost its EXECUTE
 - [trial-status-blames-login](trial-status-blames-login.md): `status` blamed the login for a dropped schema

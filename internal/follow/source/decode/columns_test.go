@@ -9,6 +9,17 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
+// someKnown says of some columns that have gone whether a state has them.
+func someKnown(random *rand.Rand, rows *catalog.Rows, state []uint32) map[int]bool {
+	has := map[int]bool{}
+	for i, typ := range rows.Earlier {
+		if typ != 0 && rows.Types[i] == 0 && random.IntN(2) == 0 {
+			has[i] = state[i] != 0
+		}
+	}
+	return has
+}
+
 // Columns come and go at random, and some have names of their own. A row of each state in between is then placed.
 func TestARowIsPlacedRightlyOrNotAtAll(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
@@ -42,12 +53,7 @@ func TestARowIsPlacedRightlyOrNotAtAll(t *testing.T) {
 					rel.columns, want = append(rel.columns, sentColumn{name: fmt.Sprint(i)}), append(want, i)
 				}
 			}
-			rows.Has = map[int]bool{}
-			for i, typ := range rows.Earlier {
-				if typ != 0 && rows.Types[i] == 0 && random.IntN(2) == 0 {
-					rows.Has[i] = state[i] != 0
-				}
-			}
+			rows.Has = someKnown(random, rows, state)
 			got, err := byPlace(table, rows, &rel)
 			alike := func(a, b int) bool { return a == b || rows.Types[a]+rows.Types[b] == 0 }
 			if err != nil && allNamed || err == nil && !slices.EqualFunc(got, want, alike) {
