@@ -145,6 +145,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [core-union-all-fallback-wins](core-union-all-fallback-wins.md): A default beat an override in `UNION ALL … LIMIT 1`
 - [core-unnest-after-view-loses-order](core-unnest-after-view-loses-order.md): Beside a hidden key, `unnest` gave its elements sorted
 - [core-with-read-twice-mixes-rows](core-with-read-twice-mixes-rows.md): Two readers of one `WITH` query saw different rows
+- [core2-doubling-stars-stall-reader](core2-doubling-stars-stall-reader.md): A chain of stars stalls the reader
 - [core2-sign-in-with-helper-brings-hash](core2-sign-in-with-helper-brings-hash.md): A function that writes through a helper brings what it reads
 - [core2-write-refuses-readable-function](core2-write-refuses-readable-function.md): A write that cannot run refuses a readable function
 - [crash-after-new-column-copies](crash-after-new-column-copies.md): A crash just after a new column had its table copied

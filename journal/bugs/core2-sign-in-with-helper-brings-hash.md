@@ -4,7 +4,7 @@
 
 **Cause.** Only the function's own `INSERT`, `UPDATE`, `DELETE` and `MERGE` counted.
 
-**Fix.** Any statement but a query or `SET` counts, and so does a call that is a whole item of a statement's select list, if all functions of its name write. That is followed through three helpers.
+**Fix.** Any statement but a query or `SET` counts, and so does a call that is a whole item of a statement's select list, if all functions of its name write. That is followed through any number of helpers.
 A call inside an expression does not count, since planning may drop it.
 
 **Test.** `TestAFunctionThatWritesThroughAnotherNeedsNoColumn`.

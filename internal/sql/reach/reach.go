@@ -44,6 +44,7 @@ type walk struct {
 	pending  []reading
 	outlines map[text]*outline
 	paths    map[string][]string
+	refused  map[*catalog.Function]bool
 }
 
 // reading is a text with what its names depend on: the table whose row it sees, or a function's search path.
@@ -78,7 +79,7 @@ func (x index) find(n name, path []string) (found []any) {
 func newWalk(cat *catalog.Catalog, roles []string) *walk {
 	w := &walk{
 		builtins: resolve.ReleaseOf(cat.Release), needed: None(cat), relationsNamed: index{}, routinesNamed: index{},
-		reached: map[any]bool{}, outlines: map[text]*outline{}, paths: map[string][]string{},
+		reached: map[any]bool{}, outlines: map[text]*outline{}, paths: map[string][]string{}, refused: map[*catalog.Function]bool{},
 	}
 	for _, role := range roles {
 		w.clients = append(w.clients, cat.Authority(role))
@@ -252,7 +253,7 @@ func (w *walk) outlineAll(readings []reading) {
 
 func (w *walk) read(r reading) {
 	o, s := w.outlines[r.text], &scope{walk: w, path: r.path}
-	if s.isRefused(o, maxHelpers) {
+	if s.isRefused(o) {
 		return
 	}
 	if r.over != nil {
@@ -273,23 +274,24 @@ func (w *walk) read(r reading) {
 	}
 }
 
-// maxHelpers bounds how deep a write is looked for in the functions that another calls.
-const maxHelpers = 3
-
 // isRefused reports whether a text surely writes, as a function that signs a user in does. No query can run it, so it needs no column.
-func (s *scope) isRefused(o *outline, helpers int) bool {
-	return o.writes || helpers > 0 && slices.ContainsFunc(o.sureCalls, func(n name) bool {
+func (s *scope) isRefused(o *outline) bool {
+	return o.writes || slices.ContainsFunc(o.sureCalls, func(n name) bool {
 		found := s.routinesNamed.find(n, s.schemas(s.path))
-		return found != nil && !s.isBuiltIn(n) && !slices.ContainsFunc(found, func(routine any) bool {
-			f, isOwn := routine.(*catalog.Function)
-			if !isOwn {
-				return true
-			}
-			r := reading{text: bodyOf(f), path: pathOf(f)}
-			s.outlineAll([]reading{r})
-			return !(&scope{walk: s.walk, path: r.path}).isRefused(s.outlines[r.text], helpers-1)
-		})
+		return found != nil && !s.isBuiltIn(n) && !slices.ContainsFunc(found, s.mayRun)
 	})
+}
+
+// mayRun judges each function once. One that calls itself is taken to run meanwhile.
+func (w *walk) mayRun(routine any) bool {
+	f, isOwn := routine.(*catalog.Function)
+	if _, judged := w.refused[f]; isOwn && !judged {
+		r := reading{text: bodyOf(f), path: pathOf(f)}
+		w.refused[f] = false
+		w.outlineAll([]reading{r})
+		w.refused[f] = (&scope{walk: w, path: r.path}).isRefused(w.outlines[r.text])
+	}
+	return !w.refused[f]
 }
 
 func (w *walk) isBuiltIn(n name) bool {

@@ -21,8 +21,8 @@ type scope struct {
 type relation struct {
 	name    string
 	columns []column
-	// partial is set if it may have other columns too.
-	partial bool
+	// partial is set if it may have other columns too, and repeats if it has several of a name that is listed once.
+	partial, repeats bool
 }
 
 // column has a table unless it is computed. It hides a namesake further out, unless it is doubtful that the relation has it.
@@ -135,10 +135,13 @@ func (s *scope) query(q *query) *relation {
 			starred := level.starred(*output)
 			all := joined(starred)
 			result.columns, result.partial = append(result.columns, all.columns...), result.partial || all.partial || starred == nil
+			result.repeats = result.repeats || all.repeats
+			result.listOnce()
 		default:
 			result.columns = append(result.columns, column{name: output.column})
 		}
 	}
+	result.listOnce()
 	for _, name := range q.sorted {
 		if !s.use(name, result) {
 			level.refer(reference{column: name})
@@ -150,6 +153,19 @@ func (s *scope) query(q *query) *relation {
 		}
 	}
 	return result
+}
+
+// listOnce is for a query's result, whose columns have all been used. Each * over a join could otherwise double them.
+func (r *relation) listOnce() {
+	places, all := make(map[string]int, len(r.columns)), r.columns
+	r.columns = nil
+	for _, c := range all {
+		if i, listed := places[c.name]; listed {
+			r.columns[i].doubtful, r.repeats = r.columns[i].doubtful && c.doubtful, true
+		} else {
+			places[c.name], r.columns = len(r.columns), append(r.columns, column{name: c.name, doubtful: c.doubtful})
+		}
+	}
 }
 
 // withQueries gives the scope that has those of WITH. Each sees the earlier ones, or all if they are recursive.
@@ -195,9 +211,9 @@ func (s *scope) item(it *item, before []*relation) []*relation {
 // name gives a computed relation the item's names. The places of its columns are not known, so a list of those leaves the others unknown.
 func (it *item) name(r *relation) *relation {
 	if it.renamed == nil {
-		return &relation{name: it.alias, columns: r.columns, partial: r.partial}
+		return &relation{name: it.alias, columns: r.columns, partial: r.partial, repeats: r.repeats}
 	}
-	named := &relation{name: it.alias, partial: r.partial || len(r.columns) > len(it.renamed)}
+	named := &relation{name: it.alias, partial: r.partial || r.repeats || len(r.columns) > len(it.renamed)}
 	for _, name := range it.renamed {
 		named.columns = append(named.columns, column{name: name})
 	}
@@ -238,7 +254,7 @@ func (w *walk) useShared(side []*relation, other *relation) {
 func joined(relations []*relation) *relation {
 	all := &relation{}
 	for _, r := range relations {
-		all.columns, all.partial = append(all.columns, r.columns...), all.partial || r.partial
+		all.columns, all.partial, all.repeats = append(all.columns, r.columns...), all.partial || r.partial, all.repeats || r.repeats
 	}
 	return all
 }

@@ -204,6 +204,19 @@ func TestAFunctionThatWritesIsRefusedForThatAndNotForAColumn(t *testing.T) {
 	}
 }
 
+// Without a bound, neither would end.
+func TestChainsOfStarsAndOfCallsCostOnlyTheirLength(t *testing.T) {
+	schema, stars := namesakes+"; CREATE FUNCTION g0() RETURNS int LANGUAGE sql AS 'SELECT 1'", "WITH w0 AS (SELECT id, login FROM account)"
+	for i := range 60 {
+		stars += fmt.Sprintf(", w%d AS (SELECT *, a.* FROM w%d a NATURAL JOIN w%[2]d b)", i+1, i)
+		schema += fmt.Sprintf("; CREATE FUNCTION g%d() RETURNS int LANGUAGE plpgsql AS 'BEGIN %s RETURN 1; END'", i+1, strings.Repeat(fmt.Sprintf("PERFORM g%d();", i), 20))
+	}
+	got := neededBy(sqltest.Open(t, schema).Catalog(), "sql", stars+" SELECT g60() FROM w60")
+	if !slices.Contains(got, "public.account.login") || slices.Contains(got, "public.account.hash") {
+		t.Errorf("it needs %s", got)
+	}
+}
+
 // BenchmarkNeeded has a table of 20 columns for each of 4,000 tenants, with one that no client may read and a policy of its own.
 func BenchmarkNeeded(b *testing.B) {
 	cat := *namesakeCatalog(b)
