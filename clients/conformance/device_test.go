@@ -222,6 +222,8 @@ func TestAConfirmedWriteIsSentAgainInAnotherHistory(t *testing.T) {
 	s.do(command{Do: "answer", Receipt: aWrite.Receipt})
 	s.awaitWrites("[] and 0 held")
 	stop()
+	testkit.Eventually(t, "a mark", func() bool { return strings.HasPrefix(s.show("q"), "stale") })
+	s.write("later")
 	failover := resetStep(0x18, id, delivery.ReasonHistory)
 	failover.History = gt.History + 1
 	session.Send(failover)

@@ -216,6 +216,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [edge-9](edge-9.md): edge-9: `keepPrevious` showed the former user's rows
 - [edge2-kotlin-discard-erases-unnamed-writes](edge2-kotlin-discard-erases-unnamed-writes.md): In Kotlin, a named client's sign-out erased an unnamed one's writes
 - [edge2-kotlin-repeats-write-after-days](edge2-kotlin-repeats-write-after-days.md): After a fix, Kotlin sent a write again a week later
+- [edge2-kotlin-waiting-write-passes-repeats](edge2-kotlin-waiting-write-passes-repeats.md): After a fix, a waiting write in Kotlin passed one that a failover had lost
 - [edge2-old-tab-write-passes-new-one](edge2-old-tab-write-passes-new-one.md): An old tab's write passed an earlier one of a new tab
 - [edge2-rollback-undoes-autoscaling](edge2-rollback-undoes-autoscaling.md): After a fix, a rollback undid the autoscaler's work
 - [edge2-upgrade-holds-saved-writes](edge2-upgrade-holds-saved-writes.md): After a fix, an upgrade held saved writes back
@@ -444,6 +445,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [native-new-query-shows-last-tenant](native-new-query-shows-last-tenant.md): In Kotlin, a new query showed the last tenant's rows as live
 - [native-shared-okhttp-stops-at-64](native-shared-okhttp-stops-at-64.md): In Kotlin, the 65th client of one OkHttpClient never loaded
 - [native-slow-link-never-loads](native-slow-link-never-loads.md): In Kotlin, a result never loaded at 64 kbit/s
+- [native-slow-stream-is-ended](native-slow-stream-is-ended.md): A slow caller of `/live` was ended as idle
 - [native-write-leaves-before-rows-have-it](native-write-leaves-before-rows-have-it.md): In Kotlin, a write left the outbox before the rows had it
 - [native-zoned-time-is-no-parameter](native-zoned-time-is-no-parameter.md): In Kotlin, a ZonedDateTime was no parameter
 - [negated-class](negated-class.md): `[\W_]` and `[\s\S]` were refused

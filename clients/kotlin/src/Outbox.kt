@@ -133,6 +133,11 @@ public class Outbox internal constructor(
     private fun isDone(entry: Entry) = entry.confirmedIn != 0L &&
         (client.results.place.history in setOf(0L, entry.confirmedIn) || System.currentTimeMillis() - entry.confirmedAtMs > REPEATED_WITHIN_MS)
 
+    internal fun isFirst(entry: Entry): Boolean {
+        publish()
+        return first.value == entry
+    }
+
     private fun unsent() = entries.filterValues { it == null || !isDone(it) }
 
     /** Gives how many are left. If the client never knew its user, those of all count. */

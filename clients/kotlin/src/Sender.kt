@@ -3,6 +3,7 @@ package fanlight
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.Job
 import kotlinx.coroutines.async
+import kotlinx.coroutines.awaitCancellation
 import kotlinx.coroutines.currentCoroutineContext
 import kotlinx.coroutines.delay
 import kotlinx.coroutines.ensureActive
@@ -53,6 +54,8 @@ internal class Sender(private val client: Client, private val writes: Map<String
     private suspend fun attempt(entry: Entry): Answer {
         client.outbox.awaitTurn()
         client.tokens.ensure()
+        // The step that ended its wait may have made earlier writes due again.
+        if (!client.outbox.isFirst(entry)) awaitCancellation()
         val token = client.tokens.current
         check(client.outbox.owns(Claims(token), entry)) { "the client has no token of the write's user" }
         val run = checkNotNull(writes[entry.write.name]) { "the client has no write named \"${entry.write.name}\"" }
