@@ -169,16 +169,16 @@ func (c *nodeCommand) Validate() error {
 func (c *nodeCommand) Run(ctx context.Context) error {
 	hugepages.Request(cluster.MemoryLimit())
 	go memory.PaceCollector(ctx)
-	slog.SetLogLoggerLevel(c.LogLevel)
-	if c.LogFormat == "json" {
-		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})))
-	}
+	log := c.openLog()
+	defer log.Close()
+	go c.boundExit(ctx)
 	c.nameLineBreaks()
 	if c.LogFormat == "text" {
 		return node.Run(ctx, c.config())
 	}
 	if err := node.Run(ctx, c.config()); err != nil {
 		slog.Error("the node failed", "error", withoutLogin(err)) // Returning it would add a line that is not JSON.
+		log.Close()
 		os.Exit(1)
 	}
 	return nil

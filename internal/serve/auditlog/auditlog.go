@@ -4,18 +4,15 @@ package auditlog
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"os"
-	"sync"
 	"syscall"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/base/linequeue"
 	"github.com/fanlight/fanlight/internal/format/revocation"
 )
 
@@ -24,9 +21,6 @@ const (
 	StandardOutput = "-"
 	// maxWaitingBytes holds the lines of about 50,000 subscriptions. As many again may be being written.
 	maxWaitingBytes = 16 << 20
-	writeEvery      = 50 * time.Millisecond
-	// stalledAfter is how long a write may take before that is trouble, and lastWait how long Close waits for one.
-	stalledAfter, lastWait = 5 * time.Second, time.Second
 )
 
 // Event is what a line is about.
@@ -69,23 +63,12 @@ type Line struct {
 }
 
 // Log may be used from any goroutine. A nil one writes nothing.
-type Log struct {
-	stop context.CancelFunc
-	done chan struct{}
-
-	mu      sync.Mutex
-	waiting []byte
-	// lost counts the lines that found no room, and told those of them that a line has reported.
-	lost, told int64
-	failure    error
-	// writingSince is zero between writes.
-	writingSince time.Time
-}
+type Log struct{ queue *linequeue.Queue }
 
 // Open appends to a file, and to a new one at its path once that has been moved away.
 func Open(path string) (*Log, error) {
 	if path == StandardOutput {
-		return start(nopCloser{os.Stdout}), nil
+		return start(linequeue.Unclosed(os.Stdout)), nil
 	}
 	f := &rotated{path: path}
 	if err := f.open(); err != nil {
@@ -95,35 +78,23 @@ func Open(path string) (*Log, error) {
 }
 
 func start(sink io.WriteCloser) *Log {
-	ctx, stop := context.WithCancel(context.Background())
-	l := &Log{stop: stop, done: make(chan struct{})}
-	go func() {
-		defer close(l.done)
-		defer sink.Close()
-		var unwritten []byte
-		for running := true; running; {
-			running = wait.Sleep(ctx, writeEvery) == nil
-			// What a full disk has left goes first, so that no line stays torn.
-			if unwritten = l.write(sink, unwritten); len(unwritten) == 0 {
-				unwritten = l.write(sink, l.take())
+	return &Log{linequeue.Start(sink, linequeue.Config{
+		MaxBytes: maxWaitingBytes,
+		Lost:     func(lines int64) []byte { return encode(&Line{Event: Lost, Lines: lines}) },
+		Changed: func(failure error) {
+			if failure != nil {
+				slog.Error("the audit log cannot be written, so lines wait in memory and may be lost", "error", failure)
+			} else {
+				slog.Info("the audit log can be written again")
 			}
-		}
-	}()
-	return l
+		},
+	})}
 }
 
 // Write dates a line and queues it.
 func (l *Log) Write(line *Line) {
-	if l == nil {
-		return
-	}
-	text := encode(line)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.waiting)+len(text) > maxWaitingBytes {
-		l.lost++
-	} else {
-		l.waiting = append(l.waiting, text...)
+	if l != nil {
+		l.queue.Add(encode(line))
 	}
 }
 
@@ -136,50 +107,12 @@ func encode(line *Line) []byte {
 	return text.Bytes()
 }
 
-func (l *Log) take() (lines []byte) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	lines, l.waiting = l.waiting, nil
-	if l.lost > l.told {
-		lines, l.told = append(lines, encode(&Line{Event: Lost, Lines: l.lost - l.told})...), l.lost
-	}
-	return lines
-}
-
-// write gives what the sink did not take.
-func (l *Log) write(sink io.Writer, lines []byte) []byte {
-	if len(lines) == 0 {
-		return nil
-	}
-	l.mu.Lock()
-	l.writingSince = time.Now()
-	l.mu.Unlock()
-	n, err := sink.Write(lines)
-	l.mu.Lock()
-	failed := l.failure != nil
-	l.failure, l.writingSince = err, time.Time{}
-	l.mu.Unlock()
-	if err != nil && !failed {
-		slog.Error("the audit log cannot be written, so lines wait in memory and may be lost", "error", err)
-	} else if err == nil && failed {
-		slog.Info("the audit log can be written again")
-	}
-	return lines[n:]
-}
-
-var errStalled = errors.New("its disk or reader does not answer")
-
 // Trouble is nil while lines are being written.
 func (l *Log) Trouble() error {
 	if l == nil {
 		return nil
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if !l.writingSince.IsZero() && time.Since(l.writingSince) > stalledAfter {
-		return errStalled
-	}
-	return l.failure
+	return l.queue.Trouble()
 }
 
 // LostLines counts those that found no room.
@@ -187,26 +120,15 @@ func (l *Log) LostLines() int64 {
 	if l == nil {
 		return 0
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.lost
+	return l.queue.LostLines()
 }
 
 // Close writes what waits, if that is quick.
 func (l *Log) Close() {
-	if l == nil {
-		return
-	}
-	l.stop()
-	select {
-	case <-l.done:
-	case <-time.After(lastWait):
+	if l != nil {
+		l.queue.Close()
 	}
 }
-
-type nopCloser struct{ io.Writer }
-
-func (nopCloser) Close() error { return nil }
 
 // rotated writes to whichever file is at a path.
 type rotated struct {

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/base/linequeue"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
@@ -38,7 +39,7 @@ func (d *disk) Write(p []byte) (int, error) {
 func TestABadDiskStallsNobodyAndEachLineIsWholeOrCounted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &disk{room: 5000, hang: make(chan struct{})}
-		log, query, sent := start(nopCloser{d}), strings.Repeat("x", 64<<10), int64(0)
+		log, query, sent := start(linequeue.Unclosed(d)), strings.Repeat("x", 64<<10), int64(0)
 		flood := func(wantTrouble error) {
 			began := time.Now()
 			for range 300 {
@@ -46,12 +47,12 @@ func TestABadDiskStallsNobodyAndEachLineIsWholeOrCounted(t *testing.T) {
 				sent++
 			}
 			waited := time.Since(began)
-			time.Sleep(2 * stalledAfter)
+			time.Sleep(2 * linequeue.StalledAfter)
 			if got := log.Trouble(); got != wantTrouble || waited > 0 { //nolint:errorlint // It is the disk's own.
 				t.Errorf("the writers waited %s, and the trouble is %v, want %v", waited, got, wantTrouble)
 			}
 		}
-		flood(errStalled)
+		flood(linequeue.ErrStalled)
 		close(d.hang)
 		flood(syscall.ENOSPC)
 		d.Lock()
