@@ -11,3 +11,10 @@ func (g *Gateway) HoldPrinting(payer Payer) (waiting func() int, leave func()) {
 
 // OnlyPayer is that of the gateway's one connection.
 func (g *Gateway) OnlyPayer() Payer { return g.openConnections()[0].socket.memory.paidBy() }
+
+// TakeAllPlaces has all handshakes wait at the gate for good.
+func (g *Gateway) TakeAllPlaces() {
+	g.gate.mu.Lock()
+	defer g.gate.mu.Unlock()
+	g.gate.free = 0
+}

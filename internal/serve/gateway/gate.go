@@ -40,7 +40,7 @@ type gate struct {
 	// begun and newcomers are in order of arrival.
 	begun, newcomers     []*handshake
 	owedRest, sinceYield time.Duration
-	sweeping             bool
+	sweeping, isShut     bool
 }
 
 func newGate(load *atomic.Pointer[Load]) *gate {
@@ -115,7 +115,11 @@ func (h *handshake) leave() {
 // enter waits for a place. It reports false if the client has gone meanwhile.
 func (g *gate) enter(h *handshake) bool {
 	g.mu.Lock()
-	if g.free > 0 {
+	switch {
+	case g.isShut:
+		g.mu.Unlock()
+		return false
+	case g.free > 0:
 		g.free--
 		g.mu.Unlock()
 		return true
@@ -210,6 +214,16 @@ func (g *gate) sweep() {
 	if g.sweeping = len(g.newcomers) > 0; g.sweeping {
 		time.AfterFunc(sweepEvery, g.sweep)
 	}
+}
+
+// shut fails all who wait, and all who come later. A drain would otherwise wait for each to have its turn.
+func (g *gate) shut() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, h := range slices.Concat(g.begun, g.newcomers) {
+		h.granted <- false
+	}
+	g.begun, g.newcomers, g.isShut = nil, nil, true
 }
 
 func (g *gate) waiting() int {

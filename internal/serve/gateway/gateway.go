@@ -252,6 +252,7 @@ func (g *Gateway) drain(ctx context.Context) {
 		for _, c := range g.openConnections() {
 			c.socket.Close()
 		}
+		g.gate.shut()
 	})
 	defer force.Stop()
 	g.ended.Wait()
