@@ -130,7 +130,8 @@ func (v Value) MapPieces(f func(Value) (Value, error)) (Value, error) {
 		for element := range converted.All() {
 			size += element.textBytes()
 		}
-		if body = append(body, converted.s...); size > len(v.s)+MaxBytes {
+		body = append(body, converted.s...)
+		if size > len(v.s)+MaxBytes {
 			return Null, ErrTooLarge
 		}
 	}

@@ -62,7 +62,8 @@ func readFarFloat(text string) (f float64, ok bool) {
 		exponent -= shift + 1
 	}
 	exact := new(big.Float).SetInt(mantissa)
-	if f, _ = exact.SetMantExp(exact, exponent).Float64(); negative {
+	f, _ = exact.SetMantExp(exact, exponent).Float64()
+	if negative {
 		f = -f
 	}
 	return f, !math.IsInf(f, 0)
