@@ -136,7 +136,11 @@ func (e *Engine) Open(who delivery.Identity, options delivery.Options, sink deli
 	s.ctx, s.cancel = context.WithCancel(ep.ctx)
 	if resume := options.Resume; resume != nil {
 		s.scope = ep.newScope(who.Context)
-		s.enqueue(priorityResume, func(r *runner) { r.resume(s, resume) })
+		inTime := ep.expect(s, resume)
+		s.enqueue(priorityResume, func(r *runner) {
+			defer ep.resumes.remove(s)
+			r.resume(s, resume, inTime)
+		})
 	} else {
 		s.scope = ep.join(scopeKey{context: who.Context}, nil)
 		s.enqueue(priorityNew, func(r *runner) { r.scope.admit(s) })

@@ -43,6 +43,7 @@ type epoch struct {
 	hadClient atomic.Bool
 	pool      pool
 	retention retention
+	resumes   resumes
 	shards    []*shard
 	nextShard atomic.Uint64
 

@@ -45,6 +45,16 @@ func (r *runner) Wait(_ wait.Cause, done <-chan struct{}) error {
 // Abandoned implements window.Worker.
 func (*runner) Abandoned() error { return nil }
 
+// committer is a runner that gives a commit up once all of the scope's clients have gone.
+type committer struct{ *runner }
+
+func (c committer) Abandoned() error {
+	if c.scope.isDeserted() {
+		return context.Canceled
+	}
+	return nil
+}
+
 // starter is a runner that waits for memory only for maxQueueWait.
 type starter struct{ *runner }
 

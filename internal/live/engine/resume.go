@@ -13,9 +13,20 @@ import (
 // the client elsewhere.
 const maxResumeWait = time.Second
 
+// expect judges on arrival whether a client has come back in time. If so, the log is kept for it until its turn.
+func (ep *epoch) expect(s *session, from *delivery.Resume) (inTime bool) {
+	inTime = !ep.outlived(from.Position)
+	if inTime && from.History == ep.history && from.Reset == "" {
+		ep.resumes.add(s, from.Position)
+	} else {
+		ep.resumes.add(s, never)
+	}
+	return inTime
+}
+
 // resume builds a session's windows as they were at its position, in a scope of its own. If they are
 // what the client holds, catching up delivers every step that it missed.
-func (r *runner) resume(s *session, from *delivery.Resume) {
+func (r *runner) resume(s *session, from *delivery.Resume, inTime bool) {
 	sc, ep := r.scope, r.scope.epoch
 	for _, resumed := range from.Subscriptions {
 		binding, _ := cutReason(resumed.Binding)
@@ -31,6 +42,8 @@ func (r *runner) resume(s *session, from *delivery.Resume) {
 		return
 	case ep.lost(from):
 		reason = delivery.ReasonHistory
+	case reason == "" && !inTime:
+		reason = delivery.ReasonExpired
 	case reason == "":
 		reason = r.rewind(s, from)
 	}
@@ -128,13 +141,14 @@ func (r *runner) turnAway(s *session, position lsn.Position, arrived time.Time) 
 
 // rewind opens the session's windows at its position. It gives a reason if they cannot be replayed.
 func (r *runner) rewind(s *session, from *delivery.Resume) delivery.Reason {
-	if r.scope.epoch.outlived(from.Position) || !r.repin(from.Position) {
+	if !r.repin(from.Position) {
 		return delivery.ReasonExpired
 	}
 	mark, ok := r.scope.epoch.log.At(from.Position) // Since the pin, the log keeps whatever it still has.
 	if !ok {
 		return delivery.ReasonExpired
 	}
+	r.scope.epoch.resumes.rewound(s)
 	mark.Position = from.Position
 	r.scope.at, r.catchingUp = mark, true
 	defer func() { r.catchingUp = false }()

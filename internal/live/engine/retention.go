@@ -33,6 +33,25 @@ type retention struct {
 	// heads has the log's head at some recent times, the oldest first.
 	heads   []headAt
 	quietTo time.Duration
+	// stoppedAt is set while the history's clock stands still, which it does for at most stopsFor.
+	stoppedAt, stopsFor time.Duration
+}
+
+// StopHistory stops or starts the clock by which clients' positions expire. It is for while the node keeps clients
+// waiting that have yet to name theirs. They gain at most Retain.
+func (e *Engine) StopHistory(stop bool) {
+	ep := e.current.Load()
+	if ep == nil {
+		return
+	}
+	r := &ep.retention
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !stop {
+		r.stoppedAt = 0
+	} else if r.stoppedAt == 0 {
+		r.stoppedAt, r.stopsFor = clock(), e.config.Retain
+	}
 }
 
 type headAt struct {
@@ -63,7 +82,7 @@ func (ep *epoch) wanted(commit lsn.Position) bool {
 	if r.needed < commit || r.recent() < commit {
 		return true
 	}
-	r.needed = never
+	r.needed = ep.resumes.needs() // First, since a resume passes its position on to its shard.
 	for _, s := range ep.shards {
 		r.needed = min(r.needed, s.needs())
 	}
@@ -75,6 +94,9 @@ func (r *retention) recent() lsn.Position {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := clock()
+	if r.stoppedAt != 0 {
+		now = max(r.stoppedAt, now-r.stopsFor)
+	}
 	i := slices.IndexFunc(r.heads, func(h headAt) bool { return h.until > now })
 	if i < 0 {
 		r.heads = nil

@@ -74,10 +74,15 @@ func (sc *scope) close(s *session, why *delivery.Refusal) {
 // closeAbandoned closes the sessions whose clients have gone. Their own commands for that wait for the log's head.
 func (sc *scope) closeAbandoned() {
 	for _, s := range slices.Backward(sc.sessions) {
-		if s.ctx.Err() != nil && sc.epoch.ctx.Err() == nil { // At the epoch's end they are told to resume.
+		if s.gone.Load() {
 			sc.close(s, nil)
 		}
 	}
+}
+
+// isDeserted reports whether it has sessions, and all their clients have gone.
+func (sc *scope) isDeserted() bool {
+	return len(sc.sessions) > 0 && !slices.ContainsFunc(sc.sessions, func(s *session) bool { return !s.gone.Load() })
 }
 
 // send queues each session's step on its sink. It may pause, so each subscription must have its window or be parked.

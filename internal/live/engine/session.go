@@ -14,6 +14,8 @@ import (
 type session struct {
 	// awaiting is set while there are newAwaits.
 	awaiting atomic.Bool
+	// gone is set once its connection has ended.
+	gone atomic.Bool
 
 	// These belong to whoever drives the session's scope.
 	sink      delivery.Sink
@@ -100,6 +102,7 @@ func (s *session) takeRefresh() refresh {
 
 // Close implements delivery.Session.
 func (s *session) Close() {
+	s.gone.Store(true)
 	s.cancel()
 	s.enqueue(priorityLive, func(r *runner) { r.scope.close(s, nil) })
 }

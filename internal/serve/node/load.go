@@ -38,6 +38,7 @@ func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics pr
 	var meter cores.Meter
 	var measureAt time.Duration
 	var coresInReach float64
+	var keepsWaiting bool // It is set from when handshakes give way to resumes, until none waits.
 	for started := time.Now(); ; {
 		stopping, handshakes := ctx.Err() != nil, front.Handshakes()
 		reading := balance.Reading{
@@ -65,6 +66,8 @@ func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics pr
 			load.HoldBeforeMicros = holdBefore(n.engine.HeadMicros(), reading.Staleness, n.config.History)
 		}
 		front.SetLoad(load)
+		keepsWaiting = load.Crowded || keepsWaiting && handshakes > 0
+		n.engine.StopHistory(keepsWaiting)
 		if verdict.Advised > 0 {
 			front.Advise(verdict.Advised, verdict.Advice)
 		}
