@@ -88,6 +88,7 @@ type node struct {
 	recorder      *status.Recorder
 	lastSurvey    lastSurvey
 	overloaded    atomic.Bool
+	callers       *callers
 	// audit and tracer may be nil, and front is until clients are served.
 	audit  *auditlog.Log
 	tracer trace.Tracer
@@ -141,6 +142,7 @@ func Run(ctx context.Context, config Config) error {
 		},
 	})
 	defer n.engine.Close()
+	n.callers = newCallers(n.engine.IsBusy)
 	config.Cluster.Proved, config.Cluster.Memory = n.engine.Proved, &n.memory
 	showMemory(&n.memory, metrics)
 	abandonStart := context.AfterFunc(ctx, leave) // It may wait for the database, and nobody is to be drained yet.

@@ -21,6 +21,8 @@ const (
 	// answerLimit bounds the wait for a position that never comes, or for a table that is being copied.
 	answerLimit = 30 * time.Second
 	maxQueries  = 100
+	// halfCloseTime is how soon after its request a caller closes its half of the socket, if that is all that it means.
+	halfCloseTime = 100 * time.Millisecond
 )
 
 var errNoAnswer = &client.Error{Code: string(codeCannotConnectNow), Message: fmt.Sprintf("there was no fresh answer within %s: ask again", answerLimit)}
@@ -36,7 +38,7 @@ type queryRequest struct {
 // serveQuery answers several queries once, all at one position.
 func (n *node) serveQuery(w http.ResponseWriter, r *http.Request) {
 	n.serveAsClient(w, r, lingerLimit, readQueries, func(ctx context.Context, call *call) {
-		history, results, err := askOnce(ctx, call.config, call.queries)
+		history, results, err := n.askInTurn(ctx, r.Context(), call)
 		if err == nil && call.expired() {
 			err = errStreamExpired
 		}
@@ -46,6 +48,26 @@ func (n *node) serveQuery(w http.ResponseWriter, r *http.Request) {
 		}
 		writeResults(w, history, results)
 	})
+}
+
+// askInTurn is askOnce with a place among the callers. A busy node does no work for one whose input has ended, since most such have gone.
+func (n *node) askInTurn(ctx, input context.Context, call *call) (client.History, []client.Result, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, errNoAnswer)
+	defer cancel()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	began := time.Now()
+	defer context.AfterFunc(input, func() {
+		if time.Since(began) > halfCloseTime && n.engine.IsBusy() {
+			end(errInputEnded)
+		}
+	})()
+	leave, err := n.callers.enter(ctx, call.who.Tenant+"\x00"+call.queries[0].SQL)
+	defer leave()
+	if err != nil {
+		return 0, nil, err
+	}
+	return askOnce(ctx, call.config, call.queries)
 }
 
 func badBody(err error) error {
@@ -86,8 +108,6 @@ func readQueries(_ *http.Request, body []byte, call *call) error {
 
 // askOnce waits until all queries are live together. A refusal is an error, since the caller may ask another node.
 func askOnce(ctx context.Context, config client.Config, queries []client.Query) (client.History, []client.Result, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, answerLimit, errNoAnswer)
-	defer cancel()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	changed := make(chan struct{}, 1)
