@@ -195,7 +195,7 @@ func (r *routine) mayMatchGroupingSet(s *pg.SelectStmt) bool {
 	if !slices.ContainsFunc(s.GetGroupClause(), func(key *pg.Node) bool { return key.GetGroupingSet() != nil }) {
 		return false
 	}
-	others := stringsIn(slices.Concat(s.GetTargetList(), s.GetSortClause(), s.GetWindowClause(), s.GetGroupClause(), []*pg.Node{s.GetHavingClause()}))
+	others := stringsOutsideAggregates(slices.Concat(s.GetTargetList(), s.GetSortClause(), s.GetWindowClause(), s.GetGroupClause(), []*pg.Node{s.GetHavingClause()}))
 	for _, key := range stringsIn(s.GetGroupClause()) {
 		if slices.ContainsFunc(others, func(other string) bool {
 			return other != key && (r.quoted[key].expr != nil || r.quoted[other].expr != nil)
@@ -204,6 +204,29 @@ func (r *routine) mayMatchGroupingSet(s *pg.SelectStmt) bool {
 		}
 	}
 	return false
+}
+
+// stringsOutsideAggregates leaves out those that are in an aggregate, or alone beside one, since no key has an aggregate.
+func stringsOutsideAggregates(nodes []*pg.Node) []string {
+	isAggregate := func(call *pg.FuncCall) bool {
+		name := call.GetFuncname()
+		return call.GetOver() == nil && (call.GetAggStar() || call.GetAggFilter() != nil ||
+			len(name) == 1 && slices.Contains([]string{"count", "sum", "avg", "min", "max"}, name[0].GetString_().GetSval()))
+	}
+	list, spared, found := &pg.List{Items: slices.DeleteFunc(nodes, func(n *pg.Node) bool { return n == nil })}, map[proto.Message]bool{}, []string{}
+	walk(list, func(node proto.Message) {
+		if call, ok := node.(*pg.FuncCall); ok && !spared[call] && isAggregate(call) {
+			walk(call, func(part proto.Message) { spared[part] = true })
+		} else if test, ok := node.(*pg.A_Expr); ok && isAggregate(test.GetLexpr().GetFuncCall()) {
+			spared[test.GetRexpr().GetAConst()] = true
+		}
+	})
+	walk(list, func(node proto.Message) {
+		if literal, ok := node.(*pg.A_Const); ok && literal.GetSval() != nil && !spared[literal] {
+			found = append(found, literal.GetSval().GetSval())
+		}
+	})
+	return found
 }
 
 func stringsIn(nodes []*pg.Node) (found []string) {

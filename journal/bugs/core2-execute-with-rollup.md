@@ -1,0 +1,11 @@
+# A report with `ROLLUP` and `%L` was refused needlessly
+
+**Found by** a tester (a model), on a real node. No release had it.
+
+**How it showed.** `EXECUTE` of a text with `ROLLUP (to_char(day, 'YYYY'))` and `FILTER (WHERE status = %L)` gave `0A000`.
+
+**Cause.** [The test for values that may equal a key's literal](share-execute-quotes-value-twice.md) counted every quoted value, wherever it stood.
+
+**Fix.** It leaves out those inside a common aggregate, and one that stands alone after it, as in `count(*) >= %L`. Others are still refused. It still misses a key that is named by its alias, and one with a number, where a value that equals the literal gives other rows than PostgreSQL.
+
+**Test.** `TestQuotedValuesInAggregatesGoWithARollup`.
