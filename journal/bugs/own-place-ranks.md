@@ -28,6 +28,8 @@ and its rows tie by a new hash where one of those used theirs. That depends only
 **What else it found.** The rows after a `row_number()` were hashed anew only through the order that carries over. The user's own `ORDER BY` of a constant column, or a `GROUP BY` of the key, brought the first order back.
 The generated test also found that a union's columns carry hashes for its order, and that a view seals those, so that the first draft did not see them.
 
+**What it broke at first.** [`SELECT INTO` in a loop](core2-select-into-tears-row.md), and [lists of one `WITH` query](core2-lists-of-one-with-do-not-pair.md).
+
 **Cost.** Such views come in another shuffled order than before, so a client that resumes across the upgrade is reset once. A page over a limit, a window or a group that is hashed anew reads all of it.
 Two lists of one table no longer pair if one of them is looked into, or feeds rows of that table, and only the other depends on a third order of it.
 

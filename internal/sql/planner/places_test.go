@@ -234,6 +234,44 @@ func TestRowsThatAreHashedAnewStillPair(t *testing.T) {
 	}
 }
 
+func TestListsOfOneWithQueryPairWhateverEachLooksUp(t *testing.T) {
+	t.Parallel()
+	names := []string{
+		"name", "(SELECT o.name FROM staff o WHERE o.name = x.name LIMIT 1)", "(SELECT string_agg(o.name, '') FROM staff o WHERE o.name = x.name)",
+		"(SELECT p.name FROM staff p WHERE p.name = (SELECT o.name FROM staff o WHERE o.name = x.name LIMIT 1) LIMIT 1)",
+	}
+	for _, rows := range []string{"", "LIMIT 12", "ORDER BY salary % 2 LIMIT 12", "WHERE id <> (SELECT id FROM staff LIMIT 1) LIMIT 12"} {
+		for i, a := range names {
+			for _, b := range names[i:] {
+				body := fmt.Sprintf("WITH x AS (SELECT name FROM staff %s) SELECT (SELECT array_agg(%s) FROM x) a, (SELECT array_agg(%s) FROM x) b", rows, a, b)
+				t.Run(body, func(t *testing.T) {
+					db := sqltest.Open(t, staffSchema, "CREATE VIEW v AS "+body+"; GRANT SELECT ON v TO authenticated")
+					wantRows(t, db, map[string]string{"SELECT a = b FROM v": "(true)"})
+				})
+			}
+		}
+	}
+}
+
+func TestTheVariablesOfOneSelectIntoComeFromOneRow(t *testing.T) {
+	t.Parallel()
+	for _, rows := range []string{
+		"staff WHERE salary % 4 = d", "staff WHERE salary % 4 = d ORDER BY salary % 2 LIMIT 1", "(SELECT * FROM staff WHERE salary % 4 = d LIMIT 5) s",
+		"staff WHERE salary % 4 = d AND id <> (SELECT id FROM staff LIMIT 1)", "(SELECT name, max(salary) salary FROM staff WHERE salary % 4 = d GROUP BY name) s",
+	} {
+		for _, loop := range []string{"0..3", "SELECT salary % 4 FROM staff LIMIT 4"} {
+			t.Run(loop+" "+rows, func(t *testing.T) {
+				db := sqltest.Open(t, staffSchema, `CREATE FUNCTION f() RETURNS bool LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
+					DECLARE d int; a text; b text; c int; whole bool := true; BEGIN FOR d IN `+loop+` LOOP
+						SELECT name, name || '', salary INTO a, b, c FROM `+rows+`;
+						whole := whole AND a = b AND EXISTS (SELECT FROM staff WHERE name = a AND salary = c);
+					END LOOP; RETURN whole; END $$`)
+				wantRows(t, db, map[string]string{"SELECT f()": "(true)"})
+			})
+		}
+	}
+}
+
 func TestAPageOfRowsThatAreHashedAnewStopsEarly(t *testing.T) {
 	t.Parallel()
 	cat := sqltest.Open(t, staffSchema, `CREATE VIEW v AS SELECT name FROM staff WHERE salary <> (SELECT salary FROM staff LIMIT 1); GRANT SELECT ON v TO authenticated`).Catalog()
@@ -423,4 +461,12 @@ func TestAFunctionsListKeepsItsOrder(t *testing.T) {
 	if names := namesUnder(t, db, "a", "SELECT padded(1)", false); string(names) == ranked {
 		t.Error("a list that only mentions an argument ranks the keys")
 	}
+}
+
+func TestQuotedValuesInAggregatesGoWithARollup(t *testing.T) {
+	t.Parallel()
+	db := sqltest.Open(t, staffSchema, `CREATE FUNCTION f(who text, least_count int) RETURNS TABLE (k text, n bigint) LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$ BEGIN
+		RETURN QUERY EXECUTE format('SELECT coalesce(left(name, 0), ''none''), count(*) FILTER (WHERE name = %L) FROM staff
+			GROUP BY ROLLUP (coalesce(left(name, 0), ''none'')) HAVING count(*) >= %L', who, least_count); END $$`)
+	wantRows(t, db, map[string]string{"SELECT count(*), count(k), sum(n) = 0 FROM (VALUES ('none', 1), ('x', 999)) v (a, b), f(a, b)": "(2, 1, true)"})
 }

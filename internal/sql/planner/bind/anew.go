@@ -22,6 +22,9 @@ type taker struct {
 	rel    logical.Rel
 	input  *logical.Rel
 	orders []*[]logical.Sort
+	// boundInput and boundOrders are those before any change.
+	boundInput  logical.Rel
+	boundOrders [][]logical.Sort
 	// keys has the columns in which its ties are equal.
 	keys logical.Set
 	// after has the takers that its rows and values depend on.
@@ -54,6 +57,8 @@ type rehasher struct {
 	all []*taker
 	// behind has what each Var, relation and subquery depends on.
 	behind map[any]takers
+	// exposes has that for a relation's Vars, as it leaves them. Copies of a subquery have the same Vars, and must not seem to depend on each other.
+	exposes map[logical.Rel][]takers
 	// first has the taker that first ordered each scan's rows.
 	first map[*logical.Scan]*taker
 	// holds has the hashes that a union's columns carry.
@@ -70,6 +75,7 @@ func (b *Binder) hashAnew(e *enclosure, q *logical.Query, columns []expr, window
 	h := &rehasher{
 		budget: b.budget, enclosure: e, windowsLookUp: windowsLookUp, behind: map[any]takers{}, first: map[*logical.Scan]*taker{},
 		holds: map[*logical.Var]hashNames{}, own: map[*builtin.Func]bool{}, kinds: map[string]string{}, replaced: hashNames{},
+		exposes: map[logical.Rel][]takers{},
 	}
 	for _, veil := range e.allVeils() {
 		for _, hash := range veil.Hashes() {
@@ -110,10 +116,19 @@ func (h *rehasher) exprs(exprs ...expr) (after takers) {
 
 // rel gives the takers that a relation's rows and values depend on.
 func (h *rehasher) rel(r logical.Rel) (after takers) {
+	vars := r.Exposed()
+	h.budget.Spend(len(vars) / 16)
 	if known, ok := h.behind[r]; ok {
+		for i, v := range vars {
+			h.behind[v] = h.exposes[r][i]
+		}
 		return known
 	}
 	h.budget.Spend(1)
+	h.forget(vars)
+	if recursion, ok := r.(*logical.Recursive); ok {
+		h.forget(recursion.Previous)
+	}
 	var exprs []expr
 	logical.Rebuild(r, func(input logical.Rel) logical.Rel {
 		after = joinTakers(after, h.rel(input))
@@ -139,11 +154,17 @@ func (h *rehasher) rel(r logical.Rel) (after takers) {
 		}
 	default:
 		if after != nil {
-			h.depend(r.Exposed(), after)
+			h.depend(vars, after)
 		}
 	}
-	h.behind[r] = after
+	h.behind[r], h.exposes[r] = after, logical.Each(vars, func(v *logical.Var) takers { return h.behind[v] })
 	return after
+}
+
+func (h *rehasher) forget(vars []*logical.Var) {
+	for _, v := range vars {
+		delete(h.behind, v)
+	}
 }
 
 func (h *rehasher) depend(vars []*logical.Var, after takers) {
@@ -205,6 +226,7 @@ func spelledOut(order []logical.Sort, keys ...expr) logical.Set {
 
 // take has a taker give up the hashes of those before it, and adds it to all.
 func (h *rehasher) take(t *taker) {
+	t.boundInput, t.boundOrders = *t.input, logical.Each(t.orders, func(order *[]logical.Sort) []logical.Sort { return *order })
 	h.avoid(t, nil)
 	for earlier := range h.each(t.after) {
 		for name := range earlier.hashes {
@@ -394,11 +416,23 @@ func (h *rehasher) pairLists() {
 			}
 		}
 	}
-	replaced := maps.Clone(h.replaced)
-	for _, t := range h.all {
+	lists := slices.DeleteFunc(slices.Clone(h.all), func(t *taker) bool {
 		group, ok := t.rel.(*logical.Group)
-		if ok && !slices.ContainsFunc(group.Aggregates, func(a logical.Aggregate) bool { return a.Sequenced && leading[h.enclosure.written[a.Var]] }) {
-			h.avoid(t, replaced)
+		return !ok || slices.ContainsFunc(group.Aggregates, func(a logical.Aggregate) bool { return a.Sequenced && leading[h.enclosure.written[a.Var]] })
+	})
+	replaced := maps.Clone(h.replaced)
+	for _, t := range lists {
+		for name := range h.spent(t, t.boundInput, nil) {
+			if h.kinds[name] != name { // None takes a stand-in that one of them cannot.
+				replaced[name] = true
+			}
 		}
+	}
+	for _, t := range lists {
+		*t.input = t.boundInput
+		for i, order := range t.orders {
+			*order = t.boundOrders[i]
+		}
+		h.avoid(t, replaced)
 	}
 }
