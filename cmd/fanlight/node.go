@@ -170,18 +170,16 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	hugepages.Request(cluster.MemoryLimit())
 	go memory.PaceCollector(ctx)
 	log := c.openLog()
-	defer log.Close()
 	go c.boundExit(ctx)
 	c.nameLineBreaks()
-	if c.LogFormat == "text" {
-		return node.Run(ctx, c.config())
-	}
-	if err := node.Run(ctx, c.config()); err != nil {
+	err := node.Run(ctx, c.config())
+	if err != nil && c.LogFormat != "text" {
 		slog.Error("the node failed", "error", withoutLogin(err)) // Returning it would add a line that is not JSON.
 		log.Close()
 		os.Exit(1)
 	}
-	return nil
+	log.Close()
+	return err
 }
 
 // nameLineBreaks warns of secrets that came from echo or from a file, with a line break that nobody sees.

@@ -6,6 +6,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [activity](activity.md): A hook in an `Activity` that was shown again had old rows as `live`
 - [address-moves-between-full-servers](address-moves-between-full-servers.md): An address that moves from a nearly full server to a full one goes unseen
 - [admin-audit-log-holds-claims](admin-audit-log-holds-claims.md): The audit log held a refused token's audience
+- [admin-audit-reader-ends-node](admin-audit-reader-ends-node.md): A node died when the reader of its output ended
 - [admin-autoscaling-stops-most-nodes](admin-autoscaling-stops-most-nodes.md): Turning on autoscaling left one node
 - [admin-backup-from-before-undo-drops-options](admin-backup-from-before-undo-drops-options.md): A return to before `setup --undo` dropped the later options
 - [admin-check-passes-left-out-column](admin-check-passes-left-out-column.md): `check` passes a query that needs a left-out column
@@ -21,6 +22,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [admin-nginx-logs-parameters](admin-nginx-logs-parameters.md): nginx logged a query's parameters while a node was down
 - [admin-restore-shows-left-out-column](admin-restore-shows-left-out-column.md): A restore serves the left-out column of a renamed table
 - [admin-revoke-needs-database-after-restart](admin-revoke-needs-database-after-restart.md): A node that restarted while the database was down could not revoke
+- [admin-stalled-audit-reader-stops-node](admin-stalled-audit-reader-stops-node.md): A stalled reader of its output stopped a node
 - [admin-status-blames-tls](admin-status-blames-tls.md): `status` blamed TLS for a server that was shutting down
 - [admin-upgrade-ignores-accepted-math](admin-upgrade-ignores-accepted-math.md): An upgraded node trusts a catalog that 0.3.0 has stripped
 - [admin-upgraded-node-strands-the-rest](admin-upgraded-node-strands-the-rest.md): An upgraded node stranded the nodes that came up later
@@ -146,6 +148,9 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [core-unnest-after-view-loses-order](core-unnest-after-view-loses-order.md): Beside a hidden key, `unnest` gave its elements sorted
 - [core-with-read-twice-mixes-rows](core-with-read-twice-mixes-rows.md): Two readers of one `WITH` query saw different rows
 - [core2-doubling-stars-stall-reader](core2-doubling-stars-stall-reader.md): A chain of stars stalls the reader
+- [core2-execute-with-rollup](core2-execute-with-rollup.md): A report with `ROLLUP` and `%L` was refused needlessly
+- [core2-lists-of-one-with-do-not-pair](core2-lists-of-one-with-do-not-pair.md): Two lists of one `WITH` query came in different orders
+- [core2-select-into-tears-row](core2-select-into-tears-row.md): `SELECT INTO` in a loop took its values from different rows
 - [core2-sign-in-with-helper-brings-hash](core2-sign-in-with-helper-brings-hash.md): A function that writes through a helper brings what it reads
 - [core2-write-refuses-readable-function](core2-write-refuses-readable-function.md): A write that cannot run refuses a readable function
 - [crash-after-new-column-copies](crash-after-new-column-copies.md): A crash just after a new column had its table copied
@@ -298,6 +303,8 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [half-lost](half-lost.md): The slot stands still when half of the nodes are lost
 - [haproxy-refuses-when-all-are-late](haproxy-refuses-when-all-are-late.md): HAProxy's example refused everyone when all nodes were late
 - [heavy-crowded-client-marks-late](heavy-crowded-client-marks-late.md): In a Go program with thousands of clients, `stale` came late
+- [heavy-gone-users-keep-node-unready](heavy-gone-users-keep-node-unready.md): A node computed results for users who had gone
+- [heavy-late-resumes-leave-node-ready](heavy-late-resumes-leave-node-ready.md): A node stayed ready while most of its users waited for their resumes
 - [hidden-stale](hidden-stale.md): A hidden page's listeners hear of a stale mark late
 - [history-column-grant-resets-for-any-column](history-column-grant-resets-for-any-column.md): Under grants on columns, any column's change resets a query
 - [history-ninth-connection-at-roles-limit](history-ninth-connection-at-roles-limit.md): A refusal at the role's limit opened a ninth connection
@@ -394,6 +401,10 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [leave-out-on-stand-in](leave-out-on-stand-in.md): The stand-in ignored `--leave-out`
 - [libpq-options](libpq-options.md): URLs that psql takes were refused
 - [limit-collecting-reader-loses-lease](limit-collecting-reader-loses-lease.md): A reader lost the lease during a garbage collection
+- [limit-exit-waits-for-gate](limit-exit-waits-for-gate.md): A stopping node waited a minute for its queue of handshakes
+- [limit-impatient-queries-never-end](limit-impatient-queries-never-end.md): A crowd of impatient callers of `POST /query` was never answered
+- [limit-resume-expires-in-queue](limit-resume-expires-in-queue.md): Resumes that came in time expired in the node's queue
+- [limit-slow-resume-brakes-node](limit-slow-resume-brakes-node.md): One slow client's resume slowed a node's log
 - [limit-starved-reader-keeps-log](limit-starved-reader-keeps-log.md): A reader that lacked cores kept the lease
 - [lingering-limit](lingering-limit.md): Unmounted hooks took the subscriptions of those on show
 - [link-go-after-is-dropped](link-go-after-is-dropped.md): A query was answered before its `after`, once results had been stale
