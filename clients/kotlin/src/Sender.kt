@@ -3,11 +3,11 @@ package fanlight
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.Job
 import kotlinx.coroutines.async
-import kotlinx.coroutines.awaitCancellation
 import kotlinx.coroutines.currentCoroutineContext
 import kotlinx.coroutines.delay
 import kotlinx.coroutines.ensureActive
 import kotlinx.coroutines.flow.collectLatest
+import kotlinx.coroutines.flow.first
 import kotlinx.coroutines.launch
 import kotlinx.coroutines.withTimeout
 import kotlinx.coroutines.withTimeoutOrNull
@@ -55,7 +55,7 @@ internal class Sender(private val client: Client, private val writes: Map<String
         client.outbox.awaitTurn()
         client.tokens.ensure()
         // The step that ended its wait may have made earlier writes due again.
-        if (!client.outbox.isFirst(entry)) awaitCancellation()
+        while (!client.outbox.isFirst(entry)) client.outbox.first.first { it == entry }
         val token = client.tokens.current
         check(client.outbox.owns(Claims(token), entry)) { "the client has no token of the write's user" }
         val run = checkNotNull(writes[entry.write.name]) { "the client has no write named \"${entry.write.name}\"" }
