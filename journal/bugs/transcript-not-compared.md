@@ -21,6 +21,8 @@ if the sender is behind. A takeover, a lost connection or a restart dropped thos
 
 A first attempt stopped at the belief that this takes a new format, and that a takeover could no longer skip a large transaction. One of over 16 MiB is never transcribed, so it is compared by definition, and still skipped.
 
+The first version read a commit's position after giving it to the fence, which recycles it. The race detector showed that in 2 of about 70 runs of another test.
+
 **Cost.** 8 bytes of log for each transcribed commit, and about 6 for its batch. A takeover is sent again what the logical sender was behind, which is usually some milliseconds of commits, and at most 65,536.
 
 **Left.** A reader of an earlier release compares nothing. Nor does a node for the commits before a checkpoint that it has just fetched.

@@ -94,6 +94,7 @@ func (m *Merge) Sent(c *decode.Commit, arrival physical.Arrival) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	delete(m.drafted, c.Transaction)
+	position := c.Position // The commit may be recycled once it is passed.
 	switch {
 	case m.inherited.refutedBy(c):
 		return fmt.Errorf("%w, in the last reader's commits up to %s", ErrMistaken, c.Position)
@@ -104,7 +105,7 @@ func (m *Merge) Sent(c *decode.Commit, arrival physical.Arrival) error {
 	default:
 		m.claims = m.claims[1:]
 	}
-	m.sent = c.Position
+	m.sent = position
 	m.advance()
 	return nil
 }
