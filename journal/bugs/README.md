@@ -224,6 +224,8 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [edge2-kotlin-waiting-write-passes-repeats](edge2-kotlin-waiting-write-passes-repeats.md): After a fix, a waiting write in Kotlin passed one that a failover had lost
 - [edge2-old-tab-write-passes-new-one](edge2-old-tab-write-passes-new-one.md): An old tab's write passed an earlier one of a new tab
 - [edge2-rollback-undoes-autoscaling](edge2-rollback-undoes-autoscaling.md): After a fix, a rollback undid the autoscaler's work
+- [edge2-tanstack-refresh-rejects-good-write](edge2-tanstack-refresh-rejects-good-write.md): A token's refresh made a collection report a good write as failed
+- [edge2-tanstack-write-keeps-revoked-row](edge2-tanstack-write-keeps-revoked-row.md): A collection kept a revoked row while a write to it was under way
 - [edge2-upgrade-holds-saved-writes](edge2-upgrade-holds-saved-writes.md): After a fix, an upgrade held saved writes back
 - [edge2-write-due-again-does-not-show](edge2-write-due-again-does-not-show.md): A write that was due again after a failover did not show
 - [error-ranks-hidden-key](error-ranks-hidden-key.md): Errors listed a view's rows in the order of its hidden key

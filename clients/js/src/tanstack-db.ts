@@ -69,11 +69,18 @@ export function fanlightCollectionOptions<Q extends Query, K extends Key, Row ex
   const sync: SyncConfig<Row, K>["sync"] = (collection) => {
     const source = querySource(client, query);
     const copy = new Copy(collection, getKey);
+    /** Those of the last rows. Only a reset brings others. */
+    let columns: Result<Row>["columns"] | undefined;
     const stop = source.watch(() => {
       const next = source.read() as Result<Row>;
+      const { results } = client;
+      const disowned = next.state === "loading" && !!columns && !results.owned;
+      const replaced = next.columns !== columns;
+      if (next.state !== "loading") columns = next.columns;
       // This comes first, since queries over a collection with an error take no more changes.
       for (const [transaction, claims] of underWay) {
-        if (next.state !== "error" && (!claims || claims === client.results.claims)) continue;
+        const foreign = replaced && !!claims && claims !== results.claims;
+        if (next.state !== "error" && !disowned && !foreign) continue;
         underWay.delete(transaction);
         if (transaction.state === "persisting") unheeded(() => transaction.rollback());
       }

@@ -15,6 +15,7 @@ import { fanlightCollectionOptions } from "../src/tanstack-db.js";
 import { fakeClient } from "../src/testing/index.js";
 import { PreciseDate } from "../src/timestamp.js";
 import * as vue from "../src/vue.js";
+import { fakeWorld, move, resetOfTypes, tokenOf } from "./fake.js";
 import { mount } from "./page.js";
 
 type Item = { id: number; title?: string };
@@ -260,6 +261,29 @@ test("a write's guesses leave a collection with its rows, at an error or under o
     if (!fails) client.set(open, items(2));
     await until(guesses, 0);
   }
+});
+
+test("a write's guesses outlast a refresh that resets nothing, and go at a revocation", async (t) => {
+  t.mock.method(console, "error", () => {});
+  const world = fakeWorld(t);
+  const tokens = [tokenOf("ann", { sid: 1 })];
+  const client = world.client({ token: () => tokens.pop() });
+  const { collection } = hangingCollection(t, client);
+  const node = await world.connect();
+  node.step(resetOfTypes(node.ids[0]!, ["integer", "text"], ["1", "a"], ["2", "b"]));
+  await world.pass(50);
+  collection.update(1, (row) => Object.assign(row, { title: "guess" })).isPersisted.promise.catch(() => {});
+  await world.pass(50);
+  client.setToken(tokenOf("ann", { sid: 2 }));
+  node.acceptToken();
+  node.step(move(node.ids[0]!, 1, 1, "B"));
+  await world.pass(400);
+  assert.deepEqual([collection.get(1)?.title, collection.get(2)?.title], ["guess", "B"]);
+  collection.update(2, (row) => Object.assign(row, { title: "later" })).isPersisted.promise.catch(() => {});
+  await world.pass(50);
+  node.refuse("28000", 0, "invalid JWT: the token was revoked");
+  await world.pass(50);
+  assert.equal(collection.size, 0);
 });
 
 test("a collection outlasts a listener that throws", async (t) => {
