@@ -25,9 +25,11 @@ The file `cluster` has the last history, the last roster and a mark of the secre
 | What the node finds | The notes are |
 |---|---|
 | The database has that history | its own, whatever the secret |
-| A new history is being started, or a node that is or was in its roster has the current one | its own if the secret fits |
-| Only strangers have the current history, for 0.7 s | foreign |
+| A new history is being started, or the current one's origin names a history that it held or another node that it knew | its own if the secret fits |
+| Only strangers have the current history, for 1.3 s | foreign |
 
+The *origin* is in the lease. It has the histories that the current one replaced, the node that started it, and the roster of that time. At first any holder from a node's saved roster
+could vouch for it. That was [too much](bugs/edge2-two-foreign-disks-vouch-for-each-other.md) and [too little](bugs/edge2-new-node-first-after-restore-lifts-revocation.md).
 The nodes that have left the roster count because of a seed: one of two had gone on alone, and after a restore the other started a history without it.
 
 Options pass only between kin. Revocations must also pass while the database is down, so they go between *mates* too: nodes of the saved roster with the same history, while one of them has yet to reach the database.
@@ -37,5 +39,6 @@ Hearing options later opened a race: after a restore, an empty node could publis
 
 ## Limits
 
-A foreign directory is still believed if it has the same secret, and either joins during a first copy or comes from a cluster whose nodes have the same names.
+A foreign directory is still believed if it has the same secret, and either joins during a first copy or comes from a cluster whose nodes have the same names, or whose dump this one began on.
+A node drops its own notes if the database returns to before the first node ever ran, and a node with a new name copies it first.
 One from an earlier release has no mark, so it counts as having the same secret.

@@ -162,7 +162,7 @@ func (v *Verifier) verify(ctx context.Context, text string) (grant Grant, err er
 	if err != nil {
 		return grant, err
 	}
-	issued := issuedAt(claims)
+	issued := claimedIssue(claims)
 	if grant, err = signer.grant(role, claims); err == nil {
 		v.early.note(grant.Mark, issued)
 	}

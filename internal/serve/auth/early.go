@@ -9,10 +9,12 @@ import (
 )
 
 // A token from an issuer whose clock is ahead looks newer than a revocation that follows it. Only the node that was
-// shown it knows better. So it remembers such tokens for a moment, and has the entry refuse them everywhere.
+// shown it knows better. So it remembers such tokens until their time has come, and has the entry refuse them everywhere.
 const (
-	// earlyFor allows for a revocation that is long on its way.
-	earlyFor      = clockSkew + time.Minute
+	// maxLead allows for an issuer that writes its local time as UTC.
+	maxLead = 24 * time.Hour
+	// A token is remembered until lateNews after its iat, for a revocation that is long on its way.
+	lateNews      = time.Minute
 	maxEarlyBytes = 8 << 20
 )
 
@@ -36,7 +38,7 @@ func (e *earlyTokens) note(mark string, issued time.Time) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.tokens, e.bytes = append(e.tokens, earlyToken{mark, now, issued}), e.bytes+len(mark)
-	for len(e.tokens) > 0 && (e.bytes > maxEarlyBytes || now.Sub(e.tokens[0].shown) > earlyFor) {
+	for len(e.tokens) > 0 && (e.bytes > maxEarlyBytes || now.Sub(e.tokens[0].issued) > lateNews) {
 		e.bytes -= len(e.tokens[0].mark)
 		e.tokens[0], e.tokens = earlyToken{}, e.tokens[1:]
 	}
@@ -48,7 +50,7 @@ func (v *Verifier) Widen(news []revocation.Entry) (wider []revocation.Entry) {
 	tokens := slices.Clone(v.early.tokens)
 	v.early.mu.Unlock()
 	for _, entry := range news {
-		if entry.Undone || entry.NewerToo || time.Since(entry.At) > earlyFor {
+		if entry.Undone || entry.NewerToo || time.Since(entry.At) > maxLead {
 			continue
 		}
 		may, before := revocation.Sift([]revocation.Entry{entry}), max(entry.At.Unix(), entry.IssuedBy)

@@ -14,12 +14,18 @@ import (
 const revokingSecret = "a secret that is long enough for a node"
 
 func TestATokenFromAClockThatIsAheadCannotSignInAgain(t *testing.T) {
+	for _, lead := range []time.Duration{5 * time.Second, 40 * time.Second, 9 * time.Hour} {
+		revokeEarlyToken(t, lead)
+	}
+}
+
+func revokeEarlyToken(t *testing.T, lead time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		var register revocation.Register
 		config := Config{Issuer: Issuer{Secrets: []string{revokingSecret}}, Revocations: &register}
 		shown, other := verifierOf(t, config), verifierOf(t, config)
 		issue := func(sub string) string {
-			return hs256(t, revokingSecret, fmt.Sprintf(`{"sub":%q,"iat":%d}`, sub, time.Now().Unix()+5))
+			return hs256(t, revokingSecret, fmt.Sprintf(`{"sub":%q,"iat":%d}`, sub, time.Now().Add(lead).Unix()))
 		}
 		stolen := issue("ann")
 		if _, err := shown.Verify(t.Context(), stolen); err != nil {
@@ -28,10 +34,12 @@ func TestATokenFromAClockThatIsAheadCannotSignInAgain(t *testing.T) {
 		time.Sleep(time.Second)
 		news := []revocation.Entry{{Target: revocation.Target{Claim: "sub", Value: "ann"}, At: time.Now()}}
 		register.Merge(append(news, shown.Widen(news)...))
+		renewed := issue("ann")
+		time.Sleep(max(0, lead-clockSkew))
 		if _, err := other.Verify(t.Context(), stolen); !errors.Is(err, ErrRevoked) {
 			t.Errorf("the stolen token got %v", err)
 		}
-		if _, err := other.Verify(t.Context(), issue("ann")); err != nil {
+		if _, err := other.Verify(t.Context(), renewed); err != nil {
 			t.Errorf("a new token got %v", err)
 		}
 	})

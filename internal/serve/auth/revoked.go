@@ -71,10 +71,18 @@ func (v *Verifier) valuesOf(claims jwt.MapClaims, claim string) []string {
 	return values
 }
 
-// issuedAt is zero for a token that does not say, or says what cannot be true, as one does that counts in milliseconds.
+// issuedAt is zero for a token that does not say, or says what cannot be true yet.
 func issuedAt(claims jwt.MapClaims) time.Time {
+	if issued := claimedIssue(claims); time.Until(issued) <= clockSkew {
+		return issued
+	}
+	return time.Time{}
+}
+
+// claimedIssue is zero for a token that does not say, or says what no clock could, as one does that counts in milliseconds.
+func claimedIssue(claims jwt.MapClaims) time.Time {
 	issued, _ := (&boundedClaims{claims}).GetIssuedAt()
-	if issued == nil || time.Until(issued.Time) > clockSkew {
+	if issued == nil || time.Until(issued.Time) > maxLead {
 		return time.Time{}
 	}
 	return issued.Time

@@ -25,8 +25,9 @@ type lease struct {
 	// the history's first copy has spread.
 	Roster []string `json:"roster"`
 	// Earlier lists the nodes that may run an earlier release, also once they have left the roster. A reader
-	// of such a release drops it, and Revoked too.
+	// of such a release drops it, and all that follows.
 	Earlier []string `json:"earlier"`
+	Origin  Origin   `json:"origin,omitzero"`
 	// Revoked is the list of revocations, as the Host has sealed it.
 	Revoked string `json:"revoked,omitempty"`
 }

@@ -80,8 +80,9 @@ type Status struct {
 	BusyFor time.Duration
 	// Peers is sent now and then, so that every node comes to know every other.
 	Peers []string
-	// Roster is the sender's saved one, and comes with Peers.
+	// Roster is the sender's saved one. It comes with Peers, and so does Origin.
 	Roster []string
+	Origin Origin
 
 	// The rest is about the recipient, as it was in the incarnation For.
 	For uint64
@@ -320,7 +321,7 @@ func (m *Member) status(withPeers bool) Status {
 		status.Founding = r.created != 0
 	}
 	if withPeers {
-		status.Roster = m.notes.Roster
+		status.Roster, status.Origin = m.notes.Roster, m.notes.origin
 		for _, p := range m.mesh.peers {
 			if m.heard(p) && (p.kin || p.Database == 0) {
 				status.Peers = append(status.Peers, p.address)

@@ -13,8 +13,9 @@ import (
 
 const (
 	// optionsFor bounds the wait of a first copy for the options of the reader's peers.
-	optionsFor = 2 * time.Second
-	maxFormer  = 64
+	optionsFor   = 2 * time.Second
+	maxFormer    = 64
+	maxForebears = 8
 )
 
 // Memory says whose notes are on a disk.
@@ -24,10 +25,45 @@ type Memory struct {
 	Roster  []string
 	// Former has the latest of the nodes that have left the roster. They may come back, and go on without this one.
 	Former []string
+	// Held has the latest of its earlier histories, to any of which a restore may return.
+	Held []lsn.History
+}
+
+// Origin says what a history has replaced. It tells the nodes that were away then from another cluster's.
+type Origin struct {
+	// Of is that history, and Histories has the latest of those before it.
+	Of        lsn.History   `json:"of"`
+	Histories []lsn.History `json:"histories"`
+	// Nodes has the one that started it, and those that it or the lease remembered.
+	Nodes []string `json:"nodes"`
+}
+
+// originOf is for a history that this node starts in the place of a lease's.
+func (m *Member) originOf(history lsn.History, l lease) Origin {
+	histories, nodes := append(slices.Clone(l.Origin.Histories), l.History), append(slices.Clone(l.Roster), m.address)
+	if n := &m.notes; !n.otherSecret {
+		histories, nodes = append(histories, n.History), append(nodes, n.Roster...)
+	}
+	histories = slices.Compact(slices.DeleteFunc(histories, func(h lsn.History) bool { return h == 0 }))
+	slices.Sort(nodes)
+	return Origin{history, histories[max(0, len(histories)-maxForebears):], slices.Compact(nodes)}
+}
+
+// isTiedTo takes no holder's word, since that may have come from the same other cluster a moment before. Nor does
+// the node's own name count, which it keeps when its directory is swapped.
+func (m *Member) isTiedTo(o Origin) bool {
+	n := &m.notes
+	held := func(history lsn.History) bool { return history == n.History || slices.Contains(n.Held, history) }
+	known := func(address string) bool {
+		return address != m.address && (slices.Contains(n.Roster, address) || slices.Contains(n.Former, address))
+	}
+	return o.Of != 0 && o.Of == m.current && (slices.ContainsFunc(o.Histories, held) || slices.ContainsFunc(o.Nodes, known))
 }
 
 type notes struct {
 	Memory
+	// origin is the last that the node has read, or heard from a reader.
+	origin                 Origin
 	unsettled, otherSecret bool
 	// strangersSince is when the current history was first found in the hands of strangers alone, or zero.
 	strangersSince time.Duration
@@ -47,6 +83,9 @@ func (m *Member) sharesWith(p *peer) bool { return p.mate || p.kin && !m.notes.u
 
 // hearNotes follows each status.
 func (m *Member) hearNotes(p *peer) {
+	if p.Origin.Of != 0 && (p.Leading || p.Origin.Of == m.current) {
+		m.notes.origin = p.Origin
+	}
 	m.judgeNotes()
 	p.hasLaterOptions = p.kin && !m.notes.unsettled && m.host.LearnOptions(p.Status)
 	if p.Roster != nil {
@@ -63,6 +102,7 @@ func (m *Member) hearNotes(p *peer) {
 
 // readLease follows each statement on the control row, whose revocations the Host has merged.
 func (m *Member) readLease(l lease, asked *call) {
+	m.notes.origin = l.Origin
 	if m.judgeNotes(); l.History == m.history && len(l.Roster) > 0 {
 		m.remember(l.Roster)
 	}
@@ -84,6 +124,10 @@ func (m *Member) remember(roster []string) {
 	}
 	former := slices.DeleteFunc(slices.Concat(n.Former, n.Roster), func(address string) bool { return slices.Contains(roster, address) })
 	next.Former = former[max(0, len(former)-maxFormer):]
+	next.Held = n.Held
+	if n.History != 0 && n.History != next.History {
+		next.Held = append(slices.Clone(n.Held[max(0, len(n.Held)+1-maxForebears):]), n.History)
+	}
 	n.Memory = next
 	for _, address := range roster {
 		m.meet(address)
@@ -96,7 +140,7 @@ func (m *Member) remember(roster []string) {
 }
 
 // judgeNotes looks for a tie to the cluster that follows this node's database. The history is the best, and outlasts a change of
-// the secret. A restore ends it, and then only the secret and the names of the other nodes are left.
+// the secret. A restore ends it, and then only the secret and the new one's Origin are left.
 func (m *Member) judgeNotes() {
 	n := &m.notes
 	if !n.unsettled {
@@ -106,16 +150,13 @@ func (m *Member) judgeNotes() {
 	switch {
 	case n.History != 0 && n.History == m.current:
 		m.settle(true)
-	case len(m.livePeers(func(p *peer) bool { return p.Founding })) > 0,
-		slices.ContainsFunc(holders, func(p *peer) bool {
-			return slices.Contains(n.Roster, p.address) || slices.Contains(n.Former, p.address)
-		}):
+	case len(m.livePeers(func(p *peer) bool { return p.Founding })) > 0, m.isTiedTo(n.origin):
 		m.settle(!n.otherSecret)
 	case len(holders) == 0:
 		n.strangersSince = 0
 	case n.strangersSince == 0:
 		n.strangersSince = m.awake
-	case m.awake-n.strangersSince >= silentAfter:
+	case m.awake-n.strangersSince >= gossipEvery+settleFor:
 		m.settle(false)
 	}
 }

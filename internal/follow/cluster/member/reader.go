@@ -269,6 +269,7 @@ func (m *Member) newHistory() {
 	if r.wanted == nil || r.wanted.History == r.lease.History {
 		r.created, r.createdAt = r.lease.History.Next(m.rand.Uint64()), m.awake
 		wanted := r.lease
+		wanted.Origin = m.originOf(r.created, r.lease)
 		wanted.History, wanted.Generation, wanted.Roster = r.created, r.lease.Generation+1, nil
 		r.wanted = &wanted
 		m.announceSoon()

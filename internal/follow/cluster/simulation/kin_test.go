@@ -43,6 +43,54 @@ func TestAnotherClustersDiskChangesNoNotes(t *testing.T) {
 	}
 }
 
+func TestTwoDisksOfAnotherClusterDoNotVouchForEachOther(t *testing.T) {
+	w := newWorld(1, 4)
+	all := w.machines
+	w.machines = all[:2]
+	w.boot(2, 0)
+	w.settle(10 * second)
+	w.reader().node.options = 1
+	w.machines = all
+	for _, m := range all[2:] {
+		start := foreignDisk("").begin(w, m)
+		m.join, m.notes.memory.Roster = all[0].join, []string{all[2].address, all[3].address}
+		start()
+		w.run(5 * second)
+	}
+	if w.checkNotes(); w.violation != nil {
+		t.Error(w.violation)
+	}
+}
+
+// The backup may be of an earlier history than the nodes' last.
+func TestNotesOutlastARestoreThatANewNodeMeetsFirst(t *testing.T) {
+	for _, earlier := range []bool{false, true} {
+		w := newWorld(1, 2)
+		own, added := w.machines[0], w.machines[1]
+		w.machines = w.machines[:1]
+		w.boot(1, 0)
+		w.settle(10 * second)
+		restore := restorePrimary.begin(w, nil)
+		if earlier {
+			loseSlot.begin(w, nil)
+			w.run(3 * second)
+			w.settle(10 * second)
+		}
+		own.node.options = 1
+		w.await(w.revoke(own, ban("ann")))
+		w.run(second)
+		own.kill()
+		restore()
+		w.machines, added.join = append(w.machines, added), own.join
+		added.start()
+		w.runUntil(40*second, added.node.fresh)
+		w.settle(10 * second)
+		if w.checkNotes(); w.violation != nil {
+			t.Errorf("from an earlier history %t: %v", earlier, w.violation)
+		}
+	}
+}
+
 // The stranger has a copy of a member's disk, the same secret and a copy of the database.
 func TestANodeOfACloneChangesNoNotes(t *testing.T) {
 	w := newWorld(1, 4)
