@@ -203,6 +203,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [earlier-4-spared-row](earlier-4-spared-row.md): A probe spared a row on which a helper fails
 - [earlier-4-strict-null](earlier-4-strict-null.md): NULL met a domain, a collation or a later cast in another way than in PostgreSQL
 - [earlier-4](earlier-4.md): earlier-4: faults that were found in work that was never released
+- [early-token-never-shown](early-token-never-shown.md): A token from a clock that is ahead can outlast a revocation
 - [edge-1](edge-1.md): A refresh kept an expired token's rows coming
 - [edge-10](edge-10.md): edge-10: both clients gave up while they held a good token
 - [edge-11](edge-11.md): edge-11: an old first result was called live in TypeScript
@@ -222,10 +223,13 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [edge2-kotlin-discard-erases-unnamed-writes](edge2-kotlin-discard-erases-unnamed-writes.md): In Kotlin, a named client's sign-out erased an unnamed one's writes
 - [edge2-kotlin-repeats-write-after-days](edge2-kotlin-repeats-write-after-days.md): After a fix, Kotlin sent a write again a week later
 - [edge2-kotlin-waiting-write-passes-repeats](edge2-kotlin-waiting-write-passes-repeats.md): After a fix, a waiting write in Kotlin passed one that a failover had lost
+- [edge2-new-node-first-after-restore-lifts-revocation](edge2-new-node-first-after-restore-lifts-revocation.md): A node took its own cluster for another after a restore
 - [edge2-old-tab-write-passes-new-one](edge2-old-tab-write-passes-new-one.md): An old tab's write passed an earlier one of a new tab
 - [edge2-rollback-undoes-autoscaling](edge2-rollback-undoes-autoscaling.md): After a fix, a rollback undid the autoscaler's work
 - [edge2-tanstack-refresh-rejects-good-write](edge2-tanstack-refresh-rejects-good-write.md): A token's refresh made a collection report a good write as failed
 - [edge2-tanstack-write-keeps-revoked-row](edge2-tanstack-write-keeps-revoked-row.md): A collection kept a revoked row while a write to it was under way
+- [edge2-token-far-ahead-outlives-revocation](edge2-token-far-ahead-outlives-revocation.md): A token whose `iat` was far ahead outlived its revocation
+- [edge2-two-foreign-disks-vouch-for-each-other](edge2-two-foreign-disks-vouch-for-each-other.md): Two foreign directories vouched for each other
 - [edge2-upgrade-holds-saved-writes](edge2-upgrade-holds-saved-writes.md): After a fix, an upgrade held saved writes back
 - [edge2-write-due-again-does-not-show](edge2-write-due-again-does-not-show.md): A write that was due again after a failover did not show
 - [error-ranks-hidden-key](error-ranks-hidden-key.md): Errors listed a view's rows in the order of its hidden key

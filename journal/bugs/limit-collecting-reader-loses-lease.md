@@ -4,7 +4,7 @@
 
 **Cause.** Ticks came from one of Go's timers. That belongs to a processor, and the collector's marker held that processor.
 
-**Fix.** Ticks come from a timer of the kernel's, which any processor's poll delivers.
+**Fix.** Ticks come from a timer of the kernel's, which any processor's poll delivers. With that alone the tester's script still failed in one of two runs, so any event also runs a tick that is overdue.
 
 **Weighed.** A longer lease, which would slow every real takeover.
 

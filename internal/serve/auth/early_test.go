@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/format/revocation"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 )
 
@@ -43,6 +44,20 @@ func revokeEarlyToken(t *testing.T, lead time.Duration) {
 			t.Errorf("a new token got %v", err)
 		}
 	})
+}
+
+func TestAnEarlyTokenThatNoNodeWasShownIsRefused(t *testing.T) {
+	var register revocation.Register
+	v := verifierOf(t, Config{Issuer: Issuer{Secrets: []string{revokingSecret}}, Revocations: &register})
+	now := time.Now()
+	stolen := hs256(t, revokingSecret, fmt.Sprintf(`{"sub":"ann","iat":%d}`, now.Unix()+5))
+	news := []revocation.Entry{{Target: revocation.Target{Claim: "sub", Value: "ann"}, At: now}}
+	register.Merge(append(news, v.Widen(news)...))
+	var wrong error
+	if _, err := v.Verify(t.Context(), stolen); err == nil {
+		wrong = errors.New("it signs in")
+	}
+	testkit.KnownBug(t, "early-token-never-shown", wrong)
 }
 
 func TestANodeInDoubtRefusesNobodyForGood(t *testing.T) {
