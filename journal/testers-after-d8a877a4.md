@@ -1,0 +1,47 @@
+# What new testers found in the work after d8a877a4, and in its fixes
+
+Topic: Testing and measuring
+
+All testers are models. Each had the promises and the known bugs, and not our view of what is safe.
+
+| Part | Code | Minutes | Finds |
+|---|---|---|---|
+| The core, the recorder and the stand-in | a532462a | 61 | 5: two leaks, a position that went back, a hang and a wrong status |
+| The Go client, the bindings, TLS and slow links | a532462a | 58 | 18: three leaks, a loss, five wrong answers and nine others |
+| Backups, restores and upgrades | a532462a | 58 | 7: three leaks, two losses on devices, a wrong answer and one other |
+
+Their bugs are named `core-`, `link-` and `ops-`. Two more testers then read the fixes and tried to break them. Their bugs are named `core2-` and `edge2-`.
+
+## What we learned
+
+- **The finds were where nobody had tried from outside.** The bindings had eleven, and had only been tested through the project's own scenario.
+- **A zero must not mean something.** Three leaks came from one field that 0.3.0 does not write, and whose zero read as the oldest release.
+- **A fix that is carried to a second client needs all of its rule.** Kotlin got TypeScript's repeat of confirmed writes without its limit of a day, and without the order that one thread gives for free. Both were new wrong answers, and a second tester had them within 15 minutes.
+- **"Accepted as a cost" hid a loss.** A changed digest left saved writes held after an upgrade. Its author had written that down, and not seen that it broke the rule on stored data.
+
+## The recorder, at a532462a
+
+All runs had `-clients 12 -light 40 -rate 100` on five shared cores, and three nodes unless noted. T is `FANLIGHT_MAX_TABLES_MIB=1`. The last four had only some of the faults.
+
+| Seed | Flags | Violations |
+|---|---|---|
+| 147999924 | `-owner -standby listed`, T. Starved, and ended early. | D7x 16, G1-slow 2, P4 1, U3x 77 |
+| 311931439 | `-stand-in -zones`, five nodes. Starved, and ended early. | G1-slow 1, P4 2 |
+| 490141697 | `-owner -standby listed`, T, all 64 faults | **P1 1**, D2-roles-again 298, D2a 523, D2b 28, D2g 33, D7 76, D7x 67, F1h 1, G1-slow 2, P8 5, S3x 4, U3x 519 |
+| 670400669 | `-zones -herd 1100`, PostgreSQL 17 | D2b 24, D2d 1, D2g 23, D2n 9, D7 21, D7x 5, P5 24, S3x 2, U3x 256 |
+| 197908855 | `-stand-in -restless` | none |
+| 1057285323 | `-standby listed`, T | D2a 280, D2b 68, D7 45, D7x 91, U3x 144 |
+| 292918885 | `-owner -standby one`, PostgreSQL 17 | D2a 221, U3x 36 |
+
+P1 is [the stream's position](bugs/core-stream-position-goes-back.md). The others were matched to listed bugs by their messages, and not traced one by one. No row was wrong. **The recorder has not run on the fixes.**
+
+## Their leads
+
+- The stand-in permits `ALTER TYPE` with pending deferred checks, or under a generated column.
+- One client needed 99 s to recover after all nodes were killed, on starved cores.
+- A suspended node whose monotonic clock stops may pass for fresh.
+- At 64 kbit/s, TypeScript keeps dropping a download, which nearly doubles its time.
+- Late accepts may put a token's refresh off past its expiry.
+- Under a reader of 0.2.0, queries that should get `0A000` hang on new nodes.
+- One cluster of sixteen did not start after a restore, untraced.
+- Not tried: packet loss, Chromium over TLS, Kotlin behind proxies or across releases, recovery from an archive of the log, and the witness on PostgreSQL 16.
