@@ -60,6 +60,7 @@ type Engine struct {
 	plans   *planCache
 	costs   *ledger
 	turns   *turns
+	places  places
 	retries retries
 	metrics *metrics
 	current atomic.Pointer[epoch]
@@ -77,6 +78,7 @@ func New(config Config) *Engine {
 		plans:   newPlanCache(config.Memory),
 		costs:   newLedger(),
 		turns:   newTurns(spareCores()),
+		places:  newPlaces(max(minPlaces, config.Limits.NodeBytes/bytesPerPlace)),
 	}
 	e.summaryBytes = config.Memory.Account(memory.Summaries, 0)
 	e.metrics = newMetrics(e)

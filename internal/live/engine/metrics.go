@@ -15,6 +15,7 @@ type metrics struct {
 	// applied and delivered are the delays from a commit until the store, and then the pool, is past it.
 	applied, delivered               prometheus.Observer
 	handOvers, wideCommits, foreseen prometheus.Counter
+	deferred                         prometheus.Counter
 }
 
 func newMetrics(e *Engine) *metrics {
@@ -57,6 +58,7 @@ func newMetrics(e *Engine) *metrics {
 		refusals:      factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_engine_refusals_total", Help: "Connections and subscriptions told to try again."}),
 		wideCommits:   factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_wide_commits_total", Help: "Times that a shard found a commit to reach so many users that others go ahead of them."}),
 		foreseen:      factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_foreseen_commits_total", Help: "Large commits whose changes were grouped for routing while they were open."}),
+		deferred:      factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_deferred_work_total", Help: "Times that a user's work waited to begin, because too much of others' was under way."}),
 		handOvers:     factory.NewCounter(prometheus.CounterOpts{Name: "fanlight_hand_overs_total", Help: "Times that a user's share of a commit took so long, or had to wait, that it left the pool of workers."}),
 	}
 }
