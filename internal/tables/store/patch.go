@@ -35,7 +35,7 @@ func (tx *transaction) patch(old, next *view, pending pendingOps) (scrubbed int,
 		!old.primary.disk.complete.Load() || int64(pending.count)*int64(tx.store.patchShare) > old.rows.Load() {
 		return 0, errUnpatchable
 	}
-	p := &patcher{rewriter: rewriter{tx: tx, image: *tx.store.disk.image.Load(), old: old, next: next, pending: pending}}
+	p := &patcher{rewriter: rewriter{tx: tx, image: *tx.store.disk.image.Load(), old: old, next: next, pending: pending}, meanBytes: old.meanRowBytes()}
 	if len(p.image.Layers()[old.partial.Load().number.section()]) >= maxLayers {
 		return 0, errUnpatchable
 	}
@@ -65,6 +65,8 @@ type patcher struct {
 	// changes wait to be written, and take about so many bytes.
 	changes []rowChange
 	bytes   int
+	// meanBytes is that of the old rows that were last looked up.
+	meanBytes int
 }
 
 func (p *patcher) fork() error {
@@ -149,17 +151,27 @@ func (p *patcher) addAt(names []string) error {
 		wanted[i].key = keyIn(name)
 	}
 	for len(wanted) > 0 {
-		found, err := getRows(p.image, p.next.filing.number, slices.Clone(wanted), s.runBytes/4, s.disk.logHelpers)
+		// Rows that prove not to fit have been read in vain, so it asks for half of those that are likely to.
+		room := s.runBytes / 4
+		asked := wanted[:min(len(wanted), 1+room/2/(1+p.meanBytes))]
+		found, err := getRows(p.image, p.next.filing.number, slices.Clone(asked), room, s.disk.logHelpers)
 		if err != nil {
 			return unavailable(err)
 		}
+		bytes := 0
 		for i, saved := range found {
 			if err := p.addChange(names[i], saved); err != nil {
 				return err
 			}
+			if err := p.write(s.runBytes); err != nil {
+				return err
+			}
+			bytes += len(saved.row)
 		}
-		if err := p.write(s.runBytes); err != nil {
-			return err
+		if len(found) < len(asked) { // The wide ones may be further on.
+			p.meanBytes = max(bytes/len(found), 2*room/len(asked))
+		} else {
+			p.meanBytes = max(bytes/len(found), p.meanBytes/2)
 		}
 		names, wanted = names[len(found):], wanted[len(found):]
 	}

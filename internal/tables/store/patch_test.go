@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -169,4 +171,70 @@ func TestALargeCommitHoldsNoOtherUpWhileItReadsTheDisk(t *testing.T) {
 		t.Fatal("the table was not patched")
 	}
 	testkit.KnownBug(t, "large-commit-stalls-nodes", wrong)
+}
+
+// meteredImage counts the rows that are looked up, and the bytes of its largest write.
+type meteredImage struct {
+	image.Image
+	lookedUp     atomic.Int64
+	largestWrite int
+}
+
+func (m *meteredImage) Get(keys []string, yield func(i int, value []byte)) error {
+	m.lookedUp.Add(int64(len(keys)))
+	return m.Image.Get(keys, yield)
+}
+
+func (m *meteredImage) Write(write func(image.Writer) error) error {
+	return m.Image.Write(func(to image.Writer) error {
+		w := &meteredWriter{Writer: to}
+		defer func() { m.largestWrite = max(m.largestWrite, w.bytes) }()
+		return write(w)
+	})
+}
+
+type meteredWriter struct {
+	image.Writer
+	bytes int
+}
+
+func (w *meteredWriter) Set(key, value []byte) error {
+	w.bytes += len(value)
+	return w.Writer.Set(key, value)
+}
+
+func TestAPatchOfWideRowsHoldsFewAndReadsEachAboutOnce(t *testing.T) {
+	const rows, changed, rowBytes = 4000, 300, 2000
+	wide := value.Text(strings.Repeat("y", rowBytes))
+	for name, test := range map[string]struct {
+		oldBytes int
+		op       func(n int) entry.Op
+	}{
+		"new ones":           {0, func(n int) entry.Op { return insert(document(rows+n, 1, wide)) }},
+		"ones that grow":     {0, func(n int) entry.Op { return update(document(n, 1, wide)) }},
+		"ones that are wide": {rowBytes, func(n int) entry.Op { return update(document(n, 1, wide)) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := wideDocuments(t, documents(1), rows, func(id int) int { return test.oldBytes * min(changed/(id+1), 1) })
+			saved := *s.disk.image.Load()
+			metered, ops := &meteredImage{Image: saved}, []entry.Op{}
+			for n := range changed {
+				ops = append(ops, test.op(n))
+			}
+			s.UseImage(metered)
+			commitHuge(t, s, ops...)
+			if stack := saved.Layers()[s.schema.Load().views[jobs].filing.number.section()]; len(stack) < 2 {
+				t.Fatal("the table was not patched")
+			}
+			if metered.lookedUp.Load() > 2*changed || metered.largestWrite > changed*rowBytes/3 {
+				t.Errorf("it looked up %d rows, and wrote %d bytes at once", metered.lookedUp.Load(), metered.largestWrite)
+			}
+			all := allRows(t, s, jobs)
+			for _, op := range ops {
+				if !slices.Contains(all, op.New) {
+					t.Fatal("a row is missing")
+				}
+			}
+		})
+	}
 }
