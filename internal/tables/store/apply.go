@@ -58,6 +58,7 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 			commit.UnlistedBytes += d.supersededBytes() + int(d.arrivedBytes(v))
 		}
 	}
+	commit.UnlistedBytes += s.countUnchanged()
 	tx.schema.partitioned().Complete(&commit, before.partitioned(), tx.schema.isEmpty)
 	if s.residence.steps > 0 {
 		s.evict()
@@ -104,6 +105,7 @@ func (s *Store) write(d *draft) *view {
 	}
 	if v.partial.Load() != nil || s.residence.crowded && v.divisible() {
 		tx.arrivedBytes += d.arrivedBytes(v)
+		s.residence.fetched -= d.fetchedBytes(v)
 	}
 	v.tally = d.tally
 	return v

@@ -137,7 +137,7 @@ func (s *Store) readAhead(runs int, run func(i int) []entry.Op, share int) (inst
 				s.writer.Lock()
 				count += len(rows)
 				if s.isCurrent(f.view) {
-					s.installBare(f.view.table, rows)
+					s.installFetched(f.view.table, rows)
 				}
 				s.writer.Unlock()
 			}
@@ -173,6 +173,6 @@ func (s *Store) fetchNow(v *view, ops []*entry.Op, mayRewrite bool) error {
 		return errOverflow
 	}
 	s.tx.fetchedBytes += f.bytes()
-	s.installBare(v.table, f.rows)
+	s.installFetched(v.table, f.rows)
 	return nil
 }

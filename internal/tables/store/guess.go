@@ -143,14 +143,15 @@ func (g *guesses) appendExpected(dst []entry.TableChange) []entry.TableChange {
 	return dst
 }
 
-// abandon takes back the versions that no commit has used.
-func (g *guesses) abandon(head lsn.Position) {
+// abandon takes back the versions that no commit has used, and gives their bytes. Those stay for as long as replaced rows do.
+func (g *guesses) abandon(head lsn.Position) (bytes int) {
 	if g.view == nil {
-		return
+		return 0
 	}
-	if g.view.unlink(g.failed, head); !g.written {
-		g.view.unlink(g.changes, head)
+	if bytes = g.view.unlink(g.failed, head); !g.written {
+		bytes += g.view.unlink(g.changes, head)
 	}
+	return bytes
 }
 
 // mend readies the guesses for a commit: it makes again those that no longer hold, and copies all changes to dst. None may be

@@ -31,13 +31,15 @@ func (t *table) link(c *change) {
 
 // unlink takes back the versions of guesses that were not used. A slot that has been freed meanwhile may be
 // written too, which does no harm: nobody reads one.
-func (t *table) unlink(changes []change, head lsn.Position) {
+func (t *table) unlink(changes []change, head lsn.Position) (bytes int) {
 	for i := range changes {
 		if c := &changes[i]; c.linked {
 			t.slots.at(c.slot).CompareAndSwap(c.newVersion, c.oldVersion)
 			t.retire(c.newVersion, head)
+			bytes += len(c.new) + pastOpBytes
 		}
 	}
+	return bytes
 }
 
 // retire gives up a version that only the readers of positions up to the head can reach.

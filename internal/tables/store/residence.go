@@ -58,6 +58,8 @@ type residence struct {
 	deletes []change
 	// readBytes is what queries have brought in during this length of the history.
 	period, readBytes int64
+	// fetched is what the log has brought in, and no commit has yet changed or been counted for.
+	fetched int64
 }
 
 func threeQuarters(bytes int64) int64 { return bytes - bytes/4 }

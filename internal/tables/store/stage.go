@@ -30,10 +30,12 @@ type stage struct {
 	newKeys map[newKey]struct{}
 	// ops counts all that have come, and endedOps those whose commit has too.
 	ops, endedOps int
-	// bytes is about what their new rows take, and full is set once either is too much.
+	// bytes is about what the rows that are made for them take, and full is set once either is too much.
 	bytes  int64
 	full   bool
 	usedAt int64 // Store.seconds at the last part
+	// wastedBytes is what unused guesses have left in the slabs, and the history has yet to count.
+	wastedBytes int
 }
 
 type newKey struct {
@@ -68,7 +70,7 @@ func (s *Store) Stage(parts []*entry.Part) (expected []entry.TableChange) {
 			continue
 		}
 		ops, err := part.Ops()
-		st.ops, st.bytes = st.ops+len(ops), st.bytes+current.updatedBytes(ops)
+		st.ops, st.bytes = st.ops+len(ops), st.bytes+current.guessedBytes(ops)
 		if st.full = st.ops > maxStagedOps || st.bytes > s.commitBytes/2; err != nil || st.full {
 			break // Joining the parts finds the error again.
 		}
@@ -103,14 +105,18 @@ func (sc *schema) byTable(ops []entry.Op) *stagedPart {
 	return p
 }
 
-// updatedBytes is about the size of the rows that ops update. The log leaves large values out unless they change.
-func (sc *schema) updatedBytes(ops []entry.Op) (bytes int64) {
+// guessedBytes is about the size of the rows that guesses at some ops make. The log leaves large values out unless they change,
+// and a row that lacks columns is copied with their defaults.
+func (sc *schema) guessedBytes(ops []entry.Op) (bytes int64) {
 	var v *view
 	for i := range ops {
 		if v == nil || v.definition.ID != ops[i].Table {
 			v = sc.views[ops[i].Table]
 		}
-		if v != nil && ops[i].Kind == entry.Update {
+		if v == nil {
+			continue
+		}
+		if bytes += int64(v.defaultBytes); ops[i].Kind == entry.Update {
 			bytes += int64(max(len(ops[i].New), v.fittedRowBytes()))
 		}
 	}
@@ -165,7 +171,7 @@ func (st *stage) take(parts []*entry.Part) (all []*guesses, ops int) {
 // may be open. But they may also have been rolled back, and then they keep their rows from being guessed at again.
 func (st *stage) tidy(head lsn.Position) {
 	for _, g := range st.taken {
-		g.abandon(head)
+		st.wastedBytes += g.abandon(head)
 	}
 	st.taken = nil
 	if st.full || 2*st.endedOps >= st.ops {
@@ -177,10 +183,10 @@ func (st *stage) tidy(head lsn.Position) {
 func (st *stage) drop(head lsn.Position) {
 	for _, p := range st.parts {
 		for _, g := range p.tables {
-			g.abandon(head)
+			st.wastedBytes += g.abandon(head)
 		}
 	}
-	*st = stage{taken: st.taken}
+	*st = stage{taken: st.taken, wastedBytes: st.wastedBytes}
 }
 
 // draftStaged starts the drafts of an entry with its guesses in place of its ops, and reports whether it could.
