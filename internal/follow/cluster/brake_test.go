@@ -45,4 +45,9 @@ func TestALimitOnDataAlsoHoldsTheStacksOfThreads(t *testing.T) {
 	if left := besideThreads(1<<30, 32); left > 1<<30-32*stack || besideThreads(1<<30, 5000) != 512<<20 {
 		t.Errorf("32 cores leave %d MiB of 1,024", left>>20)
 	}
+	for _, limit := range []uint64{800 << 20, 2 << 30, 8 << 30} {
+		if fetchers := fetchersWithin(limit); uint64(fetchers)*stack > limit/10 || besideThreads(limit, 1) > limit-limit/6-uint64(fetchers)*stack {
+			t.Errorf("%d MiB have no room for the stacks of %d fetchers", limit>>20, fetchers)
+		}
+	}
 }

@@ -165,6 +165,7 @@ func start(ctx context.Context, config Config, consumer Consumer, dir vfs.Dir, c
 func (c *Cluster) replicaOptions() replica.Options {
 	c.config.limitHeap()
 	tables := store.Options{Retain: c.config.Retain, MaxPastBytes: sharedMemory() / pastShare, MaxBytes: c.config.MaxTablesBytes, ShareCatalogs: true}
+	tables.Fetchers = fetchersWithin(ownLimit())
 	images := image.Pebble{CacheBytes: c.config.cacheBytes()}
 	return replica.Options{MaxLogBytes: c.config.MaxLogBytes, Store: tables, Images: images}
 }

@@ -81,11 +81,7 @@ var memoryLimit = sync.OnceValue(findMemoryLimit)
 
 func findMemoryLimit() int64 {
 	limit := uint64(memory.HeapLimit())
-	for _, resource := range []int{syscall.RLIMIT_AS, syscall.RLIMIT_DATA} {
-		if own := (syscall.Rlimit{}); syscall.Getrlimit(resource, &own) == nil {
-			limit = min(limit, besideThreads(own.Cur, runtime.GOMAXPROCS(0)))
-		}
-	}
+	limit = min(limit, besideThreads(ownLimit(), runtime.GOMAXPROCS(0)))
 	if proc, err := procfs.NewDefaultFS(); err == nil {
 		if machine, err := proc.Meminfo(); err == nil && machine.MemTotalBytes != nil {
 			limit = min(limit, *machine.MemTotalBytes)
@@ -103,12 +99,35 @@ func findMemoryLimit() int64 {
 // besideThreads is about what a limit on addresses or data leaves. It counts each thread's whole stack,
 // used or not, and the holes in Go's heap.
 func besideThreads(limit uint64, cores int) uint64 {
-	const otherThreads, usualStackBytes, holesShare = 10, 8 << 20, 6
+	const otherThreads, holesShare = 2, 6
+	return limit - min(uint64(cores+fetchersWithin(limit)+otherThreads)*stackBytes()+limit/holesShare, limit/2)
+}
+
+// fetchersWithin is how many reads of the disk the log may have under way, under such a limit. Each takes a thread.
+func fetchersWithin(limit uint64) int {
+	const minFetchers, stacksShare = 8, 16
+	return int(min(max(limit/stacksShare/stackBytes(), minFetchers), store.MaxFetchers))
+}
+
+// ownLimit is the lesser of the process's limits on addresses and on data.
+func ownLimit() uint64 {
+	limit := uint64(math.MaxUint64)
+	for _, resource := range []int{syscall.RLIMIT_AS, syscall.RLIMIT_DATA} {
+		if own := (syscall.Rlimit{}); syscall.Getrlimit(resource, &own) == nil {
+			limit = min(limit, own.Cur)
+		}
+	}
+	return limit
+}
+
+// stackBytes is the size of a thread's stack.
+func stackBytes() uint64 {
+	const usualStackBytes = 8 << 20
 	var stack syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_STACK, &stack) != nil || stack.Cur > math.MaxInt32 {
-		stack.Cur = usualStackBytes
+		return usualStackBytes
 	}
-	return limit - min(uint64(cores+otherThreads)*stack.Cur+limit/holesShare, limit/2)
+	return stack.Cur
 }
 
 // groupLimit is the least number in the files of a control group and of those above it.

@@ -17,8 +17,10 @@ import (
 )
 
 const (
-	// The log has up to maxFetchers helpers. A helper has at least fetcherRows.
-	maxFetchers, fetcherRows = 64, 4
+	// MaxFetchers is the default of Options.Fetchers.
+	MaxFetchers = 64
+	// A helper has at least fetcherRows.
+	fetcherRows = 4
 	// maxPageReads bounds what queries ask of the disk at once. The log does not queue behind them.
 	// They share as many helpers. With many more, reads that the kernel has cached would crowd the log off the cores.
 	maxPageReads    = 8

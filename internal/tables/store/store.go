@@ -13,6 +13,7 @@
 package store
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,8 @@ type Options struct {
 	MaxPastBytes int64
 	// MaxBytes, unless it is zero, is what current rows and their indexes may take in memory, in a store that has an image.
 	MaxBytes int64
+	// Fetchers is how many helpers read the disk for the log. Each takes a thread while it waits.
+	Fetchers int
 	// Image is where a Loader puts the tables that pass MaxBytes. It must be empty, and then take the first Save.
 	Image image.Image
 	// ShareCatalogs is for catalogs that were each decoded whole. The store then keeps an equal one in its
@@ -101,7 +104,7 @@ func newStore(first *schema, nowMicros int64, options Options) *Store {
 		patchShare:    patchShare,
 		disk: disk{
 			pageReads: make(chan struct{}, maxPageReads), fetchesAhead: make(chan struct{}, maxFetchesAhead),
-			pageHelpers: make(chan struct{}, maxPageReads), logHelpers: make(chan struct{}, maxFetchers),
+			pageHelpers: make(chan struct{}, maxPageReads), logHelpers: make(chan struct{}, cmp.Or(options.Fetchers, MaxFetchers)),
 			readable: map[tableNumber]bool{}, lingering: map[tableNumber]lsn.Position{},
 		},
 		wasteBytes:      wasteBytes,
