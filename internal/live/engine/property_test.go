@@ -87,18 +87,23 @@ func TestEveryStepUnderChurn(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			churn(t, sqlgen.New(seed), rand.New(rand.NewPCG(seed, 0)), usualPace)
+			churn(t, sqlgen.New(seed), rand.New(rand.NewPCG(seed, 0)), usualPace, newPlaces(minPlaces))
 		})
 		t.Run(fmt.Sprint("seed ", seed, " with a visit for every commit"), func(t *testing.T) {
 			t.Parallel()
-			churn(t, sqlgen.New(seed), rand.New(rand.NewPCG(seed, 0)), everyCommitIsWide)
+			churn(t, sqlgen.New(seed), rand.New(rand.NewPCG(seed, 0)), everyCommitIsWide, newPlaces(minPlaces))
+		})
+		t.Run(fmt.Sprint("seed ", seed, " with one place"), func(t *testing.T) {
+			t.Parallel()
+			churn(t, sqlgen.New(seed), rand.New(rand.NewPCG(seed, 0)), usualPace, crowdedPlaces())
 		})
 	}
 }
 
-func churn(t *testing.T, g *sqlgen.Generator, r *rand.Rand, p pace) {
+func churn(t *testing.T, g *sqlgen.Generator, r *rand.Rand, p pace, places places) {
 	h := newHarness(t, time.Hour, g.Schema()...)
-	h.engine.pace, h.engine.windows.AlwaysChoose = p, true
+	h.engine.pace, h.engine.windows.AlwaysChoose, h.engine.places = p, true, places
+	taken := places.taken()
 	var online, offline []*client
 	for range 6 {
 		u := g.User()
@@ -140,5 +145,5 @@ func churn(t *testing.T, g *sqlgen.Generator, r *rand.Rand, p pace) {
 		w.answers = slices.CompactFunc(w.answers, func(a, b answer) bool { return a.position == b.position })
 		w.check(t)
 	}
-	h.eventually("no window is left", func() bool { return h.windows() == 0 })
+	h.eventually("no window or place is held", func() bool { return h.windows() == 0 && places.taken() == taken })
 }

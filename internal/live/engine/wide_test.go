@@ -28,7 +28,9 @@ func TestWideCommitsAmidNarrowOnes(t *testing.T) {
 				"GRANT SELECT ON items, tags TO authenticated",
 				"INSERT INTO tags SELECT n, 0 FROM generate_series(0, 99) n",
 				fmt.Sprintf("INSERT INTO items SELECT n, n %% %d, n, n %% 100, 0 FROM generate_series(0, %d) n", users, 30*users-1))
-			h.engine.pace = fewAreACrowd
+			if h.engine.pace = fewAreACrowd; seed >= 2 {
+				h.engine.places = crowdedPlaces()
+			}
 			h.engine.replace(newEpoch(h.engine, 1, h.db.Store, 1+int(seed%2)))
 			var all []*watched
 			watch := func(c *client, sql string) {

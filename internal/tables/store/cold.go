@@ -154,6 +154,7 @@ func (r *reading) await(s *stream, p *page) bool {
 // readPageAside has its own pin, since the caller may give up and release the one that covers the position.
 func (s *Store) readPageAside(p *page, await wait.Func) error {
 	pin, done := s.pinImage(), make(chan struct{})
+	p.unwanted = make(chan struct{})
 	var failure error
 	go func() {
 		defer close(done)
@@ -161,6 +162,7 @@ func (s *Store) readPageAside(p *page, await wait.Func) error {
 		failure = s.readPage(p)
 	}()
 	if err := await(wait.ForDisk, done); err != nil {
+		close(p.unwanted)
 		return err
 	}
 	return failure

@@ -23,6 +23,8 @@ type page struct {
 	keep, cover bool
 	// byWriter is set if the writer's lock is held. What the writer keeps needs no room, since it is about to change it.
 	byWriter bool
+	// unwanted, if set, is closed when its reader has given up.
+	unwanted chan struct{}
 
 	// The interval is cut short if it has more than the page may.
 	low, high string
@@ -49,7 +51,13 @@ func (s *Store) readPage(p *page) error {
 	pin := s.pinImage()
 	defer pin.Release()
 	floor := p.view.partial.Load().floor(pin.Position())
-	s.disk.pageReads <- struct{}{}
+	if hire(s.disk.pageReads, 1) == 0 {
+		select {
+		case s.disk.pageReads <- struct{}{}:
+		case <-p.unwanted:
+			return nil
+		}
+	}
 	err := s.disk.read(func(from image.Image) error {
 		if !p.byKey {
 			if err := p.scan(from); err != nil || p.index == p.view.primary {
