@@ -31,7 +31,7 @@ func (db *DB) GoCold(maxBytes int64) *store.Store {
 	pin, quiet := db.cold.tables.PinHead(), func(int) error { return nil }
 	defer pin.Release()
 	must(pin.Snapshot().Save(db.cold.image, nil, quiet))
-	tables, err := store.Load(db.cold.image, store.Options{MaxBytes: maxBytes}, quiet)
+	tables, err := store.Load(db.cold.image, store.Options{MaxBytes: maxBytes, MaxPastBytes: db.ColdPastBytes}, quiet)
 	must(err)
 	db.cold.tables = tables
 	return tables

@@ -94,7 +94,8 @@ func TestACrowdWaitsForTheDiskBeforeItBegins(t *testing.T) {
 
 func TestAStartWhoseIndexIsNeverFinishedIsAnswered(t *testing.T) {
 	h := newItems(t, usualPace, time.Hour)
-	h.commit("INSERT INTO items SELECT n, n FROM generate_series(2, 12000) n", "CREATE TABLE spare AS SELECT * FROM items")
+	h.commit("INSERT INTO items SELECT n, n FROM generate_series(2, 12000) n")
+	h.db.ColdPastBytes = 256 << 10 // So an update of 1,500 rows is a patch, which drops an unfinished index.
 	h.goCold()
 	c := h.connect(user(1))
 	late := c.request(delivery.Subscription{SQL: "SELECT id FROM items WHERE tag = 11999"})
@@ -104,10 +105,10 @@ func TestAStartWhoseIndexIsNeverFinishedIsAnswered(t *testing.T) {
 		if answered() {
 			break
 		}
-		if round > 2*maxPostponements {
+		if round > maxPostponements {
 			t.Fatalf("it still waits after %d builds", round)
 		}
-		h.commit("TRUNCATE items", fmt.Sprintf("INSERT INTO items SELECT * FROM spare WHERE id > %d", round))
+		h.commit("UPDATE items SET tag = tag + 1 WHERE id <= 1500")
 	}
 	if first := c.eventsOf(late)[0]; first.kind != "initial" || fmt.Sprint(first.rows) != "[11999]" {
 		t.Errorf("it got %v", first)
