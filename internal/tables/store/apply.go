@@ -68,7 +68,7 @@ func (s *Store) Apply(e *entry.Entry) (entry.Commit, error) {
 	s.pauses.note(pauseRecord{s.Head(), s.NowMicros(), commit.NowMicros})
 	s.nowMicros.Store(commit.NowMicros)
 	s.head.Store(uint64(e.Position))
-	s.vacuum(e, max(tx.ops, (tx.supersededBytes+int(tx.arrivedBytes))/opBytes), len(commit.Changes))
+	s.vacuum(e, max(tx.ops, (tx.supersededBytes+tx.wastedBytes+int(tx.arrivedBytes))/opBytes), len(commit.Changes))
 	commit.ElapsedMicros, commit.Floor = s.history.elapsed, s.history.floor
 	return commit, nil
 }
@@ -141,6 +141,7 @@ type transaction struct {
 	ops, supersededBytes int
 	sharedBytes          int   // the part of supersededBytes that takes no memory
 	arrivedBytes         int64 // of rows that may leave memory once the history has passed them
+	wastedBytes          int   // of earlier guesses that were not used
 	fetchedBytes         int
 	fetching             fetching
 	rewriting            rewriting

@@ -30,7 +30,8 @@ func (s *Store) countUnchanged() (bytes int) {
 	ahead := max(r.maxBytes/2, minOverdueBytes) // So much may be there for later commits.
 	unchanged := max(r.fetched-ahead, 0)
 	r.fetched = max(r.fetched-unchanged, 0)
-	arrived, wasted := unchanged*bareWeight/arrivalWeight, tx.stage.wastedBytes
-	tx.arrivedBytes, tx.supersededBytes, tx.stage.wastedBytes = tx.arrivedBytes+arrived, tx.supersededBytes+wasted, 0
-	return int(arrived) + wasted
+	arrived := unchanged * bareWeight / arrivalWeight
+	tx.arrivedBytes += arrived
+	tx.wastedBytes, tx.stage.wastedBytes = tx.stage.wastedBytes, 0
+	return int(arrived) + tx.wastedBytes
 }

@@ -194,7 +194,7 @@ func (h *history) round() (ops int) {
 // vacuum moves the horizon after a commit, and frees a bounded part of what lies behind it.
 func (s *Store) vacuum(e *entry.Entry, commitOps, changes int) {
 	s.history.bytes += s.history.weightOfArrival(s.tx.arrivedBytes)
-	bytes := s.tx.supersededBytes - s.tx.sharedBytes + s.tx.ops*pastOpBytes
+	bytes := s.tx.supersededBytes - s.tx.sharedBytes + s.tx.wastedBytes + s.tx.ops*pastOpBytes
 	if changes > packedOps {
 		bytes += changes * listedOpBytes
 	}
