@@ -105,7 +105,7 @@ func TestAStartWhoseIndexIsNeverFinishedIsAnswered(t *testing.T) {
 		if answered() {
 			break
 		}
-		if round > maxPostponements {
+		if round > 5 {
 			t.Fatalf("it still waits after %d builds", round)
 		}
 		h.commit("UPDATE items SET tag = tag + 1 WHERE id <= 1500")

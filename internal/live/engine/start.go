@@ -65,9 +65,7 @@ func (r *runner) begin(s *session, w waiter) {
 	default:
 		job := unless(r.jobAt(r.scope.at, window.Start), s.ctx.Err)
 		worker := &postponer{Worker: job.Worker}
-		if w.postponements < maxPostponements {
-			job.Worker = worker
-		}
+		job.Worker = worker
 		if err = r.acquire(sub, job); err != nil && worker.built != nil {
 			s.awaitIndex(w, worker.built)
 			return

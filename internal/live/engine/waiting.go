@@ -14,9 +14,6 @@ const (
 	maxAdmissionWait = 5 * time.Second
 	// admissionPoll is how often it is tried meanwhile. The node needs its cores to catch up.
 	admissionPoll = 50 * time.Millisecond
-	// maxPostponements is how often a subscription starts again for an index on the disk. Large commits can cut every build
-	// short. After that its reads wait a few times themselves, and then do without.
-	maxPostponements = 4
 )
 
 // waiter is a subscription that has not started, because of its position, the node, its socket, the catalog or an index.
@@ -28,8 +25,7 @@ type waiter struct {
 	// unknown has its planning's reads while it would be parked. Only a migration can end that.
 	unknown *catalog.Reads
 	// index, if set, is closed once the one that it needs is built or given up.
-	index         <-chan struct{}
-	postponements int
+	index <-chan struct{}
 	// group is one whose visitors have all asked for it.
 	group group
 }
@@ -120,7 +116,7 @@ func (r *runner) subscribe(s *session, w waiter) {
 
 // awaitIndex has a subscription start again once an index is there.
 func (s *session) awaitIndex(w waiter, built <-chan struct{}) {
-	w.index, w.deadline, w.postponements = built, 0, w.postponements+1
+	w.index, w.deadline = built, 0
 	s.waiting = append(s.waiting, w)
 	go func() {
 		select {

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/sql/access"
@@ -124,6 +125,23 @@ func (s *Store) demandIndex(v *view, r *access.Range, request *access.Request) <
 		return s.startBuild(v, columns, request.Derived)
 	}
 	return nil
+}
+
+// cuts has the last two times at which a table was rewritten while an index of it was unfinished, if those rewrites were its last.
+// A patch drops such an index, and its build starts again.
+type cuts struct{ last, before time.Time }
+
+func (v *view) cutsAfterRewrite() cuts {
+	if v.partial.Load() == nil || !slices.ContainsFunc(v.indexList(), func(ix *index) bool { return !ix.disk.complete.Load() }) {
+		return cuts{}
+	}
+	return cuts{last: time.Now(), before: v.cuts.last}
+}
+
+// areFrequent reports whether the next build is likely to be cut short too, so that no read should wait for it.
+func (c cuts) areFrequent() bool {
+	const slack = 5 * time.Second
+	return !c.before.IsZero() && time.Since(c.last) < 2*c.last.Sub(c.before)+slack
 }
 
 // causeOf tells what a channel from demandIndex stands for.

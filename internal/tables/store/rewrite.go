@@ -158,7 +158,7 @@ func (tx *transaction) rewriteInto(next *view, d *draft) error {
 	if err != nil {
 		return fmt.Errorf("table %s: %w", old.definition.Name, err)
 	}
-	next.faults = next.tally.faults(next)
+	next.faults, next.cuts = next.tally.faults(next), old.cutsAfterRewrite()
 	first := next.filedRecord()
 	first.Dropped = scrubbed
 	next.becomePartial(tx.position, 0).first = first

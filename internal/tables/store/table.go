@@ -43,6 +43,8 @@ type table struct {
 	waste    map[string]int   // rows examined in vain, by the index that would have spared them
 	refused  map[string]int64 // Store.seconds until which an index is taken not to fit on the disk
 	builds   []*build         // asked for and not done
+	// cuts is set before the table is published.
+	cuts cuts
 }
 
 // change is the net effect of a transaction on a row. Both rows fit the view. Old is empty for an
