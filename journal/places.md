@@ -35,7 +35,8 @@ These are single runs of the testers' scripts, on a node of 1,280 MiB with two t
 | A policy changes over a cold table | 409 MiB, from 218 | 7,072 had it after 135 s, at an even rate. Before, at most 22 did. |
 | All resume over a cold table | 586 MiB | 6,585 were live after 175 s. Before, about 200 were after 47 s. |
 
-BENCH
+`BenchmarkDelivery` on two cores of a busy machine, old and new in turn, showed no cost. 200 narrow commits took 6.5 to 6.7 ms before and 6.4 to 6.6 after, in three runs each.
+In two runs each, a wide commit took 73 to 75 ms and 63 to 64, and 500 starts 19 to 22 ms and 16 to 19. We take the gains for noise. None of those cases crowds the places.
 
 ## What is left
 
