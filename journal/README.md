@@ -145,6 +145,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [lookouts](lookouts.md): Keeping nothing for other tenants' rows
 - [partial-tables](partial-tables.md): Tables larger than memory
 - [patching-tables](patching-tables.md): A large commit patches its table
+- [places](places.md): Work needs a place before it begins
 - [rebuilding](rebuilding.md): Opening everyone's windows again
 - [shared-work](shared-work.md): Work that is done once for a node
 - [store-layout](store-layout.md): How the store holds versions

@@ -124,17 +124,25 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [collection-waits-for-write](collection-waits-for-write.md): A slow write kept revoked rows in a collection
 - [column-conversions](column-conversions.md): Hooks got the values of another Drizzle schema
 - [copies-share-role](copies-share-role.md): Two restored copies got the same engine role
+- [copy-cold-reads-pass-ulimit](copy-cold-reads-pass-ulimit.md): The stacks of the log's reads passed a ulimit
 - [copy-detached-partition-shows-left-out-column](copy-detached-partition-shows-left-out-column.md): A detached partition's left-out column reaches the disks
 - [copy-left-out-values-stay-on-quiet-node](copy-left-out-values-stay-on-quiet-node.md): A left-out column's values stay on a quiet node
+- [copy-load-in-batches-keeps-guesses](copy-load-in-batches-keeps-guesses.md): A load in batches filled a node with guesses
 - [copy-locked-view-brings-unread-column](copy-locked-view-brings-unread-column.md): A locked view brings a new column to the disks
+- [copy-patch-holds-wide-rows](copy-patch-holds-wide-rows.md): One commit of wide rows killed a node, and again at its restart
+- [copy-patch-reads-wide-rows-again](copy-patch-reads-wide-rows-again.md): A patch read wide rows over and over
 - [copy-restarts](copy-restarts.md): A table's copy never ended while a job refilled another
+- [copy-rolled-back-updates-fill-memory](copy-rolled-back-updates-fill-memory.md): Updates that were rolled back filled a node
 - [copy-runs-late-expression](copy-runs-late-expression.md): A copy ran the function of an index that was made after its check
+- [copy-staged-delete-spells-out-default](copy-staged-delete-spells-out-default.md): A large delete after a column with a long default killed a node
 - [copy-status-hides-wait-for-vacuum](copy-status-hides-wait-for-vacuum.md): `status` did not say that a copy waited for a vacuum
+- [copy-unread-column-updates-fill-memory](copy-unread-column-updates-fill-memory.md): Updates of a column that nodes do not hold filled a node
 - [core-distant-readers-pass-lease-round](core-distant-readers-pass-lease-round.md): Healthy readers handed over when the database was far away
 - [core-edited-policy-goes-unseen](core-edited-policy-goes-unseen.md): A policy that was edited in its catalog went unseen
 - [core-first-event-sends-revoked-rows](core-first-event-sends-revoked-rows.md): A stream's first event brought a row that had been revoked
 - [core-heir-by-two-paths-doubles-rows](core-heir-by-two-paths-doubles-rows.md): A table that inherits by two paths gave each row twice
 - [core-history-cut-at-small-load](core-history-cut-at-small-load.md): A few large transactions cut the history of a node with memory to spare
+- [core-index-wait-never-ends](core-index-wait-never-ends.md): A subscription waited for good for an index that large commits kept cutting short
 - [core-keyless-aggregates-pair-wrong-rows](core-keyless-aggregates-pair-wrong-rows.md): Lists over a table without a key did not pair up
 - [core-left-joined-loop-panics](core-left-joined-loop-panics.md): A looping set function under `LEFT JOIN LATERAL` gave `XX000`
 - [core-locked-empty-partition-resets](core-locked-empty-partition-resets.md): A new empty partition resets its parent's readers if it is locked (open)
@@ -308,9 +316,12 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [grown-query](grown-query.md): A query that had outgrown the limits on a start cost its connection steps
 - [half-lost](half-lost.md): The slot stands still when half of the nodes are lost
 - [haproxy-refuses-when-all-are-late](haproxy-refuses-when-all-are-late.md): HAProxy's example refused everyone when all nodes were late
+- [heavy-cold-resumes-kill-survivor](heavy-cold-resumes-kill-survivor.md): The users of a lost node killed the one that they resumed on
 - [heavy-crowded-client-marks-late](heavy-crowded-client-marks-late.md): In a Go program with thousands of clients, `stale` came late
 - [heavy-gone-users-keep-node-unready](heavy-gone-users-keep-node-unready.md): A node computed results for users who had gone
 - [heavy-late-resumes-leave-node-ready](heavy-late-resumes-leave-node-ready.md): A node stayed ready while most of its users waited for their resumes
+- [heavy-policy-change-kills-node](heavy-policy-change-kills-node.md): A changed policy over a table on the disk killed the node
+- [heavy-wide-commit-kills-node](heavy-wide-commit-kills-node.md): One commit that reached 10,000 users killed the node
 - [hidden-stale](hidden-stale.md): A hidden page's listeners hear of a stale mark late
 - [history-column-grant-resets-for-any-column](history-column-grant-resets-for-any-column.md): Under grants on columns, any column's change resets a query
 - [history-ninth-connection-at-roles-limit](history-ninth-connection-at-roles-limit.md): A refusal at the role's limit opened a ninth connection

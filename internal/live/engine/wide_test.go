@@ -28,9 +28,7 @@ func TestWideCommitsAmidNarrowOnes(t *testing.T) {
 				"GRANT SELECT ON items, tags TO authenticated",
 				"INSERT INTO tags SELECT n, 0 FROM generate_series(0, 99) n",
 				fmt.Sprintf("INSERT INTO items SELECT n, n %% %d, n, n %% 100, 0 FROM generate_series(0, %d) n", users, 30*users-1))
-			if h.engine.pace = fewAreACrowd; seed >= 2 {
-				h.engine.places = crowdedPlaces()
-			}
+			h.engine.pace, h.engine.places = fewAreACrowd, []places{h.engine.places, crowdedPlaces()}[seed/2]
 			h.engine.replace(newEpoch(h.engine, 1, h.db.Store, 1+int(seed%2)))
 			var all []*watched
 			watch := func(c *client, sql string) {
