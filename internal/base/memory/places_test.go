@@ -41,7 +41,8 @@ func TestPlacesAreBoundedAndEachKindIsServedInOrder(t *testing.T) {
 					if served[kind] != nth {
 						t.Fatalf("seed %d: number %d of a kind came in place of %d", seed, nth, served[kind])
 					}
-					if served[kind]++; wanted {
+					served[kind]++
+					if wanted {
 						held = append(held, p)
 					}
 					return wanted

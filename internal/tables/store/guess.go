@@ -148,7 +148,8 @@ func (g *guesses) abandon(head lsn.Position) (bytes int) {
 	if g.view == nil {
 		return 0
 	}
-	if bytes = g.view.unlink(g.failed, head); !g.written {
+	bytes = g.view.unlink(g.failed, head)
+	if !g.written {
 		bytes += g.view.unlink(g.changes, head)
 	}
 	return bytes

@@ -116,7 +116,8 @@ func (sc *schema) guessedBytes(ops []entry.Op) (bytes int64) {
 		if v == nil {
 			continue
 		}
-		if bytes += int64(v.defaultBytes); ops[i].Kind == entry.Update {
+		bytes += int64(v.defaultBytes)
+		if ops[i].Kind == entry.Update {
 			bytes += int64(max(len(ops[i].New), v.fittedRowBytes()))
 		}
 	}
