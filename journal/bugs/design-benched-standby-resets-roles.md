@@ -6,3 +6,5 @@
 The new one had no lookout yet when the reader was killed.
 
 **Fix.** The bench spares the present standby. Any other change of a sound standby now goes through an understudy: see [zone-restarted-standby-resets-roles](zone-restarted-standby-resets-roles.md), which has the tests.
+
+**Runs.** That test then passed 200 times of 200 on PostgreSQL 15, on five saturated cores.

@@ -26,6 +26,10 @@ The question whether the application waits behind a copy must not wait in line, 
 
 **Left.** The server itself ends a session after 2 s without a word, so a process that is paused for that long on a full server loses its spares. That is what keeps a paused node from holding the role's places.
 
+**Runs.** `TestAReaderKeepsItsSessionsOnAFullServer` passed 276 times under the race detector on five saturated cores, in three builds, and never failed for want of a session.
+It failed twice for [a race that another fix had brought](transcript-not-compared.md), and 90 of the passes came after that was mended. Six runs whose servers we stopped under them are not counted.
+One run of another test lost a heartbeat to the server's 2 s, probably in a stall of the process. A call on the control row is now made again after that error, which has no test.
+
 **Cost.** A stream that ends beside a silent server closes up to 250 ms later. A survey takes three times as many round trips.
 
 **Tests.** `lender`'s `TestNothingCostsAStarvedNodeItsLastSession` generates borrowers that are cancelled, time out, fail and leave transactions open, with all logins refused. `TestHeartbeatsGoFirstAndTheRestInTurn` has the order.

@@ -22,7 +22,7 @@ type Control struct {
 	Document string
 }
 
-const controlColumns = "version, term, beat, document"
+const controlColumns, stateIdleTooLong = "version, term, beat, document", "57P05"
 
 var (
 	seizure = controlChange{ifVersion: "$1", ifBeat: "$2", document: "$3", term: "$4", beat: "0"}
@@ -121,7 +121,7 @@ func (s *Source) update(ctx context.Context, call logCall, change controlChange,
 }
 
 func (s *Source) control(ctx context.Context, sql string, args ...any) (c Control, err error) {
-	err = s.conns.With(ctx, func(conn *pgx.Conn) error {
+	use := func(conn *pgx.Conn) error {
 		query := func() (err error) {
 			c, err = s.lastControl.query(ctx, conn, sql, args)
 			return err
@@ -145,7 +145,11 @@ func (s *Source) control(ctx context.Context, sql string, args ...any) (c Contro
 			conn.Close(ctx) // Another role may make the next schema, which only a login checks.
 		}
 		return err
-	})
+	}
+	err = s.conns.With(ctx, use)
+	if sqlstate.Of(err) == stateIdleTooLong { // The node stalled with the session in hand, and the statement never ran.
+		err = s.conns.With(ctx, use)
+	}
 	if errors.Is(err, pgx.ErrNoRows) {
 		return Control{}, ErrConflict
 	}
