@@ -20,12 +20,20 @@ func TestEachKnownBugIsListed(t *testing.T) {
 	}
 }
 
-func TestTheReadmeHasEachLeakAndWrongAnswerAndNoClosedBug(t *testing.T) {
+func TestEachScriptOfAnOpenBugIsListed(t *testing.T) {
 	source := readSource(t)
-	const link = `journal/bugs/([\w-]+)\.md`
-	worst, _, found := strings.Cut(source["docs/known-issues.md"], "\n## Hangs and delays\n")
+	for path := range source {
+		if bug, isScript := strings.CutPrefix(path, "e2e/open/testdata/checks/bug-"); isScript && !strings.Contains(source["docs/known-issues.md"], "| ["+bug+"]") {
+			t.Errorf("%s is not among the known issues", bug)
+		}
+	}
+}
+
+func TestTheReadmeHasEachOpenBugInOrderAndNoClosedOne(t *testing.T) {
+	source := readSource(t)
 	_, readme, _ := strings.Cut(source["README.md"], "\n## Known issues\n")
-	if got, want := matches(readme, link), matches(worst, link); !found || !slices.Equal(got, want) {
-		t.Errorf("the README lists %v, and the known issues have %v before the hangs", got, want)
+	got, want := matches(readme, `(?m)^- .*\]\(journal/(.+)\)$`), matches(source["docs/known-issues.md"], `(?m)^\| \[[\w-]+\]\(\.\./journal/([^)]+)\)`)
+	if len(want) == 0 || !slices.Equal(got, want) {
+		t.Errorf("the README lists\n%v\nand the known issues have\n%v", got, want)
 	}
 }
