@@ -2,7 +2,7 @@
 
 Topic: Testing and measuring
 
-About 150 bugs were fixed after d8a877a4, and some fixes lie on every commit's path: the fence trusts no equal count of dead rows, each tick reads the policies' rows, and a node must cover the revocations before it sends.
+Well over a hundred bugs were fixed after d8a877a4, and some fixes lie on every commit's path: the fence trusts no equal count of dead rows, each tick reads the policies' rows, and a node must cover the revocations before it sends.
 So the main job was compared at `slice`, on one node and PostgreSQL 18, in alternating audited runs of 65 s on a 32-core machine that ran nothing else. Both were built with plain `go build`.
 
 | | d8a877a4 | 97aa4207 |

@@ -45,3 +45,17 @@ P1 is [the stream's position](bugs/core-stream-position-goes-back.md). The other
 - Under a reader of 0.2.0, queries that should get `0A000` hang on new nodes.
 - One cluster of sixteen did not start after a restore, untraced.
 - Not tried: packet loss, Chromium over TLS, Kotlin behind proxies or across releases, recovery from an archive of the log, and the witness on PostgreSQL 16.
+
+## The testers of the fixes
+
+Each had about 35 minutes of running time, so no heading got the 30 that it should have: the columns, the fence and the windows had about 11 each, and revocations and the clients 17 each.
+They found 19 bugs, of which about 13 were made by the fixes. All but one rollback of the chart are mended. **The fixes to memory and load, and the fixes of these finds, have had no new tester.** Their leads:
+
+- Five resets for `schema` with no DDL but `TRUNCATE`, on PostgreSQL 15 and saturated cores, mostly after a stalled sender and a killed reader.
+- Twice a cluster did not start on busy cores, and no log was kept.
+- `SELECT unnest.fn FROM unnest(…)` in a definer's function is newly refused.
+- A left-out column's `DEFAULT` and its partitions' bounds reach the nodes' disks.
+- With 1,500 tenants whose functions lack a `search_path`, a migration held updates for 8 to 11 s, against 4 to 8. That is one noisy run.
+- 400 revocations at once on three shared cores made bystanders stale, which d8a877a4 did not. A hundred did not.
+- A node of d8a877a4 ignores a revocation whose claim is a JSON pointer.
+- `applyOnce` throws on an escaped literal of 20 MB. An outbox client that nothing uses does not send a lost write again.

@@ -316,6 +316,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [grown-query](grown-query.md): A query that had outgrown the limits on a start cost its connection steps
 - [half-lost](half-lost.md): The slot stands still when half of the nodes are lost
 - [haproxy-refuses-when-all-are-late](haproxy-refuses-when-all-are-late.md): HAProxy's example refused everyone when all nodes were late
+- [heavy-bystander-waits-in-memory-line](heavy-bystander-waits-in-memory-line.md): A large edit waits behind another commit's crowd (open)
 - [heavy-cold-resumes-kill-survivor](heavy-cold-resumes-kill-survivor.md): The users of a lost node killed the one that they resumed on
 - [heavy-crowded-client-marks-late](heavy-crowded-client-marks-late.md): In a Go program with thousands of clients, `stale` came late
 - [heavy-gone-users-keep-node-unready](heavy-gone-users-keep-node-unready.md): A node computed results for users who had gone
@@ -418,10 +419,17 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [leave-out-on-stand-in](leave-out-on-stand-in.md): The stand-in ignored `--leave-out`
 - [libpq-options](libpq-options.md): URLs that psql takes were refused
 - [limit-collecting-reader-loses-lease](limit-collecting-reader-loses-lease.md): A reader lost the lease during a garbage collection
+- [limit-collections-mark-results-stale](limit-collections-mark-results-stale.md): Garbage collections mark results stale on busy nodes (open)
+- [limit-draining-node-sheds-into-reset](limit-draining-node-sheds-into-reset.md): A late node sends clients away into a reset (open)
 - [limit-exit-waits-for-gate](limit-exit-waits-for-gate.md): A stopping node waited a minute for its queue of handshakes
+- [limit-hot-row-marks-bystanders-stale](limit-hot-row-marks-bystanders-stale.md): A hot row marks idle users' results stale (open)
 - [limit-impatient-queries-never-end](limit-impatient-queries-never-end.md): A crowd of impatient callers of `POST /query` was never answered
+- [limit-restarted-node-stays-empty](limit-restarted-node-stays-empty.md): A restarted node stays empty beside overloaded ones (open)
 - [limit-resume-expires-in-queue](limit-resume-expires-in-queue.md): Resumes that came in time expired in the node's queue
+- [limit-rolling-restart-swamps-one-node](limit-rolling-restart-swamps-one-node.md): A rolling restart swamps the node that has just restarted (open)
+- [limit-second-dials-take-all-files](limit-second-dials-take-all-files.md): Second dials take all open files in a storm (open)
 - [limit-slow-resume-brakes-node](limit-slow-resume-brakes-node.md): One slow client's resume slowed a node's log
+- [limit-starved-node-keeps-its-share](limit-starved-node-keeps-its-share.md): A starved node keeps most of its users (open)
 - [limit-starved-reader-keeps-log](limit-starved-reader-keeps-log.md): A reader that lacked cores kept the lease
 - [lingering-limit](lingering-limit.md): Unmounted hooks took the subscriptions of those on show
 - [link-go-after-is-dropped](link-go-after-is-dropped.md): A query was answered before its `after`, once results had been stale
@@ -429,6 +437,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [link-go-clock-step-calls-write-lost](link-go-clock-step-calls-write-lost.md): In Go, a step of the wall clock called a committed write lost
 - [link-go-tenant-switch-keeps-rows](link-go-tenant-switch-keeps-rows.md): In Go, another tenant's token left the last one's rows during an outage
 - [link-proxy-slow-link-never-live](link-proxy-slow-link-never-live.md): Behind a proxy, a large result on a slow link reloaded for ever
+- [link-slow-uplink-never-subscribes](link-slow-uplink-never-subscribes.md): A query that takes over a minute to send never loads (open)
 - [link-svelte-async-render-connects](link-svelte-async-render-connects.md): A render of Svelte that awaited opened a connection on the server
 - [link-svelte-derived-sees-half-transaction](link-svelte-derived-sees-half-transaction.md): Svelte's `derived` saw half of a transaction
 - [link-svelte-pages-start-again](link-svelte-pages-start-again.md): An endless list in Svelte dropped back to its first page
@@ -543,6 +552,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [pages-demo-and-dashboard](pages-demo-and-dashboard.md): Small faults of the demo and the dashboard
 - [pages-sign-out-leaves-other-tab](pages-sign-out-leaves-other-tab.md): After a sign-out, another tab stayed live as that user
 - [pages-technician-app](pages-technician-app.md): A double tap finished two jobs in the technician's app
+- [panic-amid-takeovers](panic-amid-takeovers.md): A node panicked once amid takeovers (open)
 - [parallel-dump](parallel-dump.md): A parallel dump failed behind the reader
 - [partial-restore](partial-restore.md): A part of a dump does not restore where Fanlight is not
 - [passing-setting](passing-setting.md): A heartbeat inside a setting that came and went had the old answer
@@ -718,6 +728,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [retry-in-outage](retry-in-outage.md): One hook's retry took the error from the others in an outage
 - [revoked-while-database-down](revoked-while-database-down.md): A node can miss a revocation that was given while the database was down
 - [role-claim](role-claim.md): Policies read no role in a token that names none
+- [rollup-alias-meets-quoted-value](rollup-alias-meets-quoted-value.md): A quoted value that equals a literal of a `ROLLUP` key can give other rows (open)
 - [same-node-name](same-node-name.md): A node with the reader's name waited without a word
 - [saved-rows-of-another-database](saved-rows-of-another-database.md): Saved rows showed under another cluster
 - [saved-rows-under-earlier-urls](saved-rows-under-earlier-urls.md): Revoked rows stayed saved under an earlier list of URLs
@@ -765,6 +776,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [spec-key-set-token-never-expires](spec-key-set-token-never-expires.md): A key set's token without `exp` never expired
 - [spec-otlp-header-is-logged](spec-otlp-header-is-logged.md): A malformed OTLP header was logged with its credential
 - [spec-reused-alias-brings-token](spec-reused-alias-brings-token.md): An alias that is used twice brings a whole table
+- [spec-rollback-stops-second-node](spec-rollback-stops-second-node.md): A rollback of the chart can stop a second node (open)
 - [spec-slot-snapshot-fails-copy](spec-slot-snapshot-fails-copy.md): A slot's snapshot failed the first copy
 - [spec-tidscan-off-multiplies-copy](spec-tidscan-off-multiplies-copy.md): With `enable_tidscan` off, a copy read its table once for each range
 - [spec-write-in-with-brings-token](spec-write-in-with-brings-token.md): A write inside `WITH` puts every session's token on the disks
