@@ -33,3 +33,5 @@ One run of another test lost a heartbeat to the server's 2 s, probably in a stal
 **Cost.** A stream that ends beside a silent server closes up to 250 ms later. A survey takes three times as many round trips.
 
 **Tests.** `lender`'s `TestNothingCostsAStarvedNodeItsLastSession` generates borrowers that are cancelled, time out, fail and leave transactions open, with all logins refused. `TestHeartbeatsGoFirstAndTheRestInTurn` has the order.
+
+At 6461a121 that test then passed 99 more times out of as many, under the race detector, fourteen at a time on twelve cores.
