@@ -43,7 +43,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 		"case ep.log.Head().Position < from.Position:\n\t\treason = delivery.ReasonExpired\n\tcase false:"},
 	{"takes a slow node for a restored primary", "../../../live/engine/resume.go", " || !ep.config.FreshAsOf(ep.history, sc.at.Position).After(arrived)", ""},
 	{"resumes whatever the client holds", "../../../live/engine/decide.go", "if !resumed.Holds(&result) {", "if false && !resumed.Holds(&result) {"},
-	{"resumes past the history", "../../../live/engine/resume.go", "r.scope.epoch.outlived(from.Position) || ", ""},
+	{"resumes past the history", "../../../live/engine/resume.go", "inTime = !ep.outlived(from.Position)", "inTime = true"},
 	{"expires a resume too soon", "../../../live/engine/resume.go", "ep.config.Retain.Microseconds()", "ep.config.Retain.Microseconds()/2"},
 	{"rewinds under today's policy", "../../../live/engine/resume.go", "\tmark.Position = from.Position\n", "\tmark.Position, mark.Catalog = from.Position, r.scope.epoch.log.Head().Catalog\n"},
 	{"skips the first commit of a replay", "../../../live/engine/resume.go", "\tsc.admit(s)\n", "\tsc.admit(s)\n\tsc.at.Position = min(sc.at.Position+8, ep.log.Head().Position)\n"},
