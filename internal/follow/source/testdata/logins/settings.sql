@@ -24,7 +24,8 @@ CREATE VIEW stored AS SELECT timestamptz '2030-02-01 00:00'::text AS at, date '0
 ! xml ? SELECT quote_literal(doc) FROM events
 ? SELECT coalesce(ages, '[0,100)'), coalesce(address, '0.0.0.0') FROM events
 ? SELECT coalesce(ages, '[0,99]') FROM events
-! inet ? SELECT coalesce(address, '10.0.0.1/32') FROM events
+? SELECT coalesce(nullif(address, '192.0.2.1'), '10.0.0.1/32') FROM events
+! inet ? SELECT coalesce(address, '10/8') FROM events
 ? SELECT (id || '50')::interval minute::text, '150'::interval minute::text, '{150}'::interval minute[]::text FROM events
 
 -- What releases of PostgreSQL do differently.
