@@ -25,4 +25,21 @@ What this does not show:
 
 - **Whose cost it is.** 97aa4207 also has [the work that was brought over](work-brought-over.md), which once had 36.5 ms on a quiet host for no known reason. Compare a532462a with both to tell them apart.
 - **Why the first pair is so much worse.** Each came right after its database was seeded, so the disk may still have been busy. The old code's also had a busy host, and the new code's had not. That is a guess.
-- **The fixes that came after 97aa4207,** among them the bounds on memory.
+
+## With the bounds on memory and load
+
+The same comparison was made again at 50168650, which has all the fixes.
+
+| | d8a877a4 | 50168650 |
+|---|---|---|
+| **p99, ms** | 38, 10.3, 12.7 | **232, 12.8, 13.8** |
+| p50, ms | 3.5, 3.0, 2.9 | 7.4, 3.1, 3.1 |
+| p99.9, ms | 162, 130, 86 | 734, 100, 87 |
+| the large commit's last delivery, ms | 278, 204, 102 | 139, 128, 113 |
+| engine cores | 2.39, 2.18, 2.11 | 2.42, 2.22, 2.18 |
+| stale marks | 0, 0, 0 | 56, 0, 0 |
+| CPU-seconds that the host withheld | 21, 0, 0 | 307, 1, 1 |
+| results audited | 450,912 | 522,946 |
+
+All six were valid, with nothing wrong, reset or refused. On quiet hosts the new code took 2 to 4% more CPU, and its p99 was 1 to 2.5 ms longer. So it was slower in all six pairs, which is unlikely by chance.
+The first pair was the worst again, so give the database a rest after its seeding.
