@@ -156,3 +156,13 @@ These were written before any machine was started. [Where the time goes](where-t
 4. What does the fence wait for? A commit passes only once it is visible, so a probe on the database's own machine will time a commit and a snapshot.
 
 The 20 nodes are the job. The database and two drivers need 8 cores each, and so do 16 client machines, whose timers were 8 ms late where a valid run allows 10. The database is seeded before the others are started.
+
+## Questions for a sixth visit
+
+These were written before any machine was started.
+
+1. Since the fifth visit, [work is admitted before it begins](places.md), and the lease and the resumes were changed. That was tried only on nodes of at most 1,280 MiB. Does the whole peak still hold?
+2. At the peak, does any node die, is anybody reset who is back within the history, or is any result wrong, when a node, the reader or a zone is lost, a node is starved, or its power is cut?
+3. Once every wait counts as load: do users leave a starved node, come to rest, and get through a rolling restart of all 20? The first two questions' run is the one to compare with.
+
+The 20 nodes are the job. The database and the driver need 8 cores each. Clients get 14 machines of 8 cores, which is the least that has files for them. The database is seeded before the others are started.
