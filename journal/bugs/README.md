@@ -285,6 +285,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [flaky-long-read](flaky-long-read.md): A test's read outlasted the server's patience
 - [flaky-pebble-heap](flaky-pebble-heap.md): A test of memory failed in half of all runs
 - [flaky-running-sender](flaky-running-sender.md): A test could not read the state of a running sender
+- [flaky-scribe-outruns-shelf](flaky-scribe-outruns-shelf.md): A test's large transaction came from the physical log, unpacked
 - [flaky-socket-dir](flaky-socket-dir.md): A test needed a temporary directory that every account may write in
 - [flaky-timed-totals](flaky-timed-totals.md): The test of cost failed on a starved machine
 - [full-server-meets-reload](full-server-meets-reload.md): A reload on a full server, or a renewed authority, stopped all delivery

@@ -29,7 +29,7 @@ const (
 	// sendBlocks has PostgreSQL send a block whenever it holds this much of open transactions.
 	sendBlocks = "SET logical_decoding_work_mem = '256kB'"
 
-	// One transaction keeps maxHeldBytes of messages in memory, and the rest on disk.
+	// One transaction keeps maxHeldBytes of messages in memory, and the rest on disk. It bounds what a scribe takes too.
 	maxHeldBytes  = 16 << 20
 	maxEarlyBytes = 256 << 20
 	// A transaction that must be read again whole is read on up to maxWastedBytes, since it may yet roll back.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/fanlight/fanlight/internal/base/spool"
 	"github.com/fanlight/fanlight/internal/base/vfs"
@@ -73,6 +74,19 @@ func TestAPackedTransactionWaitsForACopy(t *testing.T) {
 	m.verify()
 	wantEqual(t, "packed entries", *packed, 1)
 	wantEqual(t, "deferred changes", deferred, 10_000)
+}
+
+// The physical log has the whole transaction first, and must not pass it on from memory.
+func TestATransactionIsPackedWhicheverLogIsAhead(t *testing.T) {
+	t.Parallel()
+	m := follow(t, pgtest.Start(t).URL(), notes)
+	packed := m.shelve(vfs.NewMemory())
+	m.lead()
+	m.exec(fill("notes", 100, 10_000))
+	wantEqual(t, "whether it came without the logical stream", m.beatsWithin(500*time.Millisecond), false)
+	m.awaitSender()
+	m.verify()
+	wantEqual(t, "packed entries", *packed, 1)
 }
 
 func TestAFullDiskEndsTheStream(t *testing.T) {

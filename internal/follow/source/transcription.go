@@ -57,7 +57,7 @@ func (st *Stream) withWitness(decoder *decode.Decoder, config fence.Config) fenc
 	if !s.transcription.off.Load() {
 		decoder.Race(st.merge)
 		config.Scribe = func(ctx context.Context) physical.Scribe {
-			return transcript.NewScribe(ctx, st.merge, decoder, s.askSpare)
+			return transcript.NewScribe(ctx, st.merge, decoder, s.askSpare, s.maxHeldBytes)
 		}
 	}
 	return config

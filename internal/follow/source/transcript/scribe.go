@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// A transaction that outgrows maxDraftBytes, or makes all outgrow maxOpenBytes, is left to the logical stream, which can keep it on disk.
-	maxDraftBytes, maxOpenBytes = 16 << 20, 32 << 20
+	// openShare is how many times maxHeldBytes all drafts may take together.
+	openShare = 2
 	// maxDrafts bounds the open transactions and subtransactions. Past it, all are left to the stream.
 	maxDrafts = 1 << 14
 	// maxSpare bounds the small drafts that are kept for use again, and spareBytes is the size of the largest.
@@ -46,6 +46,8 @@ type Scribe struct {
 	surveyor *surveyor
 	stop     func()
 	changes  changes
+	// A transaction that outgrows maxHeldBytes is left to the logical stream, which keeps the rest on disk.
+	maxHeldBytes int
 
 	// tables is nil while no description holds. Transactions from floor on have written nothing before this one came.
 	tables *tables
@@ -69,8 +71,8 @@ type Scribe struct {
 }
 
 // NewScribe makes one for a witness whose first position is in the past. Its commits are those of a decoder.
-func NewScribe(ctx context.Context, merge *Merge, decoder *decode.Decoder, ask Ask) *Scribe {
-	s := newScribe(merge, decoder, ask)
+func NewScribe(ctx context.Context, merge *Merge, decoder *decode.Decoder, ask Ask, maxHeldBytes int) *Scribe {
+	s := newScribe(merge, decoder, ask, maxHeldBytes)
 	ctx, cancel := context.WithCancel(ctx)
 	ended := make(chan struct{})
 	go func() { s.surveyor.run(ctx); close(ended) }()
@@ -78,10 +80,10 @@ func NewScribe(ctx context.Context, merge *Merge, decoder *decode.Decoder, ask A
 	return s
 }
 
-func newScribe(merge *Merge, decoder *decode.Decoder, ask Ask) *Scribe {
+func newScribe(merge *Merge, decoder *decode.Decoder, ask Ask, maxHeldBytes int) *Scribe {
 	return &Scribe{
 		merge: merge, decoder: decoder, surveyor: &surveyor{ask: ask, wanted: make(chan struct{}, 1)},
-		changes: changes{writers: map[uint32]bool{}}, drafts: map[uint32]*draft{},
+		changes: changes{writers: map[uint32]bool{}}, drafts: map[uint32]*draft{}, maxHeldBytes: maxHeldBytes,
 	}
 }
 
@@ -145,7 +147,7 @@ func (s *Scribe) spoil(id uint32) {
 func (s *Scribe) grow(id uint32, d *draft, bytes int) {
 	d.bytes, s.openBytes = d.bytes+bytes, s.openBytes+bytes
 	switch {
-	case d.bytes > maxDraftBytes || s.openBytes > maxOpenBytes:
+	case d.bytes > s.maxHeldBytes || s.openBytes > openShare*s.maxHeldBytes:
 		s.spoil(id)
 	case d.Large() && !d.drafted:
 		d.drafted = true

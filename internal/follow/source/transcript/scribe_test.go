@@ -82,7 +82,7 @@ func TestAScribeTakesOnlyWhatADescriptionHasHeldFor(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		s := &server{random: random, next: -uint32(random.IntN(200)), file: 1, seenFile: 1, rows: map[lsn.Position]uint32{}}
 		merge := NewMerge(queue.New[*decode.Commit](), nil) // It passes nothing, so all commits wait in it.
-		scribe := newScribe(merge, decode.NewDecoder(0, &catalog.Catalog{Stamp: &catalog.Stamp{}}, nil), nil)
+		scribe := newScribe(merge, decode.NewDecoder(0, &catalog.Catalog{Stamp: &catalog.Stamp{}}, nil), nil, 16<<20)
 		for range 3000 {
 			switch choice := random.IntN(20); {
 			case choice < 9:
@@ -119,7 +119,7 @@ func TestAScribeTakesOnlyWhatADescriptionHasHeldFor(t *testing.T) {
 // No description is made beside a forgotten transaction, or while the sender waits for standbys.
 func TestAScribeWithoutADescriptionForgetsChanges(t *testing.T) {
 	const forgotten = 5
-	scribe := newScribe(NewMerge(queue.New[*decode.Commit](), nil), nil, nil)
+	scribe := newScribe(NewMerge(queue.New[*decode.Commit](), nil), nil, nil, 16<<20)
 	for id := uint32(forgotten + 1); id < 1000; id++ {
 		scribe.WroteCatalog(physical.CatalogWrite{Transaction: id, File: 6106})
 		scribe.End(&physical.Ending{Transaction: id, Committed: true})
