@@ -53,8 +53,8 @@ They found 19 bugs, of which about 13 were made by the fixes. All but one rollba
 
 - Five resets for `schema` with no DDL but `TRUNCATE`, on PostgreSQL 15 and saturated cores, mostly after a stalled sender and a killed reader.
 - Twice a cluster did not start on busy cores, and no log was kept.
-- `SELECT unnest.fn FROM unnest(…)` in a definer's function is newly refused.
-- A left-out column's `DEFAULT` and its partitions' bounds reach the nodes' disks.
+- `SELECT unnest.fn FROM unnest(…)` in a definer's function was newly refused: [mended](bugs/unaliased-function-hides-call.md).
+- A left-out column's `DEFAULT` and its partitions' bounds reached the nodes' disks: [mended](bugs/left-out-default-reaches-disks.md).
 - With 1,500 tenants whose functions lack a `search_path`, a migration held updates for 8 to 11 s, against 4 to 8. That is one noisy run.
 - 400 revocations at once on three shared cores made bystanders stale, which d8a877a4 did not. A hundred did not.
 - A node of d8a877a4 ignores a revocation whose claim is a JSON pointer.

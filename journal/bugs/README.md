@@ -418,6 +418,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [late-origin](late-origin.md): An origin's commit time was taken for the database's
 - [leave-out-after-upgrade](leave-out-after-upgrade.md): An upgrade kept publishing tables that `--leave-out` had missed
 - [leave-out-on-stand-in](leave-out-on-stand-in.md): The stand-in ignored `--leave-out`
+- [left-out-default-reaches-disks](left-out-default-reaches-disks.md): A left-out column's default and bounds reached the nodes' disks
 - [libpq-options](libpq-options.md): URLs that psql takes were refused
 - [limit-collecting-reader-loses-lease](limit-collecting-reader-loses-lease.md): A reader lost the lease during a garbage collection
 - [limit-collections-mark-results-stale](limit-collections-mark-results-stale.md): Garbage collections mark results stale on busy nodes (open)
@@ -729,7 +730,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [retry-in-outage](retry-in-outage.md): One hook's retry took the error from the others in an outage
 - [revoked-while-database-down](revoked-while-database-down.md): A node can miss a revocation that was given while the database was down
 - [role-claim](role-claim.md): Policies read no role in a token that names none
-- [rollup-alias-meets-quoted-value](rollup-alias-meets-quoted-value.md): A quoted value that equals a literal of a `ROLLUP` key can give other rows (open)
+- [rollup-alias-meets-quoted-value](rollup-alias-meets-quoted-value.md): A quoted value that equalled a literal of a `ROLLUP` key gave other rows
 - [same-node-name](same-node-name.md): A node with the reader's name waited without a word
 - [saved-rows-of-another-database](saved-rows-of-another-database.md): Saved rows showed under another cluster
 - [saved-rows-under-earlier-urls](saved-rows-under-earlier-urls.md): Revoked rows stayed saved under an earlier list of URLs
@@ -868,6 +869,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [two-servers](two-servers.md): Nodes mixed up two servers that take writes
 - [type-names](type-names.md): Types that a node holds as text reached clients under internal names
 - [ucs-basic](ucs-basic.md): `ucs_basic` was taken for `"C"`
+- [unaliased-function-hides-call](unaliased-function-hides-call.md): `SELECT unnest.fn FROM unnest(…)` was refused in a definer's function
 - [unanswered-refresh](unanswered-refresh.md): A refresh that was never answered cost a reset
 - [undo-beside-copy](undo-beside-copy.md): The setup could not be undone beside a restored copy
 - [undo-drops-tables](undo-drops-tables.md): Undoing the setup dropped the application's tables

@@ -6,6 +6,6 @@
 
 **Cause.** [The test for values that may equal a key's literal](share-execute-quotes-value-twice.md) counted every quoted value, wherever it stood.
 
-**Fix.** It leaves out those inside a common aggregate, and one that stands alone after it, as in `count(*) >= %L`. Others are still refused. It still misses a key that is named by its alias, and one with a number, where a value that equals the literal gives other rows than PostgreSQL.
+**Fix.** It leaves out those inside a common aggregate, and one that stands alone after it, as in `count(*) >= %L`. [A later fix](rollup-alias-meets-quoted-value.md) replaced that test.
 
 **Test.** `TestQuotedValuesInAggregatesGoWithARollup`.

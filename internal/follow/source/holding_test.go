@@ -295,3 +295,27 @@ func TestANewColumnIsServedWithoutACopyUntilItsFirstValue(t *testing.T) {
 		m.verify()
 	}
 }
+
+func TestTheCatalogHasNoValueOfWhatIsLeftOut(t *testing.T) {
+	t.Parallel()
+	m := followAsClient(t, sessions+`ALTER TABLE session ADD pin text DEFAULT 'secret pin';
+		CREATE TABLE cards (id int PRIMARY KEY); ALTER TABLE cards ADD number text DEFAULT 'secret number';
+		CREATE TABLE visits (id int, illness text) PARTITION BY LIST (illness);
+		CREATE TABLE visits1 PARTITION OF visits (PRIMARY KEY (id)) FOR VALUES IN ('secret illness');
+		INSERT INTO visits VALUES (1, 'secret illness'); GRANT SELECT ON cards, visits TO authenticated`, nil)
+	check(t, m.connect())
+	secrets := func() int { return strings.Count(string(must(m.catalog().Encode())(t)), "secret ") }
+	m.leaveOut("public.session.pin*", "public.visits.illness")
+	wantEqual(t, "the copies for columns less", countOps(m.verify(), entry.Truncate), 0)
+	m.leaveOut("public.session.pin*", "public.visits.illness", "public.cards")
+	m.verify()
+	wantEqual(t, "the values in the catalog", secrets(), 0)
+	m.exec("ALTER TABLE session ADD pin2 text DEFAULT 'secret pin'; INSERT INTO session VALUES (2)")
+	wantEqual(t, "the copies for a new one", countOps(m.verify(), entry.Truncate), 0)
+	wantEqual(t, "the values after it", secrets(), 0)
+	m.leaveOut()
+	m.verify()
+	m.exec("ALTER TABLE session ADD note text; ALTER TABLE cards ADD note text")
+	wantEqual(t, "the copies for a later migration", countOps(m.verify(), entry.Truncate), 0)
+	wantEqual(t, "the values once nothing is left out", secrets(), 4)
+}

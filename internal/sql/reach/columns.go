@@ -3,6 +3,7 @@ package reach
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
@@ -120,6 +121,23 @@ func Mark(cat *catalog.Catalog, wanted func(*catalog.Table, int) Holding, leftOu
 				t.Columns[i] = new(*column)
 				t.Columns[i].Unheld, t.Columns[i].Vacant, t.Columns[i].LeftOut = unheld, vacant, pattern
 			}
+			if out.Has(column) || strings.HasPrefix(t.Unsupported, leftOutTable) {
+				forgetValues(t, i)
+			}
 		}
+	}
+}
+
+// leftOutTable starts the refusal that fanlight.cover gives such a table.
+const leftOutTable = "it is left out"
+
+// forgetValues drops the values that a table's description has of a column: that of its older rows, and its partition's bound.
+func forgetValues(t *catalog.Table, column int) {
+	if t.Columns[column].Missing != nil {
+		t.Columns[column] = new(*t.Columns[column])
+		t.Columns[column].Missing = nil
+	}
+	if t.Bound != nil && t.Bound.Column == column {
+		t.Bound = nil
 	}
 }

@@ -55,6 +55,7 @@ type item struct {
 	left, right *item
 	natural     bool
 	using       []string
+	usingAlias  string
 	alias       string
 	renamed     []string
 	// uses is a join's condition, or the arguments of anything else.
@@ -196,6 +197,7 @@ func (o *outline) item(node *pg.Node) *item {
 	case *pg.Node_JoinExpr:
 		join := n.JoinExpr
 		it.left, it.right, it.natural, it.using, alias = o.item(join.GetLarg()), o.item(join.GetRarg()), join.GetIsNatural(), words(join.GetUsingClause()), join.GetAlias()
+		it.usingAlias = join.GetJoinUsingAlias().GetAliasname()
 		o.addAll(&it.uses, join.GetQuals())
 	case *pg.Node_RangeTableSample:
 		it = o.item(n.RangeTableSample.GetRelation())

@@ -166,3 +166,19 @@ func TestAColumnThatIsNotHeldIsDeniedOrElseRefusedByName(t *testing.T) {
 		t.Errorf("a view without a grant: got %v, want a denial", err)
 	}
 }
+
+func TestAFunctionInFromGoesByItsOwnName(t *testing.T) {
+	for _, query := range []string{
+		"SELECT unnest.token_of FROM unnest(ARRAY['a'])", "SELECT unnest.token_of FROM pg_catalog.unnest(ARRAY['a'])",
+		`SELECT "coalesce".token_of FROM coalesce('a')`, "SELECT text.token_of FROM CAST('a' AS text)",
+		"SELECT u.token_of FROM unnest(ARRAY['a']) u", "SELECT (SELECT lower.token_of) FROM teams lower, LATERAL (SELECT lower.token_of FROM lower('a')) s",
+		"SELECT j.row_token FROM jobs a JOIN jobs b USING (id) AS j",
+	} {
+		db := sqltest.Open(t, schema, "SET check_function_bodies = off",
+			"CREATE FUNCTION row_token(record) RETURNS text STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT max(token) FROM session); END'",
+			"CREATE FUNCTION token_of(text) RETURNS text STABLE LANGUAGE sql AS 'SELECT max(token) FROM session'", definer+"sql AS $$"+query+"$$")
+		if _, err := planner.Live(narrowed(db.Catalog()), "authenticated", "SELECT f()"); err != nil {
+			t.Errorf("%s: %v", query, err)
+		}
+	}
+}

@@ -63,12 +63,12 @@ func (s *scope) refer(ref reference) {
 	}
 }
 
-// named gives the nearest relations of a name. One with a schema may be further out.
+// named gives the nearest relations of a name. One with a schema may be further out, and a function without an alias may have any name.
 func (s *scope) named(ref reference) (found []*relation) {
-	for ; s != nil && (found == nil || ref.hasSchema); s = s.outer {
+	for sure := false; s != nil && (!sure || ref.hasSchema); s = s.outer {
 		for _, r := range s.relations {
-			if r.name == ref.relation {
-				found = append(found, r)
+			if r.name == ref.relation || r.name == "" {
+				found, sure = append(found, r), sure || r.name != ""
 			}
 		}
 	}
@@ -231,6 +231,9 @@ func (s *scope) join(it *item, before []*relation) []*relation {
 	if it.natural {
 		s.useShared(left, joined(right))
 		s.useShared(right, joined(left))
+	}
+	if it.usingAlias != "" { // Its columns have been used.
+		both = append(both, &relation{name: it.usingAlias})
 	}
 	if it.alias == "" {
 		return both

@@ -279,12 +279,12 @@ func (d *description) cover(cat, old *catalog.Catalog) error {
 	if err := json.Unmarshal(d.rows, cat.Stamp); err != nil {
 		return err
 	}
-	d.holding.markColumns(cat, old)
 	for _, b := range d.bounds {
 		if table := tables[catalog.TableID(b.ID)]; table != nil && table.Bound == nil {
 			table.Bound = b.of(table)
 		}
 	}
+	d.holding.markColumns(cat, old)
 	maps.DeleteFunc(cat.Stamp.Rows, func(id catalog.TableID, _ *catalog.Rows) bool { return tables[id] == nil || !followed(tables[id]) })
 	return nil
 }

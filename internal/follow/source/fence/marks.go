@@ -113,8 +113,11 @@ func (c *tableChange) onlyStoredDefaults() bool {
 
 // sameMissing reports whether the rows that are older than a column have the same value in it. A crash can
 // lose an ADD COLUMN after it was seen, and it may then be made again with another default, or with none.
-// No query reads the text of a value that changes with an object's name.
+// No query reads the text of a value that changes with an object's name, or that is not held.
 func sameMissing(was, is *catalog.Column) bool {
+	if is.Unheld {
+		return true
+	}
 	if was.Missing == nil || is.Missing == nil {
 		return was.Missing == is.Missing
 	}

@@ -28,10 +28,12 @@ func (in *interpreter) queryOf(st parse.Parts) *query {
 		return &column{operand: o}
 	})
 	apart.parameters, apart.aliases = len(apart.variables), nil
-	defer func(own *routine, outer []expr) { in.routine, in.lateLiterals = own, outer }(in.routine, in.lateLiterals)
+	defer func(own *routine, outer []lateLiteral) { in.routine, in.lateLiterals = own, outer }(in.routine, in.lateLiterals)
 	in.routine, in.lateLiterals = &apart, nil
 	q := in.markedQuery(node)
-	in.checks = append(in.checks, in.lateLiterals...)
+	for _, late := range in.lateLiterals {
+		in.checks = append(in.checks, late.expr)
+	}
 	return q
 }
 

@@ -50,6 +50,7 @@ func (s *selection) group() {
 		having = s.withoutRuledOut(g.rewrite(having))
 		g.checkPhrases()
 	})
+	g.checkQuotedKeys()
 	// A key that is not selected or sorted by is no target any longer.
 	s.targets = s.targets[:targets]
 	g.node.Keys = logical.Each(g.keys, func(key groupKey) logical.Def { return logical.Def{Var: key.Var, Expr: s.actual(key.Expr)} })

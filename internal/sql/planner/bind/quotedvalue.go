@@ -178,64 +178,11 @@ func (in *interpreter) markedQuery(statement *pg.Node) *query {
 	if in.routine.quoted == nil {
 		return in.bodyQuery(statement)
 	}
-	walk(statement, func(node proto.Message) {
-		if s, ok := node.(*pg.SelectStmt); ok && in.routine.mayMatchGroupingSet(s) {
-			logical.Fail(errMayBeEqual)
-		}
-	})
 	q, err := logical.Catch(func() *query { return in.bodyQuery(statement) })
 	if err != nil && slices.Contains([]sqlerr.Code{groupingError, invalidColumnReference, ambiguousColumn}, sqlerr.From(err).Code) {
 		err = errMayBeEqual
 	}
 	return logical.Must(q, err)
-}
-
-// mayMatchGroupingSet reports whether a marker's value could decide if an expression is a key, and so NULL in a total.
-func (r *routine) mayMatchGroupingSet(s *pg.SelectStmt) bool {
-	if !slices.ContainsFunc(s.GetGroupClause(), func(key *pg.Node) bool { return key.GetGroupingSet() != nil }) {
-		return false
-	}
-	others := stringsOutsideAggregates(slices.Concat(s.GetTargetList(), s.GetSortClause(), s.GetWindowClause(), s.GetGroupClause(), []*pg.Node{s.GetHavingClause()}))
-	for _, key := range stringsIn(s.GetGroupClause()) {
-		if slices.ContainsFunc(others, func(other string) bool {
-			return other != key && (r.quoted[key].expr != nil || r.quoted[other].expr != nil)
-		}) {
-			return true
-		}
-	}
-	return false
-}
-
-// stringsOutsideAggregates leaves out those that are in an aggregate, or alone beside one, since no key has an aggregate.
-func stringsOutsideAggregates(nodes []*pg.Node) []string {
-	isAggregate := func(call *pg.FuncCall) bool {
-		name := call.GetFuncname()
-		return call.GetOver() == nil && (call.GetAggStar() || call.GetAggFilter() != nil ||
-			len(name) == 1 && slices.Contains([]string{"count", "sum", "avg", "min", "max"}, name[0].GetString_().GetSval()))
-	}
-	list, spared, found := &pg.List{Items: slices.DeleteFunc(nodes, func(n *pg.Node) bool { return n == nil })}, map[proto.Message]bool{}, []string{}
-	walk(list, func(node proto.Message) {
-		if call, ok := node.(*pg.FuncCall); ok && !spared[call] && isAggregate(call) {
-			walk(call, func(part proto.Message) { spared[part] = true })
-		} else if test, ok := node.(*pg.A_Expr); ok && isAggregate(test.GetLexpr().GetFuncCall()) {
-			spared[test.GetRexpr().GetAConst()] = true
-		}
-	})
-	walk(list, func(node proto.Message) {
-		if literal, ok := node.(*pg.A_Const); ok && literal.GetSval() != nil && !spared[literal] {
-			found = append(found, literal.GetSval().GetSval())
-		}
-	})
-	return found
-}
-
-func stringsIn(nodes []*pg.Node) (found []string) {
-	walk(&pg.List{Items: slices.DeleteFunc(slices.Clone(nodes), func(n *pg.Node) bool { return n == nil })}, func(node proto.Message) {
-		if literal, ok := node.(*pg.A_Const); ok && literal.GetSval() != nil {
-			found = append(found, literal.GetSval().GetSval())
-		}
-	})
-	return found
 }
 
 // isMarker reports whether a node of the statement at hand stands for a quoted value.
@@ -253,9 +200,15 @@ func isInteger(t value.Type) bool {
 	return t == int4Type || t == int8Type || t == value.Of(value.BaseInt2)
 }
 
+// lateLiteral is a check that comes before a statement. If it converts a marker's value, of is that value.
+type lateLiteral struct {
+	operand
+	of expr
+}
+
 // noteLateLiteral keeps the conversion of such a value. PostgreSQL makes it before the statement reads any row.
 func (b *Binder) noteLateLiteral(literal, converted operand) {
 	if c, isCall := literal.expr.(*plan.Call); isCall && c.Func == builtin.Unquote && literal.typ == unknownType {
-		b.lateLiterals = append(b.lateLiterals, converted.expr)
+		b.lateLiterals = append(b.lateLiterals, lateLiteral{converted, literal.expr})
 	}
 }

@@ -15,6 +15,7 @@ CREATE FUNCTION dropped(t text) RETURNS text LANGUAGE plpgsql STABLE AS $$ DECLA
 ? SELECT run('SELECT interval %L day', nullif(id, 3)) FROM notes
 ? SELECT id, run('SELECT CAST(%L AS date)', day) FROM notes
 CREATE FUNCTION twice(template text, a text, b text) RETURNS text LANGUAGE plpgsql STABLE AS $$ DECLARE r text; BEGIN EXECUTE format('SELECT string_agg(q::text, '','') FROM (' || template || ') q', a, b) INTO r; RETURN r; EXCEPTION WHEN others THEN RETURN 'failed'; END $$
+CREATE FUNCTION once(template text, a text) RETURNS text LANGUAGE plpgsql STABLE AS $$ DECLARE r text; BEGIN EXECUTE format('SELECT string_agg(q::text, '','') FROM (' || template || ') q', a) INTO r; RETURN r; EXCEPTION WHEN others THEN RETURN 'failed'; END $$
 CREATE FUNCTION mixed(unit text) RETURNS SETOF timestamp LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN QUERY EXECUTE format('SELECT date_trunc(%L, day::timestamp) FROM notes GROUP BY date_trunc(', unit) || quote_literal(unit) || ', day::timestamp) ORDER BY 1'; END $$
 CREATE TABLE units (id int PRIMARY KEY, a text, b text); INSERT INTO units VALUES (1, 'month', 'month'), (2, 'year', 'year')
 ? SELECT id, twice('SELECT date_trunc(%L, day), count(*) FROM notes GROUP BY date_trunc(%L, day) ORDER BY 1', a, a) FROM units
@@ -23,7 +24,17 @@ CREATE TABLE units (id int PRIMARY KEY, a text, b text); INSERT INTO units VALUE
 ? SELECT id, m FROM units, mixed(a) m
 ! are equal ? SELECT id, twice('SELECT date_trunc(%L, day), count(*) FROM notes GROUP BY date_trunc(%L, day) ORDER BY 1', a, b) FROM units
 ! are equal ? SELECT id, twice('SELECT DISTINCT date_trunc(%L, day) FROM notes ORDER BY date_trunc(''month'', day)', a, '') FROM units
-! are equal ? SELECT id, twice('SELECT date_trunc(%L, day) FROM notes GROUP BY ROLLUP (day, date_trunc(%L, day)) ORDER BY 1', a, b) FROM units
+! grouping sets ? SELECT id, twice('SELECT date_trunc(%L, day) FROM notes GROUP BY ROLLUP (day, date_trunc(%L, day)) ORDER BY 1', a, b) FROM units
+! are equal ? SELECT id, once('SELECT title || %L k, title || ''month'' FROM notes GROUP BY ROLLUP (title, k) ORDER BY 1, 2', a) FROM units
+! are equal ? SELECT id, once('SELECT title || ''year'', notes.title || %L::text FROM notes GROUP BY CUBE (title, 1) ORDER BY 1, 2', a) FROM units
+! are equal ? SELECT id, once('SELECT id + %L FROM notes GROUP BY ROLLUP (id, id + 2) ORDER BY 1', lpad(id::text, 2, '0')) FROM units
+! are equal ? SELECT id, once('SELECT id + 2 FROM notes GROUP BY ROLLUP (id, id + %L) ORDER BY 1', lpad(id::text, 2, '0')) FROM units
+! are equal ? SELECT id, twice('SELECT day - %L::date a, day - %L::date b FROM notes GROUP BY ROLLUP (a, b) ORDER BY 1, 2', replace('2024-1-x', 'x', id::text), '2024-01-02') FROM units
+! are equal ? SELECT id, once('SELECT length(title || ''year'') FROM notes GROUP BY ROLLUP (title, title || %L) ORDER BY 1', a) FROM units
+? SELECT id, once('SELECT title || %L k, title || ''open'' FROM notes GROUP BY ROLLUP (title, k) ORDER BY 1, 2', a) FROM units
+? SELECT id, once('SELECT id + %L FROM notes GROUP BY ROLLUP (id, id + 3) ORDER BY 1', lpad(id::text, 2, '0')) FROM units
+? SELECT id, once('SELECT date_trunc(%L, day) period, coalesce(title, ''month''), ''year'' unit, count(*) FROM notes GROUP BY ROLLUP (period, title) ORDER BY 1, 2, 4', a) FROM units
+? SELECT id, once('SELECT date_trunc(%1$L, day), to_char(date_trunc(%1$L, day), ''month'') FROM notes GROUP BY ROLLUP (date_trunc(%1$L, day)) ORDER BY 1', a) FROM units
 CREATE FUNCTION equals(t text) RETURNS bigint LANGUAGE plpgsql STABLE SET transform_null_equals = on AS $$ DECLARE n bigint; BEGIN EXECUTE format('SELECT count(*) FROM notes WHERE title = %L', t) INTO n; RETURN n; END $$
 ! transform_null_equals ? SELECT equals(title) FROM notes
 CREATE FUNCTION plus(n int) RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN n + 1; END $$
