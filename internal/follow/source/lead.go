@@ -19,6 +19,7 @@ func (s *Source) lead(ctx context.Context, st *Stream) {
 		return
 	}
 	st.running.Go(func() { (&publisher{Source: s}).run(ctx, st.fence.Catalog) })
+	st.running.Go(func() { s.dropUnkeyed(ctx, st.reindexed) })
 	st.running.Go(func() { st.stop(st.watchProgress(ctx)) })
 	st.running.Go(func() { st.explainWaits(ctx) })
 	st.running.Go(func() { st.watchCap(ctx) })

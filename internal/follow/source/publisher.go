@@ -35,6 +35,8 @@ const (
 	// in a pass, and in only one pass in patientEvery.
 	patientTables = 2
 	patientEvery  = 200 * time.Millisecond
+	// Once in insistEvery it queues longer, for one table that needed an exclusive lock the last time too.
+	insistEvery = 5 * time.Second
 	// A pass that left something undone is followed by another after a pause between these.
 	minPublishPause, maxPublishPause = 20 * time.Millisecond, time.Second
 	// firstPublishWait is how long a copy of all tables waits for busy ones. They are copied later otherwise.
@@ -55,8 +57,11 @@ type publisher struct {
 	// stuck holds the tables that had a chore in the last pass.
 	stuck     []uint32
 	patientAt time.Time
-	holders   holders.Seen
-	vacuums   interrupter
+	// keyless holds the tables that needed an identity at insistedAt.
+	keyless    []uint32
+	insistedAt time.Time
+	holders    holders.Seen
+	vacuums    interrupter
 	// closing is set while others have rights on Fanlight's schema, and opened waits for the restore that gave those.
 	closing bool
 	opened  grantWatch
@@ -180,7 +185,8 @@ func (p *publisher) pass(ctx context.Context) (done bool, err error) {
 		add, identify := without(add, restored), without(identify, restored)
 		p.vacuums.consider(ctx, p.Source, add, identify, locks)
 		identify, settleErr := p.settled(ctx, identify)
-		err = errors.Join(err, settleErr, p.each(ctx, "identify", unheld(identify), 1), p.each(ctx, "add_tables", add, publishBatch))
+		err = errors.Join(err, settleErr, p.each(ctx, "identify", unheld(identify), 1), p.insist(ctx, identify, held),
+			p.each(ctx, "add_tables", add, publishBatch))
 	}
 	p.stuck = slices.Concat(drop, add, rekey)
 	return err == nil && len(p.stuck) == 0 && p.missingSince.IsZero() && p.edit == "", err
@@ -255,6 +261,19 @@ func (p *publisher) each(ctx context.Context, function string, tables []uint32, 
 	for run := range slices.Chunk(others, batch) {
 		call(run, false)
 	}
+	return err
+}
+
+// insist takes the tables that need an identity, and those behind whose locks nothing may queue.
+func (p *publisher) insist(ctx context.Context, identify, held []uint32) error {
+	if time.Since(p.insistedAt) < insistEvery {
+		return nil
+	}
+	busy := without(identify, slices.Concat(without(identify, p.keyless), held))
+	if p.keyless, p.insistedAt = identify, time.Now(); len(busy) == 0 {
+		return nil
+	}
+	_, err := p.pool.Exec(ctx, `SELECT fanlight.identify_busy(id) FROM fanlight.fitness WHERE id = $1 AND NOT identified`, busy[rand.IntN(len(busy))])
 	return err
 }
 

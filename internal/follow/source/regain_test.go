@@ -140,6 +140,7 @@ func TestThePublisherLeavesASchemasTablesToAScriptThatRestoresThem(t *testing.T)
 	wantEqual(t, "the members of a schema whose table has stayed", membersBeside(dumped), "1")
 	m.exec("DROP TABLE notes;" + table + "CREATE SCHEMA other CREATE TABLE logs (id int PRIMARY KEY) GRANT SELECT ON logs TO anon; GRANT USAGE ON SCHEMA other TO anon")
 	wantEqual(t, "the members during the restore, of which one is another schema's", membersBeside(dumped), "1")
+	wantEqual(t, "the members while it inserts rows", membersBeside("INSERT INTO public.notes VALUES (1)"), "1")
 	wantEqual(t, "the members beside another script", membersBeside("SELECT NULL::public.mood"), "2")
 
 	m.exec("DROP TABLE notes, other.logs;" + table)

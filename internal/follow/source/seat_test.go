@@ -1,13 +1,18 @@
 package source
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/follow/source/connect"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
@@ -119,5 +124,56 @@ func TestTwoSeatsThatHaveStalledDoNotKeepAllFromReading(t *testing.T) {
 	eventually(t, "a third node to get a seat", func() bool {
 		conn, err := m.source.conns.Replicate(t.Context())
 		return err == nil && conn.Close(t.Context()) == nil
+	})
+}
+
+func TestASeatIsEvictedByItsOwnNodesTimeForALogin(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	patient, hasty := pgtest.Connect(t, m.engineURL), pgtest.Connect(t, m.engineURL)
+	must(patient.Exec(t.Context(), "SET application_name = '"+connect.SeatPrefix+"a log x 600000ms'"))(t)
+	must(hasty.Exec(t.Context(), "SET application_name = '"+connect.SeatPrefix+"b log x 1ms'"))(t)
+	eventually(t, "a third node to get a seat", func() bool {
+		conn, err := m.source.conns.Replicate(t.Context())
+		if err != nil {
+			return false
+		}
+		wantEqual(t, "its name has its own time", strings.HasSuffix(conn.ParameterStatus("application_name"), " 5000ms"), true)
+		return conn.Close(t.Context()) == nil
+	})
+	check(t, patient.Ping(t.Context()))
+}
+
+// deafened passes nothing more to the server from the first write with lostWord on, not even the connection's end.
+type deafened struct {
+	net.Conn
+	until <-chan struct{}
+}
+
+const lostWord = "-- lost"
+
+func (d deafened) Write(p []byte) (int, error) {
+	if bytes.Contains(p, []byte(lostWord)) {
+		<-d.until
+	}
+	return d.Conn.Write(p)
+}
+
+func TestTheSenderOfAWitnessThatWasLostInSilenceIsEnded(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t).URL(), notes)
+	m.source.Close()
+	link := linkThrough(t, hostOf(t, m.engineURL), func(server net.Conn) net.Conn { return deafened{server, t.Context().Done()} })
+	s := open(t, Config{URL: withHosts(t, m.engineURL, link)})
+	check(t, s.widen(t.Context()))
+	var sender uint32
+	check(t, s.conns.LendBeside(t.Context(), func(_ context.Context, conn *pgconn.PgConn) error {
+		sender = conn.PID()
+		_, err := conn.Conn().Write([]byte(lostWord))
+		return err
+	}))
+	check(t, must(s.conns.ReplicateBeside(t.Context()))(t).Close(t.Context()))
+	eventually(t, "the sender to end", func() bool {
+		return m.ask(fmt.Sprint("SELECT count(*) FROM pg_stat_activity WHERE pid = ", sender)) == "0"
 	})
 }

@@ -61,6 +61,8 @@ type Stream struct {
 	fence    *fence.Fence
 	recopier *recopier
 	guard    *confirmGuard
+	// reindexed is signalled after a commit that may have dropped an index.
+	reindexed chan struct{}
 	// spills is nil until the slot's count has been read.
 	spills atomic.Pointer[spills]
 
@@ -135,7 +137,7 @@ func (s *Source) open(ctx context.Context, from Start, duties func(context.Conte
 	socket := connect.Socket(conn.Conn).(*pacing.Conn)
 	st := &Stream{
 		source: s, server: server, generation: generation, start: slot.Confirmed, conn: conn, socket: socket, holdback: socket.HoldBack(),
-		entries: queue.New[*entry.Entry](), stop: stop, pinged: make(chan struct{}, 1),
+		entries: queue.New[*entry.Entry](), stop: stop, pinged: make(chan struct{}, 1), reindexed: make(chan struct{}, 1),
 	}
 	decoder := decode.NewDecoder(head, cat, offer)
 	if offer != nil {

@@ -46,6 +46,7 @@ func (st *Stream) withWitness(decoder *decode.Decoder, config fence.Config) fenc
 	if s.config.Private {
 		return config
 	}
+	config.Notice = st.noteChange
 	config.MayRetrace = func() bool { return s.Distance() <= farthestRetrace }
 	config.Witness = func(ctx context.Context, use func(context.Context, *pgconn.PgConn) error) error {
 		return s.conns.LendBeside(ctx, func(ctx context.Context, conn *pgconn.PgConn) error {

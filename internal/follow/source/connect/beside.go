@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
+	"github.com/fanlight/fanlight/internal/follow/source/setup"
 )
 
 // The cluster's other nodes count on the reader having five connections. Where the database does not hold all of them
@@ -50,6 +51,7 @@ func (c *Connections) LendBeside(ctx context.Context, use func(context.Context, 
 		return err
 	}
 	defer conn.Close(ctx)
+	defer c.lent.Store(new(setup.SessionOf(conn)))
 	if !limited {
 		go func() { giveWay(c.awaitCrowding(ctx)) }()
 	}
@@ -63,6 +65,10 @@ func (c *Connections) LendBeside(ctx context.Context, use func(context.Context, 
 type afterDial = func(context.Context, *pgconn.Config, net.Conn) (net.Conn, error)
 
 func (c *Connections) replicateBeside(ctx context.Context, seat *pgx.ConnConfig, takePlace afterDial) (*pgconn.PgConn, error) {
+	// A sender that has not heard its connection end keeps its seat, and would hold up a shutdown.
+	if last := c.lent.Swap(nil); last != nil {
+		c.silence.End(ctx, *last)
+	}
 	release, err := c.Pool.Reserve(ctx)
 	if err != nil {
 		return nil, err

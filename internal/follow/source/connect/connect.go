@@ -80,6 +80,8 @@ type Connections struct {
 	polling *semaphore.Weighted
 	pin     atomic.Pointer[pin]
 	idle    idleness
+	// lent is the last session of LendBeside, from its end until the next login beside the stream.
+	lent atomic.Pointer[silence.Session]
 }
 
 // Open checks the URL. It does not connect.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"net"
 	"strings"
 	"sync"
@@ -39,7 +40,8 @@ const (
 	listSeats = `SELECT substr(application_name, 15) AS seat FROM pg_stat_activity
 		WHERE usename = session_user AND datname = current_database() AND application_name ~ '^fanlight (node|seat) \w+ log'`
 	evictStalled = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-		WHERE usename = session_user AND datname = current_database() AND application_name ~ '^fanlight seat \w+ log' AND state_change < now() - $1::interval
+		WHERE usename = session_user AND datname = current_database() AND application_name ~ '^fanlight seat \w+ log'
+			AND state_change < now() - 2 * interval_in(textout(coalesce(substring(application_name FROM ' ([0-9]+ms)$'), $1)), 0, -1)
 			AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE usename = session_user AND datname = current_database() AND application_name ~ '^fanlight node \w+ log')`
 )
 
@@ -112,7 +114,7 @@ func (c *Connections) logInSeated(ctx context.Context, config *pgconn.Config, ta
 	if c.config.Private {
 		return c.logIn(ctx, config)
 	}
-	name := config.RuntimeParams["application_name"] + " " + strings.ToLower(rand.Text()[:8])
+	name := config.RuntimeParams["application_name"] + " " + strings.ToLower(rand.Text()[:8]) + " " + loginTime(config)
 	config.RuntimeParams["application_name"] = name
 	var taken func()
 	leave := func() {
@@ -138,6 +140,11 @@ func (c *Connections) logInSeated(ctx context.Context, config *pgconn.Config, ta
 		return socket, err
 	}
 	return c.logIn(ctx, config)
+}
+
+// loginTime ends a seat's name, but for an earlier release's.
+func loginTime(config *pgconn.Config) string {
+	return fmt.Sprint(config.ConnectTimeout.Milliseconds(), "ms")
 }
 
 // newSeat logs in for the seat.
@@ -203,7 +210,7 @@ func awaitSeat(ctx context.Context, seat *pgx.Conn, first string) error {
 			return err
 		case time.Now().After(deadline):
 			return errors.Join(ErrNoSeat, setup.AsLogin(ctx, seat, func(conn *pgx.Conn) error {
-				_, err := conn.Exec(ctx, evictStalled, 2*seat.Config().ConnectTimeout) // The next attempt finds room.
+				_, err := conn.Exec(ctx, evictStalled, loginTime(&seat.Config().Config)) // The next attempt finds room.
 				return err
 			}))
 		}

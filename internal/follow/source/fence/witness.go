@@ -17,11 +17,12 @@ import (
 )
 
 // A witness only saves time, so it must not keep a backup or a standby from connecting. It stays only
-// while sendersLeft are free, which is what pg_basebackup takes.
+// while sendersLeft are free, which is what pg_basebackup takes. It counts them more often if no more are.
 const (
-	sendersLeft      = 2
-	countSendersEach = time.Second
-	freeSendersSQL   = "SELECT int4in(textout(current_setting('max_wal_senders'))) - count(*) FROM pg_stat_replication"
+	sendersLeft                            = 2
+	countSendersEach, countLastSendersEach = time.Second, 100 * time.Millisecond
+
+	freeSendersSQL = "SELECT int4in(textout(current_setting('max_wal_senders'))) - count(*) FROM pg_stat_replication"
 )
 
 // interestSQL gives a physical.Interest for the inert catalogs in $1. Each has the file of its OID until it is rewritten, and then counts again.
@@ -60,10 +61,10 @@ func (f *Fence) callWitness(ctx context.Context, from lsn.Position) {
 }
 
 func (f *Fence) followLog(ctx context.Context, w *physical.Witness, from lsn.Position) error {
-	if err := f.wantFreeSenders(ctx, sendersLeft+1); err != nil {
+	if _, err := f.wantFreeSenders(ctx, sendersLeft+1); err != nil {
 		return err
 	}
-	var interest physical.Interest
+	interest := physical.Interest{Notice: f.config.Notice}
 	err := f.pool.Ask(ctx, func(conn *pgx.Conn) error {
 		var b batch
 		askInterest(&b, &interest)
@@ -81,23 +82,31 @@ func (f *Fence) followLog(ctx context.Context, w *physical.Witness, from lsn.Pos
 		return f.config.Witness(following, func(ctx context.Context, conn *pgconn.PgConn) error { return w.Follow(ctx, conn, from, interest) })
 	})
 	both.Go(func() error {
-		for wait.Sleep(following, countSendersEach) == nil {
-			if err := f.wantFreeSenders(following, sendersLeft); errors.Is(err, errFewSenders) {
+		for pause := countSendersEach; wait.Sleep(following, pause) == nil; {
+			free, err := f.wantFreeSenders(following, sendersLeft)
+			if errors.Is(err, errFewSenders) {
 				return err
 			}
+			pause = senderCountPause(free)
 		}
 		return nil
 	})
 	return both.Wait()
 }
 
-func (f *Fence) wantFreeSenders(ctx context.Context, least int) error {
-	var free int
-	err := f.pool.QueryRow(ctx, freeSendersSQL).Scan(&free)
-	if err == nil && free < least {
-		return errFewSenders
+func senderCountPause(free int) time.Duration {
+	if free == sendersLeft {
+		return countLastSendersEach
 	}
-	return err
+	return countSendersEach
+}
+
+func (f *Fence) wantFreeSenders(ctx context.Context, least int) (free int, err error) {
+	err = f.pool.QueryRow(ctx, freeSendersSQL).Scan(&free)
+	if err == nil && free < least {
+		err = errFewSenders
+	}
+	return free, err
 }
 
 // hearWitness gives the gate its latest testimony.

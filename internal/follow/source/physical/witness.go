@@ -53,6 +53,8 @@ type Interest struct {
 	CatalogsByFile map[uint32]uint32
 	// Scribe, if set, is also told of that database's rows.
 	Scribe Scribe
+	// Notice, if set, is told of each change as soon as it is read. It must not wait.
+	Notice func(Change)
 }
 
 func (i Interest) covers(w CatalogWrite) bool {
@@ -119,6 +121,9 @@ func (w *Witness) Follow(ctx context.Context, conn *pgconn.PgConn, from lsn.Posi
 		}
 		if err == nil {
 			err = finder.checkVersion()
+		}
+		for i := 0; err == nil && interest.Notice != nil && i < len(finder.changes); i++ {
+			interest.Notice(finder.changes[i])
 		}
 		if err == nil {
 			err = w.testify(finder)

@@ -129,12 +129,17 @@ func (j *Judge) Watch(s *Socket, session Session, hangUp func() error) {
 			if j.isSilent(s, session) {
 				slog.Warn("a connection to the database has gone silent, and is given up", "pid", session.PID)
 				s.cut.Store(true)
-				_ = hangUp()                                       // The read or write that waits gives the error.
-				_, _ = j.ask(session, "pg_terminate_backend(pid)") // Otherwise the server's own timeouts end it.
+				_ = hangUp() // The read or write that waits gives the error.
+				j.End(context.Background(), session)
 				return
 			}
 		}
 	}()
+}
+
+// End has the server end a session whose connection is closed, if it is still there.
+func (j *Judge) End(ctx context.Context, session Session) {
+	_, _ = j.ask(ctx, session, "pg_terminate_backend(pid)") // Otherwise the server's own timeouts end it.
 }
 
 // A session waits for its client, runs, or else waits for something in the server, such as a lock. One that is gone gives no word.
@@ -159,7 +164,7 @@ func (j *Judge) isSilent(s *Socket, session Session) bool {
 			}
 		}
 		asked := time.Now()
-		word, err := j.ask(session, doing)
+		word, err := j.ask(context.Background(), session, doing)
 		silent += askAfter + min(time.Since(asked), askTimeout)
 		limit := j.patience.Stretch(unaskedLimit)
 		if word == runs {
@@ -182,11 +187,11 @@ func (j *Judge) isSilent(s *Socket, session Session) bool {
 }
 
 // ask gives the text of an expression over the session's row of pg_stat_activity, or none if it is gone.
-func (j *Judge) ask(session Session, expression string) (string, error) {
+func (j *Judge) ask(ctx context.Context, session Session, expression string) (string, error) {
 	if session.PID == 0 {
 		return "", errors.ErrUnsupported
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	return j.Ask(ctx, "SELECT concat((SELECT "+expression+" FROM pg_stat_activity WHERE pid = $1 AND application_name = $2 AND usename = session_user))", session.PID, session.Name)
 }

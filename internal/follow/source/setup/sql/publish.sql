@@ -130,6 +130,12 @@ BEGIN
   PERFORM fanlight.give_way();
 END $$;
 
+-- The same for a table that is always in use. It may queue for as long as the session's lock_timeout allows.
+CREATE OR REPLACE FUNCTION fanlight.identify_busy(id oid) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM fanlight.identify(ARRAY(SELECT fanlight.lock_tables(ARRAY[id], 'ACCESS EXCLUSIVE', true)), false);
+END $$;
+
 -- The members that have got a primary key, and whose updates PostgreSQL refuses because their identity is still FULL:
 -- a publication of the application's leaves out one of their columns.
 CREATE OR REPLACE VIEW fanlight.overidentified AS
@@ -178,6 +184,17 @@ CREATE OR REPLACE VIEW fanlight.unidentified AS
 SELECT m.id, m.publication, m.needs_identity FROM fanlight.members m JOIN pg_class c ON c.oid = m.id
 LEFT JOIN pg_index ON indrelid = m.id AND indisvalid AND indimmediate AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END
 WHERE relkind = 'r' AND relreplident <> 'f' AND indexrelid IS NULL;
+
+-- Takes those out that are free, and have not got a key meanwhile.
+CREATE OR REPLACE FUNCTION fanlight.drop_unidentified() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '20ms' SET enable_nestloop = off AS $$
+DECLARE
+  locked oid[] := ARRAY(SELECT fanlight.lock_tables(ARRAY(SELECT id FROM fanlight.unidentified WHERE needs_identity), 'SHARE UPDATE EXCLUSIVE', false));
+BEGIN
+  IF cardinality(locked) > 0 THEN
+    PERFORM fanlight.drop_tables(ARRAY(SELECT id FROM fanlight.unidentified WHERE id = ANY (locked)), false);
+  END IF;
+END $$;
 
 -- The statements that would put right the publications themselves. Those that create one are apart,
 -- because a restore that is under way would do the same.

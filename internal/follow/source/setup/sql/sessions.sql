@@ -22,7 +22,7 @@ BEGIN
   PERFORM fanlight.check_caller();
   RETURN QUERY WITH statements AS MATERIALIZED (
     SELECT query FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'psql' AND pg_has_role(usesysid, fanlight.publisher(), 'MEMBER')
-      AND (state = 'active' OR state_change > now() - interval '5 s') AND query ~ '^((CREATE|ALTER|COPY|COMMENT ON) |SELECT pg_catalog[.]|SET default_table)'
+      AND (state = 'active' OR state_change > now() - interval '5 s') AND query ~ '^((CREATE|ALTER|COPY|INSERT INTO|COMMENT ON) |SELECT pg_catalog[.]|SET default_table)'
   ), replacements AS MATERIALIZED (
     SELECT c.oid, nspname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE c.oid = ANY (waiting) AND concat(nspname) = ANY (schemas) AND n.oid NOT IN (SELECT relnamespace FROM pg_class WHERE oid = ANY (tables)))
