@@ -10,6 +10,8 @@ const (
 	nearby = 5 * time.Millisecond
 	// farFor is how long the standby must be much nearer. It doubles with each move, in case the measures mislead.
 	farFor = 6 * time.Second
+	// lateBeatTrips is about the round trips of a heartbeat that must wait for a login.
+	lateBeatTrips = 15
 	// remeasureEvery is the least time between the visits of a node that may be misplaced.
 	remeasureEvery = time.Minute
 )
@@ -36,6 +38,14 @@ func (m *Member) needsMeasure() bool {
 	}
 	leader := m.leader()
 	return leader != nil && max(m.distance, leader.Distance) > nearby && m.hasRoomToSpare()
+}
+
+// wayAllowance is how much later the heartbeat of a reader that is in touch may be, since both it and this node are far from the primary.
+func (m *Member) wayAllowance(holder *peer) time.Duration {
+	if holder == nil || !m.heard(holder) {
+		return 0
+	}
+	return lateBeatTrips * max(0, min(m.distance, holder.Distance)-nearby)
 }
 
 // watchDistance runs at each of a reader's ticks.

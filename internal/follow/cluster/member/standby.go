@@ -346,7 +346,7 @@ func (m *Member) leaseTimeout(l lease) time.Duration {
 	if len(l.Roster) == 0 {
 		return max(s.patience.stretch(leaseFor), longWorkFor)
 	}
-	return max(s.patience.stretch(leaseFor), s.allowance())
+	return max(s.patience.stretch(leaseFor)+m.wayAllowance(m.peer(l.Holder)), s.allowance())
 }
 
 func (m *Member) seize(row Row, l lease) {

@@ -332,6 +332,23 @@ func TestTablesThatWereSetAsideHoldUpNoFetchOfAnotherHistory(t *testing.T) {
 	w.settle(5 * second)
 }
 
+func TestADistantReaderKeepsItsLeaseWhileAHeartbeatWaitsForALogin(t *testing.T) {
+	const distance = 200 * ms
+	w := running(t, 1, 3)
+	reader := w.reader()
+	for _, m := range w.machines {
+		m.distance = distance
+	}
+	w.run(5 * second)
+	reader.distance = 10 * distance
+	w.run(2 * distance)
+	reader.distance = distance
+	if w.runUntil(10*second, func() bool { return reader.node.member.View().Role != member.RoleReader }) {
+		t.Error("it lost the lease")
+	}
+	w.settle(5 * second)
+}
+
 func TestAReaderThatIsFarFromTheDatabaseHandsOverOnlyToANearerOne(t *testing.T) {
 	for _, c := range []struct {
 		own, others time.Duration
