@@ -135,6 +135,8 @@ func TestNewZonesOrAutoscalingKeepTheNodesThatRun(t *testing.T) {
 		return helm(t, values, "upgrade", "--install", "--output", "yaml", "--kube-apiserver", server.url, "--kube-token", "test", "--kube-ca-file", server.authority)
 	}
 	for _, step := range []struct{ values, want string }{
+		{"replicas: 7", "replicas: 7"},
+		{"replicas: 5", "would delete several nodes at once"},
 		{"replicas: 6", "replicas: 6"},
 		{"autoscaling: {enabled: true}", "replicas: 6"},
 		{"{autoscaling: {enabled: true}, cpu: 3}", "replicas: 6"},

@@ -45,7 +45,13 @@ spec:
   {{- /* An autoscaler's set keeps its number, and so does one that the operator is emptying into zones. */}}
   {{- $keeps := or .Values.autoscaling.enabled (and (not $zone) (gt (len $zones) 1)) | and (gt $replicas 0) }}
   {{- if $hasNumber }}
-  replicas: {{ $keeps | ternary (max $replicas (get $running $name | default 0)) $replicas }}
+  {{- $runs := get $running $name | default 0 }}
+  {{- $wanted := $keeps | ternary (max $replicas $runs) $replicas }}
+  {{- $leaving = add $leaving (max 0 (sub $runs $wanted)) }}
+  {{- if and (gt $replicas 0) (gt (int $leaving) 1) }}
+    {{- fail "these replicas would delete several nodes at once: lower them by one node at a time, with several zones by kubectl scale, or to 0" }}
+  {{- end }}
+  replicas: {{ $wanted }}
   {{- end }}
   # After an outage the first node may need another's log before it is ready.
   podManagementPolicy: Parallel
