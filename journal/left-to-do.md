@@ -30,10 +30,9 @@ Topic: Testing and measuring
 - One five-minute run at `slice` had 1,308 stale marks. Later runs had none, and the cause is unknown.
 - Two crash failovers under the recorder paused updates for 16 and 20 s. With 3,000 tables, three temporary views a second stop nearly all transcription.
 - The forecast serves a partitioned table only for rows in its own order of columns, unless one partition has all of the changes.
-- A fast shutdown of PostgreSQL waited about 9 s after only the witness's connection had been lost in silence. By reading, changed zone files can wait 10 s longer for a round.
+- By reading, changed zone files can wait 10 s longer for a round.
 - Once, after a failover that lost `ALTER ROLE … BYPASSRLS`, the right result had not come after 30 s. It could be a stall or a leak. Over 130 more tries were clean, and so were 16 on the last code, with the slot copied and the crash 0 to 1.5 s after the change. A reading of the fence found no way to a leak: a role's version covers that attribute, and the first look at another server describes everything.
 - On saturated cores, the recorder's seed 910272 had a result 2.47 s old without a mark, and a slot that stood for 4 s.
-- Amid large transactions on busy cores, the reader and two other nodes were refused by their role's limit on connections, and the reader passed no commit for 20 s. That limit is 6, while nodes allow themselves 4 for the reader and 3 for the others (`member/room.go`). Two for the others would slow a takeover past nodes whose links hang, and was not tried.
 - A lone node 500 ms from the database had not opened its log again after 170 s.
 - In a partition, a node warned that another had its name. By the code, that can follow its own request that a reader give way, and changes nothing else.
 - Visitors with eight different costly queries count as eight late users, and may make a quiet node unready.

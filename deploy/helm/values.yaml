@@ -15,7 +15,7 @@ tlsSecretName: ""
 # Values of the label topology.kubernetes.io/zone. Each gets a StatefulSet whose nodes know their zone.
 # To give zones to a running release, list "" among them, which keeps its nodes. Take "" out once you have scaled that set down.
 zones: []
-# The nodes in each zone, or in all if there are no zones. The default makes three or more in all.
+# The nodes in each zone, or in all if there are no zones. The default makes three or more in all. It can fall by one node at a time, or to 0.
 replicas: null
 # Adds nodes while the cores that they request are over half busy, so that the rest can carry one node's clients.
 autoscaling:

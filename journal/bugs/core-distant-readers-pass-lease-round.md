@@ -17,3 +17,14 @@ The tester's script then showed no handover. The pauses were 8.8 s, 14.9 s and 3
 In the two that did not end, each stream was given up after about 24 s, since the address "no longer leads to the server". In a later run, that check's login had failed with `AfterNetConnect failed: timeout`. So it probably waited behind the reader's own logins, and the driver's timeout replaced `errNoPlace`, which `WatchAddress` would have excused. That error now keeps its name (`TestALoginThatWaitedInVainForItsTurnSaysSo`), but the runs were not repeated. Other streams ended for 20 s without progress, which was not mended.
 
 **Test.** `TestAReaderThatIsFarFromTheDatabaseHandsOverOnlyToANearerOne` in the simulation. `source`'s `TestAStreamOpensInTimeForATakeoverAtADistance` is expected to fail.
+
+## With the witness and the lender
+
+At 200 ms, with three nodes on three busy cores, two backfills of 50,000 rows paused updates for 2.4 and 3.1 s, and a rewrite for 4.5 s. A kill amid the copy that followed took 24 s, and 5.5 s in one run after the fix below.
+
+The logs showed one more cause. Three times in 80 s, the standby tried to take the lease of a healthy reader, and once it got it. A heartbeat that must wait for a session or a login is several round trips late, and the lease was 900 ms at any distance.
+It is now longer by 15 round trips beyond 5 ms, if the reader is still heard and both nodes are that far. A nearer standby, or one that hears nothing, is as quick as before.
+
+**Cost.** A distant reader that loses only its way to the database is replaced that much later: 1.1 s at 80 ms.
+
+**Test.** `TestADistantReaderKeepsItsLeaseWhileAHeartbeatWaitsForALogin`.

@@ -8,7 +8,10 @@
 
 **Cost.** Subscriptions that a later quiet moment would have saved must be opened again.
 
-**Open.** The table stays unpublished. A longer wait for the lock would hold up the application's queries. Publishing its inserts alone needs no identity, but its updates would then leave no trace in the stream.
+**Narrowed.** Once in 5 s, the reader queues for one such table for the 100 ms that the manual allows, in place of 20. So overlapping queries of up to that length no longer keep it out (`TestATableWithoutAKeyIsPublishedAmidShortQueries`).
+Queries of that table can then wait 100 ms, as rarely. Watching for a moment when all holders are about to end would serve longer ones, but takes `pg_locks` many times a second on a busy server.
+
+**Open.** Amid longer queries the table stays unpublished. A longer wait for the lock would hold up the application's queries. Publishing its inserts alone needs no identity, but its updates would then leave no trace in the stream.
 
 **Tests.** `TestQueriesStopWaitingForAKeylessTableThatIsNeverFree`. `TestABusyTableWithoutAKeyIsPublished` is expected to fail.
 
