@@ -34,6 +34,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [app-standin-second-grant-inherits](app-standin-second-grant-inherits.md): On the stand-in, a second GRANT undid INHERIT FALSE
 - [background-tab](background-tab.md): A background tab showed rows a minute old as live
 - [backlog-silence](backlog-silence.md): Nodes fell silent as a backlog ended
+- [backup-lacks-sender](backup-lacks-sender.md): A backup can lack a WAL sender for a moment
 - [balancer-chooses-paused-node](balancer-chooses-paused-node.md): With no node ready, HAProxy's example chose a paused one
 - [behind-node-keeps-lease](behind-node-keeps-lease.md): A node that was far behind kept the lease
 - [browser-attempts](browser-attempts.md): A browser stayed stale for 48 s behind a balancer
@@ -397,14 +398,17 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [known-check-passes](known-check-passes.md): Before the setup, `check` passes tables that its login will not serve
 - [known-differential-rest](known-differential-rest.md): Fresh seeds of the differential tests still differ now and then
 - [known-former-primary-live](known-former-primary-live.md): A former primary stays live beside a successor that nodes cannot reach
+- [known-idle-cost](known-idle-cost.md): An idle cluster logged in every few seconds again
 - [known-intervals-on-15](known-intervals-on-15.md): Malformed intervals were read otherwise on PostgreSQL 15
 - [known-left-out-column](known-left-out-column.md): A renamed left-out column is held again after a first copy
 - [known-outbox-after-failover](known-outbox-after-failover.md): A confirmed write that a failover lost was gone with no word
 - [known-preload-zone](known-preload-zone.md): A preload with a `Date` could have other rows than the live query
 - [known-revocation-forgotten](known-revocation-forgotten.md): Revocations were lost with all disks
 - [known-revocation-late](known-revocation-late.md): Rows went out after a revocation, and an early token signed in again
+- [known-role-limit-stall](known-role-limit-stall.md): The reader stalled when its role's limit refused it
 - [known-saved-rows-lack-write](known-saved-rows-lack-write.md): After a crash, saved rows lacked a write that had left the outbox
 - [known-slot-hint-bits](known-slot-hint-bits.md): The setup warns of a fault that nodes cannot cause
+- [known-slow-shutdown](known-slow-shutdown.md): A fast shutdown can wait for a silent connection
 - [known-unpaired-lists](known-unpaired-lists.md): Two unordered lists did not pair
 - [kotlin-sign-out-misses-writes](kotlin-sign-out-misses-writes.md): A sign-out in Kotlin overlooked unsent writes
 - [kotlin-writes-lost-at-close](kotlin-writes-lost-at-close.md): Kotlin writes that were made just before a close were lost

@@ -12,6 +12,8 @@ import (
 const (
 	// idleRevisitEvery takes the place of hosts.RevisitEvery while no client could be misled.
 	idleRevisitEvery = time.Minute
+	// idleLoginDelay spares the logins of chores that happen to coincide.
+	idleLoginDelay = 100 * time.Millisecond
 	// checkWithin is how long a heartbeat waits for the login that follows an idle time.
 	checkWithin = 50 * time.Millisecond
 )
@@ -35,7 +37,11 @@ func (c *Connections) SetIdle(idle bool) {
 		r.unchecked = make(chan struct{})
 		queue.Signal(r.ended)
 	}
-	r.idle = idle
+	if r.idle = idle; idle {
+		c.Pool.DelayLogins(idleLoginDelay)
+	} else {
+		c.Pool.DelayLogins(0)
+	}
 }
 
 // AddressChecked is false from the end of an idle time until a login has shown that the address still leads to the pinned

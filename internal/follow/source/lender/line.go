@@ -40,6 +40,8 @@ type Ticket struct {
 	// loggingIn is set during the ticket's own login, and the pause after one that was refused.
 	loggingIn bool
 	refusal   error
+	// putOff is set while a timer will end the delay of its login.
+	putOff bool
 }
 
 func (p *Pool) join(ctx context.Context, t *Ticket) *Ticket {
@@ -79,10 +81,23 @@ func (p *Pool) dispatch() {
 		case t.purpose == reserving:
 			p.reserved++
 			p.answer(t, nil, nil)
-		default:
+		case !p.putsOffLogin(t):
 			p.beginLogin(t)
 		}
 	}
+}
+
+// putsOffLogin reports whether a ticket is to wait for a session that will soon be back.
+func (p *Pool) putsOffLogin(t *Ticket) bool {
+	left := p.loginDelay - time.Since(t.joinedAt)
+	if left <= 0 || !t.purpose.short() || !slices.ContainsFunc(p.open, func(s *Session) bool { return s.purpose.short() }) {
+		return false
+	}
+	if !t.putOff {
+		t.putOff = true
+		time.AfterFunc(left, func() { p.update(func() { t.putOff = false }) })
+	}
+	return true
 }
 
 // fittest gives the session that was used last, so that the others go idle.

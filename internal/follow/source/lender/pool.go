@@ -55,6 +55,8 @@ type Pool struct {
 	notBefore, outdatedAt time.Time
 	// refusedAt is zero unless the server has refused the last login.
 	refusedAt time.Time
+	// loginDelay is that of DelayLogins.
+	loginDelay time.Duration
 }
 
 // New does not connect.
@@ -75,6 +77,9 @@ func (p *Pool) update(change func()) {
 	change()
 	p.dispatch()
 }
+
+// DelayLogins has a short question wait that long for another's session, before it logs in.
+func (p *Pool) DelayLogins(delay time.Duration) { p.update(func() { p.loginDelay = delay }) }
 
 // Stat is a count of sessions.
 type Stat struct{ idle, taken int }

@@ -122,6 +122,25 @@ func TestASessionThatComesFreeOvertakesALogin(t *testing.T) {
 	check(t, r.Ping(t.Context()))
 }
 
+func TestAQuestionWaitsForAnothersSessionOnlyForTheDelayOfLogins(t *testing.T) {
+	r := newRig(t, 9, nil)
+	r.DelayLogins(time.Hour)
+	answered := make(chan error, 1)
+	check(t, r.Ask(t.Context(), func(*pgx.Conn) error {
+		go func() { answered <- r.Ping(t.Context()) }()
+		r.awaitLine(1)
+		r.update(func() {
+			if logins := r.loggingIn + len(r.open); logins != 1 {
+				t.Errorf("there were %d logins", logins)
+			}
+		})
+		return nil
+	}))
+	check(t, <-answered)
+	r.DelayLogins(10 * time.Millisecond)
+	check(t, r.Ask(t.Context(), func(*pgx.Conn) error { return r.Ping(t.Context()) }))
+}
+
 func TestHeartbeatsGoFirstAndTheRestInTurn(t *testing.T) {
 	r := newRig(t, 1, func(config *Config) { config.Places = 1 })
 	var order []string
