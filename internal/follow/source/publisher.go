@@ -270,7 +270,8 @@ func (p *publisher) insist(ctx context.Context, identify, held []uint32) error {
 		return nil
 	}
 	busy := without(identify, slices.Concat(without(identify, p.keyless), held))
-	if p.keyless, p.insistedAt = identify, time.Now(); len(busy) == 0 {
+	p.keyless, p.insistedAt = identify, time.Now()
+	if len(busy) == 0 {
 		return nil
 	}
 	_, err := p.pool.Exec(ctx, `SELECT fanlight.identify_busy(id) FROM fanlight.fitness WHERE id = $1 AND NOT identified`, busy[rand.IntN(len(busy))])

@@ -37,7 +37,8 @@ func (c *Connections) SetIdle(idle bool) {
 		r.unchecked = make(chan struct{})
 		queue.Signal(r.ended)
 	}
-	if r.idle = idle; idle {
+	r.idle = idle
+	if idle {
 		c.Pool.DelayLogins(idleLoginDelay)
 	} else {
 		c.Pool.DelayLogins(0)
