@@ -3,7 +3,9 @@ package transcript
 import (
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
@@ -11,6 +13,7 @@ import (
 	"github.com/fanlight/fanlight/internal/follow/source/physical"
 	"github.com/fanlight/fanlight/internal/follow/source/queue"
 	"github.com/fanlight/fanlight/internal/format/entry"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 func commitAt(i int) *decode.Commit {
@@ -131,5 +134,28 @@ func TestTheNextStreamComparesWhatTheLastHadNot(t *testing.T) {
 		if errors.Is(err, ErrMistaken) != c.refuted || err == nil && m.ComparedBy(1000) != 1000 {
 			t.Errorf("with %s it gave %v, and the slot may go to %s", name, err, m.ComparedBy(1000))
 		}
+	}
+}
+
+// The fence recycles a commit as soon as it has taken it. The race detector reports any later use, whichever came first.
+func TestAMergeLeavesACommitAloneOnceItIsPassed(t *testing.T) {
+	out := queue.New[*decode.Commit]()
+	m := NewMerge(out, func(*decode.Commit, physical.Arrival, bool) {})
+	for _, pass := range []func(){
+		func() { testkit.Check(t, m.Sent(commitAt(1), physical.Arrival{})) },
+		func() { m.take([]transcribed{{Commit: commitAt(2)}}) },
+	} {
+		var fence sync.WaitGroup
+		fence.Go(func() {
+			var taken []*decode.Commit
+			for ; len(taken) == 0 && t.Context().Err() == nil; taken, _ = out.Poll() {
+				runtime.Gosched()
+			}
+			for _, c := range taken {
+				*c = decode.Commit{}
+			}
+		})
+		pass()
+		fence.Wait()
 	}
 }
