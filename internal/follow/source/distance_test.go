@@ -71,6 +71,10 @@ func TestAStandbyTakesOverOnTheSessionThatItHasPrepared(t *testing.T) {
 	}
 	m.stream.Close()
 	eventually(t, "the standby to prepare", func() bool { standby.StandBy(ctx); return heard(askSlot) > 0 })
+	// That outlasts the server's limit on an idle session, and the lookout's own.
+	for began := time.Now(); time.Since(began) < 3*time.Second; standby.StandBy(ctx) {
+		time.Sleep(100 * time.Millisecond)
+	}
 	m.source = standby
 	m.beat = must(standby.Seize(ctx, must(standby.Control(ctx))(t), m.beat.Term+1, "standby"))(t).Beat
 	m.stream = must(standby.Lead(ctx, Start{Generation: m.generation, Head: m.tables.Head(), Catalog: m.catalog()}))(t)

@@ -195,15 +195,19 @@ func TestAMigrationThatUndoesItselfResetsNobodyOnABusyServer(t *testing.T) {
 	})
 	var doubted bool
 	m.observe = func(e *entry.Entry) { doubted = doubted || lastCatalog(m.catalog(), e).Doubt != nil }
-	// The witness is not waited for, so a starved one may miss a look.
-	for range 5 {
+	// The witness is not waited for, so a starved one may miss a look. None of 200 did on cores with three times their load.
+	const migrations, allowed = 20, 3
+	missed := 0
+	for range migrations {
 		m.catchUp()
 		m.awaitWitness()
 		doubted = false
 		m.exec("ALTER TABLE notes ENABLE ROW LEVEL SECURITY; ALTER TABLE notes DISABLE ROW LEVEL SECURITY")
-		if m.catchUp(); !doubted {
-			return
+		if m.catchUp(); doubted {
+			missed++
 		}
 	}
-	t.Error("each was doubted")
+	if missed > allowed {
+		t.Errorf("%d of %d were doubted", missed, migrations)
+	}
 }

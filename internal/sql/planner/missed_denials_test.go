@@ -118,7 +118,16 @@ func TestADeniedBodyFailsNoViewOrTableThatIsDropped(t *testing.T) {
 			t.Errorf("%s gives %d rows (%v)", sql, len(rows), err)
 		}
 	}
-	if pgtest.Release(t) < 17 {
+	if pgtest.Release(t) < 17 { // It estimates the condition all the same.
+		judge := sqltest.NewJudge(t)
+		testkit.Check(t, judge.Commit(schema))
+		for _, sql := range dropped {
+			code := judge.Ask(sqlgen.User{Role: "authenticated", Claims: "{}"}, sqlgen.Query{SQL: sql}).Code
+			if code != "42501" {
+				t.Errorf("PostgreSQL gives %q for %s", code, sql)
+			}
+			testkit.KnownBug(t, "known-27", failureOtherThan(t, "42501", schema, sql))
+		}
 		dropped = nil
 	}
 	failAlike(t, schema, append(dropped, "SELECT t.id FROM t LEFT JOIN guarded USING (id)")...)

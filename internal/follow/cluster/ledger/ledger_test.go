@@ -40,7 +40,7 @@ func addWrites(random *rand.Rand, writes []write, e *entry.Entry) []write {
 }
 
 func TestItIsNeverWrongAndKnowsAllThatIsRecent(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(50) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		limits := Limits{Retain: time.Duration(1+random.IntN(20)) * time.Second, MaxReceipts: 10 + random.IntN(300)}
 		var l *Ledger
