@@ -466,6 +466,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [load-silent-connection-stops-slot](load-silent-connection-stops-slot.md): One silent connection stops the slot
 - [load-slow-peer-holds-new-node](load-slow-peer-holds-new-node.md): A new node stays with a slow peer
 - [load-stand-in-fails-where-postgres-waits](load-stand-in-fails-where-postgres-waits.md): The stand-in failed statements that PostgreSQL lets wait
+- [loosened-tests](loosened-tests.md): Tests that had been loosened
 - [lost-column-default](lost-column-default.md): Old rows could keep a default that the database had lost
 - [many-waits-freeze-client](many-waits-freeze-client.md): Many waits at once froze both clients
 - [map-with](map-with.md): Hooks got wrong values from Drizzle's `mapWith`
@@ -558,7 +559,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [pages-demo-and-dashboard](pages-demo-and-dashboard.md): Small faults of the demo and the dashboard
 - [pages-sign-out-leaves-other-tab](pages-sign-out-leaves-other-tab.md): After a sign-out, another tab stayed live as that user
 - [pages-technician-app](pages-technician-app.md): A double tap finished two jobs in the technician's app
-- [panic-amid-takeovers](panic-amid-takeovers.md): A node panicked once amid takeovers (open)
+- [panic-amid-takeovers](panic-amid-takeovers.md): A node panicked once amid takeovers
 - [parallel-dump](parallel-dump.md): A parallel dump failed behind the reader
 - [partial-restore](partial-restore.md): A part of a dump does not restore where Fanlight is not
 - [passing-setting](passing-setting.md): A heartbeat inside a setting that came and went had the old answer
