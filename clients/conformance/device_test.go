@@ -19,7 +19,7 @@ import (
 )
 
 // These cases are for a library that has threads, and a store in a folder. Only Kotlin's driver takes their commands:
-// block and unblock the listener at its next step, closeClient, signOut, write, answer, showWrites and showThreads.
+// block and unblock the listener at its next step, closeClient, signOut, write, beginWrite, answer, showWrites and showThreads.
 
 // device is a store, and the node that its clients use.
 type device struct {
@@ -228,6 +228,49 @@ func TestAConfirmedWriteIsSentAgainInAnotherHistory(t *testing.T) {
 	failover.History = gt.History + 1
 	session.Send(failover)
 	s.expect(asks, "write lost")
+}
+
+func TestAConfirmedWriteIsSentAgainIfTheNextNodeLacksIt(t *testing.T) {
+	first := newDevice(t)
+	ann := command{Token: gt.Token(t, "ann"), Name: "notes"}
+	s := first.open(ann)
+	session, _ := first.load(s)
+	keepFlushing(t, session, 0x20)
+	file := s.write("lost")
+	s.expect(asks, "write lost")
+	s.do(command{Do: "answer", Receipt: aWrite.Receipt})
+	lacking := &findings{in: map[lsn.History]receipt.Finding{gt.History: {Outcome: receipt.Absent}}}
+	d := &device{t, gt.Start(t, lacking.serve), newFolder(t)}
+	testkit.Eventually(t, "the confirmation is saved", func() bool {
+		value, _ := os.ReadFile(filepath.Join(first.folder, file))
+		gt.Check(t, os.WriteFile(filepath.Join(d.folder, file), value, 0o600))
+		return d.has(aWrite.Receipt)
+	})
+
+	next := d.open(ann)
+	next.write("later")
+	keepFlushing(t, d.node.Session(), 0x20)
+	next.expect(asks, "write lost")
+	next.do(command{Do: "closeClient"})
+	next.expect(reached, "closed")
+
+	offline := d.open(command{Name: ann.Name})
+	offline.do(command{Do: "disconnect"})
+	offline.do(command{Do: "setToken", Token: ann.Token})
+	offline.awaitWrites("[lost, later] and 0 held")
+}
+
+func TestTheNextClientHasTheLastWritesOfAClosedOne(t *testing.T) {
+	d := newDevice(t)
+	s := d.signIn()
+	var texts []string
+	for i := range 30 {
+		texts = append(texts, fmt.Sprint(i))
+		s.do(command{Do: "beginWrite", Text: texts[i]})
+	}
+	s.do(command{Do: "closeClient"})
+	s.expect(reached, "closed")
+	d.signIn().awaitWrites("[" + strings.Join(texts, ", ") + "] and 0 held")
 }
 
 func TestNoOneWriteStopsTheOutbox(t *testing.T) {

@@ -179,6 +179,11 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [design-survey-starves-heartbeats](design-survey-starves-heartbeats.md): A reload on a full server starved the heartbeats
 - [dev-start-cut](dev-start-cut.md): `dev --dir` never started again after its first start was cut short
 - [dev-urls](dev-urls.md): dev refused URLs that setup takes
+- [device-idle-client-never-repeats](device-idle-client-never-repeats.md): An outbox with no subscription never repeated a write that a failover had lost
+- [device-kotlin-next-client-misses-writes](device-kotlin-next-client-misses-writes.md): In Kotlin, the client after a closed one missed its last writes
+- [device-long-literal-stops-outbox](device-long-literal-stops-outbox.md): A long escaped literal made `applyOnce` throw, which stopped that user's outbox
+- [device-next-users-sign-out-drops-kept-write](device-next-users-sign-out-drops-kept-write.md): A sign-out erased a write that a failover had lost, and that the last sign-out had kept
+- [device-zone-loss-drops-confirmed-write](device-zone-loss-drops-confirmed-write.md): A failover that kept the history's name lost confirmed writes with no word
 - [disk-batched-load-passes-memory](disk-batched-load-passes-memory.md): A load in small transactions ended the node
 - [disk-bulk-updates-copy-large-values](disk-bulk-updates-copy-large-values.md): Thirty updates of 40 MiB took 800
 - [disk-cold-reads-never-freed](disk-cold-reads-never-freed.md): Rows that were read from the disk stayed in memory

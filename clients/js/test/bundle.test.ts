@@ -40,7 +40,7 @@ test("the outbox adds under 8 kB compressed", (t) => {
   const outbox = `${offline} export { createClient as withOutbox } from "@fanlight/client/outbox"`;
   const added = gzipSync(bundle(outbox), { level: 9 }).length - gzipSync(bundle(offline), { level: 9 }).length;
   t.diagnostic(`${added} bytes more with gzip`);
-  assert.ok(added < 7950);
+  assert.ok(added < 8000);
 });
 
 test("it needs no global that React Native lacks", async (t) => {

@@ -58,10 +58,12 @@ export class Database {
   }
 
   /** Loses what the standby lacks, and gives how many notes that were. Nodes may have been some commits `ahead` of that. */
-  failOver(ahead = 0): number {
+  failOver(ahead = 0, { copies = true } = {}): number {
     this.replicated -= ahead;
-    this.copied = this.replicated;
-    this.history++;
+    if (copies) {
+      this.copied = this.replicated;
+      this.history++;
+    }
     return this.commits.splice(this.replicated).filter(({ note }) => note).length;
   }
 }

@@ -182,6 +182,69 @@ for (const restarts of [false, true]) {
   });
 }
 
+test("confirmed writes are sent again if a failover loses them and keeps the history's name", async (t) => {
+  const world = office(t);
+  const { client, waiting } = world.tab(ann);
+  for (const text of ["a", "b", "c"]) await client.write("add", text);
+  await world.pass(2000);
+  world.nodesUp = false;
+  world.db.failOver(2, { copies: false });
+  await world.pass(2500);
+  await client.write("add", "d");
+  world.nodesUp = true;
+  await world.pass(10_000);
+  assert.deepEqual([world.db.notesOf(ann), waiting()], [["a", "b", "c", "d"], []]);
+});
+
+test("a new connection sends no confirmed write again that the database has, or that nodes have forgotten", async (t) => {
+  const world = office(t);
+  const { client } = world.tab(ann);
+  await client.write("add", "a");
+  for (const forgotten of [0, 1]) {
+    await world.pass(2000);
+    world.db.copied = forgotten;
+    world.nodesUp = false;
+    await world.pass(500);
+    world.nodesUp = true;
+    await world.pass(5000);
+  }
+  await world.pass(60_000);
+  assert.deepEqual([world.db.commits.length, writesIn(world.disk)], [1, []]);
+});
+
+test("a client that nothing uses sends a write again that a failover lost, and then rests", async (t) => {
+  const world = office(t);
+  const first = world.tab(ann);
+  await first.client.write("add", "a");
+  await world.pass(1000);
+  first.kill();
+  world.db.failOver(1);
+  world.tab(ann);
+  await world.pass(6000);
+  assert.deepEqual([world.db.notesOf(ann), world.sockets.length], [["a"], 0]);
+});
+
+test("no sign-out erases a write that is due again", async (t) => {
+  const world = office(t);
+  const { proxy } = world;
+  const first = world.tab(ann);
+  await first.client.write("add", "a");
+  await world.pass(1000);
+  world.proxy = noSignal;
+  world.nodesUp = false;
+  world.db.failOver(1);
+  await world.pass(500);
+  world.nodesUp = true;
+  while (first.waiting().length === 0) await world.pass(50);
+  await assert.rejects(first.client.signOut(), { count: 1 });
+  await world.tab("bob@acme").client.signOut();
+  await assert.rejects(world.tab(ann).client.signOut(), { count: 1 });
+  world.proxy = proxy;
+  world.tab(ann);
+  await world.pass(6000);
+  assert.deepEqual(world.db.notesOf(ann), ["a"]);
+});
+
 test("a write that is due again shows until it has gone, also after a start with no signal", async (t) => {
   const world = office(t);
   const { proxy } = world;

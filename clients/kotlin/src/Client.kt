@@ -14,6 +14,7 @@ import kotlinx.coroutines.withContext
 import okhttp3.Dispatcher
 import okhttp3.OkHttpClient
 import java.util.concurrent.TimeUnit
+import java.util.concurrent.atomic.AtomicInteger
 
 /**
  * One user's connection to a cluster. It carries any number of subscriptions and moves them all together, one whole
@@ -67,6 +68,7 @@ public class Client(
     internal val waits = Waits(this)
     internal val shelf = store?.let { Shelf(this, it, digest(name)) }
     private val sender = Sender(this, writes, writeTimeoutMs)
+    private val unsavedWrites = AtomicInteger()
 
     /** Why the client has ended. */
     internal var error: FanlightException? = null
@@ -120,7 +122,10 @@ public class Client(
      * Saves a write, and gives its id. It is sent when that is possible, also after a restart. Writes are saved in the order
      * of their calls, also if a caller is cancelled, as a screen is that closes.
      */
-    public suspend fun write(name: String, args: String): String = scope.async { outbox.add(name, args) }.await()
+    public suspend fun write(name: String, args: String): String {
+        unsavedWrites.incrementAndGet()
+        return scope.async { outbox.add(name, args) }.apply { invokeOnCompletion { unsavedWrites.decrementAndGet() } }.await()
+    }
 
     /** Replaces the token, also on the open connection. For another user, make another client. */
     public fun setToken(token: String) {
@@ -143,6 +148,7 @@ public class Client(
     override fun close() {
         shelf?.closing()
         post { end(closedError()) }
+        if (unsavedWrites.get() > 0) outbox.closing()
     }
 
     /** Closes the client, and erases every user's saved rows. Writes are never dropped without a word: see [Unsent]. */

@@ -1,6 +1,7 @@
 package fanlight
 
 import kotlinx.coroutines.CoroutineStart
+import kotlinx.coroutines.Job
 import kotlinx.coroutines.async
 import kotlinx.coroutines.coroutineScope
 import kotlinx.coroutines.delay
@@ -10,10 +11,12 @@ import kotlinx.coroutines.flow.asStateFlow
 import kotlinx.coroutines.flow.distinctUntilChanged
 import kotlinx.coroutines.flow.first
 import kotlinx.coroutines.flow.map
+import kotlinx.coroutines.joinAll
 import kotlinx.coroutines.launch
 import kotlinx.coroutines.sync.Mutex
 import kotlinx.coroutines.sync.withLock
 import java.security.SecureRandom
+import java.util.concurrent.CopyOnWriteArraySet
 
 /** The writes of the client's user that have no receipt yet, or were refused. Its methods throw if the store fails. */
 public class Outbox internal constructor(
@@ -34,6 +37,15 @@ public class Outbox internal constructor(
 
     /** Whether any confirmed write is kept. */
     private val keeps = MutableStateFlow(false)
+
+    /** The keys of the confirmed writes for which the present link has answered. */
+    private val vouched = mutableSetOf<String>()
+
+    /** The others. A failover can lose a write and keep the history's name, so each link is asked about them. */
+    private val doubted = MutableStateFlow(emptyList<Entry>())
+
+    /** Clients that were closed just before may still be saving writes. */
+    private val predecessors = ArrayList(lastSaves)
 
     /** Those of the person [user] by their ids, with null for one that cannot be read. */
     private var entries = mutableMapOf<String, Entry?>()
@@ -87,7 +99,9 @@ public class Outbox internal constructor(
         when (answer) {
             is Answer.Applied -> {
                 val position = client.position
-                entries[entry.write.id] = entry.copy(write = entry.write.copy(error = null), confirmedIn = history, confirmedAtMs = System.currentTimeMillis())
+                val confirmed = entry.copy(confirmedIn = history, confirmedAtMs = System.currentTimeMillis(), receipt = answer.receipt, dueAgain = false)
+                entries[entry.write.id] = confirmed.copy(write = entry.write.copy(error = null))
+                vouched.add(entry.key)
                 if (client.results.heldUpBefore(position)) lacking.add(entry.write.id)
                 client.scope.launch { runCatching { noteInStore(entry.write.id, position) } } // Otherwise the next start sends it again.
             }
@@ -111,15 +125,49 @@ public class Outbox internal constructor(
 
     /** A failover can lose a commit that a node has seen. So a write is kept for a while, and is due again in another history. */
     internal suspend fun tendConfirmed(): Nothing = coroutineScope {
-        launch { client.results.version.map { client.results.place.history }.distinctUntilChanged().collect { publish() } }
+        launch {
+            client.results.version.map { client.results.place.history }.distinctUntilChanged().collect {
+                publish()
+                if (client.link?.served == true) markDueAgain { !isDone(it) }
+            }
+        }
+        launch { while (true) vouchFor(doubted.first { it.isNotEmpty() }) }
         forgetOutlasted()
+    }
+
+    /** Hears that another link serves the client. */
+    internal fun doubtConfirmed() {
+        vouched.clear()
+        publish()
+    }
+
+    /** A failover loses the end of the log, so the last answers for all. */
+    private suspend fun vouchFor(kept: List<Entry>) {
+        val lost = try {
+            client.waits.await(kept.last().receipt ?: "0/0", pastMigrations = false)
+            emptyList()
+        } catch (error: WriteException) {
+            if (error.lost) kept.map { it.receipt } else emptyList()
+        }
+        markDueAgain { it.receipt in lost || !isDone(it) }
+        kept.mapTo(vouched) { it.key }
+        publish()
+    }
+
+    /** A sign-out, or a start with no signal, would take them for done. */
+    private suspend fun markDueAgain(which: (Entry) -> Boolean): Unit = turn.withLock {
+        for (entry in entries.values.filterNotNull().filter { it.confirmedIn != 0L && !it.dueAgain && which(it) }) {
+            val due = entry.copy(dueAgain = true)
+            runCatching { put(due) }.onFailure { entries[due.write.id] = due }
+        }
+        publish()
     }
 
     private suspend fun forgetOutlasted(): Nothing {
         while (true) {
             keeps.first { it }
             val (seen, kept) = now() to entries.values.filterNotNull().filter(::isDone)
-            while (!client.freshness.covers(seen + KEPT_MS)) delay(LOOK_EVERY_MS)
+            while (!client.freshness.covers(seen + KEPT_MS) || doubted.value.isNotEmpty()) delay(LOOK_EVERY_MS)
             runCatching { edit { for (entry in kept) if (entries[entry.write.id] == entry && isDone(entry) && entry.write.id !in lacking) remove(entry.write.id) } }
         }
     }
@@ -127,11 +175,14 @@ public class Outbox internal constructor(
     /** While results are stale a failover may be under way, and a later write could pass one that it has lost. */
     internal suspend fun awaitTurn() {
         client.results.version.first { !keeps.value || client.freshness.leftMs > 0 }
+        doubted.first { it.isEmpty() }
     }
 
     /** After a day the server may have forgotten a write's key, and would apply it twice. */
+    private fun isKept(entry: Entry) = System.currentTimeMillis() - entry.confirmedAtMs <= REPEATED_WITHIN_MS
+
     private fun isDone(entry: Entry) = entry.confirmedIn != 0L &&
-        (client.results.place.history in setOf(0L, entry.confirmedIn) || System.currentTimeMillis() - entry.confirmedAtMs > REPEATED_WITHIN_MS)
+        (!isKept(entry) || !entry.dueAgain && client.results.place.history in setOf(0L, entry.confirmedIn))
 
     internal fun isFirst(entry: Entry): Boolean {
         publish()
@@ -142,6 +193,7 @@ public class Outbox internal constructor(
 
     /** Gives how many are left. If the client never knew its user, those of all count. */
     internal suspend fun leave(discard: Boolean): Int {
+        predecessors.joinAll()
         val writer = lastWriter ?: return onDisk { store().keys().count { it.startsWith(WRITES) } }
         return edit(writer) {
             // One that was saved under no name may be another database's.
@@ -149,6 +201,13 @@ public class Outbox internal constructor(
             for (id in ours - if (discard) emptySet() else unsent().keys) remove(id)
             ours.count { it in entries }
         }
+    }
+
+    /** Any thread may call it, after the last [add]. A write that still waits for a first token is never saved. */
+    internal fun closing() {
+        val saving = client.scope.launch { if (client.tokens.claims != null) turn.withLock {} }
+        lastSaves.add(saving)
+        saving.invokeOnCompletion { lastSaves.remove(saving) }
     }
 
     private fun ownerOf(claims: Claims) = digest(listOf(cluster, claims.writer(writerClaims)))
@@ -190,6 +249,7 @@ public class Outbox internal constructor(
     private fun store() = checkNotNull(store) { "writes need a store" }
 
     private suspend fun load(person: String) {
+        predecessors.joinAll()
         entries = onDisk {
             val ids = store().keys().filter { it.startsWith("$WRITES$person-") }
             ids.mapNotNull { id -> read(id)?.let { id to Entry.decode(id, it) } }
@@ -229,7 +289,8 @@ public class Outbox internal constructor(
         shown.value = own.filter { !isDone(it) || it.write.id in lacking }.map { it.write }
         others.value = if (claims == null) 0 else unsent().size - own.count { !isDone(it) }
         keeps.value = own.any(::isDone)
-        first.value = own.find { it.write.refusal == null && !isDone(it) }?.let { it.copy(write = it.write.copy(error = null)) }
+        doubted.value = own.filter { isDone(it) && isKept(it) && it.key !in vouched }
+        first.value = own.find { it.write.refusal == null && !isDone(it) }?.let { it.copy(write = it.write.copy(error = null), dueAgain = false) }
     }
 
     /** The clock puts it after those that cannot be read just now. */
@@ -248,6 +309,7 @@ public class Outbox internal constructor(
         const val REPEATED_WITHIN_MS = 24 * 60 * 60 * 1000L
         const val LOOK_EVERY_MS = 10_000L
         val random = SecureRandom()
+        val lastSaves = CopyOnWriteArraySet<Job>()
 
         fun randomHex() = ByteArray(16).also(random::nextBytes).toHexString()
     }

@@ -85,6 +85,7 @@ internal class Session(private val client: Client, private val link: Link, priva
             link.served = true
             client.emit(Event.Connected(link.node.url))
             client.shelf?.served()
+            client.outbox.doubtConfirmed()
         }
         client.freshness.judge() // The process may have been held up since the read.
         client.results.advance(record)

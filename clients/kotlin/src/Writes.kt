@@ -50,6 +50,7 @@ public enum class Unsent { KEEP_AND_THROW, KEEP, DISCARD }
 /**
  * A write as the store has it. Only under the same [owner] is it shown or sent. [database] stands for its client's name,
  * if that had one. [confirmedIn] is the history in which a node has seen its commit, or zero, and [confirmedAtMs] when.
+ * That commit has the [receipt]. It is [dueAgain] once a client has found that a failover may have lost it.
  */
 internal data class Entry(
     val owner: String,
@@ -59,6 +60,8 @@ internal data class Entry(
     val database: String?,
     val confirmedIn: Long = 0,
     val confirmedAtMs: Long = 0,
+    val receipt: String? = null,
+    val dueAgain: Boolean = false,
 ) {
     fun encode() = seal {
         string(owner)
@@ -70,6 +73,8 @@ internal data class Entry(
         cell(write.refusal?.message)
         cell(write.refusal?.code)
         cell(database)
+        cell(receipt)
+        byte(if (dueAgain) 1 else 0)
         fixed64(confirmedIn)
         int(confirmedAtMs)
     }
@@ -80,7 +85,7 @@ internal data class Entry(
             val write = SavedWrite(id, string(), string(), int())
             val (refusal, code) = cell() to cell()
             val entry = Entry(owner, order, key, write.copy(refusal = refusal?.let { Answer.Refused(it, code) }), database = null)
-            if (isEmpty) entry else entry.copy(database = cell(), confirmedIn = fixed64(), confirmedAtMs = int())
+            if (isEmpty) entry else entry.copy(database = cell(), receipt = cell(), dueAgain = byte() != 0, confirmedIn = fixed64(), confirmedAtMs = int())
         }
     }
 }

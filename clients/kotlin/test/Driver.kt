@@ -145,6 +145,7 @@ private class Run(private val socket: Socket) {
             "closeClient" -> client.close().also { report("reached", "closed") }
             "signOut" -> runBlocking { client.signOut(Unsent.DISCARD) }.also { report("reached", "signed out") }
             "write" -> report("reached", runBlocking { client.write("note", command["text"]) })
+            "beginWrite" -> scope.launch { client.write("note", command["text"]) }
             "answer" -> outcomes.trySend(command)
             "showWrites" -> with(client.outbox) {
                 runBlocking { ready() }

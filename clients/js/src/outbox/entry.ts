@@ -5,6 +5,7 @@
 // - `fanlight-outbox-marks/USER/ID/RETRIES` says what has become of it. The highest counts, so a slow tab undoes no retry.
 
 import { digest } from "../owner.js";
+import type { Receipt } from "../position.js";
 import type { Refusal } from "../writekey.js";
 import { parseArgs } from "./args.js";
 
@@ -33,7 +34,9 @@ export interface Mark {
   readonly sent?: Stand | undefined;
   readonly refusal?: Refusal | undefined;
   /** Where results had it, and when by the device's clock. It stays a while, since saved rows may lack it and a failover lose it. */
-  readonly confirmed?: { readonly stand: Stand; readonly at: number } | undefined;
+  readonly confirmed?:
+    | { readonly stand: Stand; readonly at: number; readonly receipt?: Receipt | undefined }
+    | undefined;
 }
 
 /** A saved write. */
@@ -46,10 +49,17 @@ export interface Entry extends Mark {
   readonly madeAt: number;
 }
 
+/** The stand of a confirmed write that some client has found due again. Any other must know that too. */
+export const nowhere: Stand = ["0", "0"];
+
+/** Whether a confirmed write may still be sent again. */
+export const isKept = ({ confirmed }: Entry): boolean => !!confirmed && Date.now() - confirmed.at < keptAtMostMs;
+
 /** Whether a write is to be sent by a client whose rows are of a history. A new one may lack what was confirmed in the last. */
-export const isDue = ({ refusal, confirmed }: Entry, history: bigint): boolean =>
-  !refusal &&
-  (!confirmed || (!!history && confirmed.stand[0] !== `${history}` && Date.now() - confirmed.at < keptAtMostMs));
+export function isDue(entry: Entry, history: bigint): boolean {
+  const last = entry.confirmed?.stand[0];
+  return !entry.refusal && (!last || (isKept(entry) && (last === "0" || (!!history && last !== `${history}`))));
+}
 
 /** Tabs that retry one write at once must agree on its next key. */
 export const keyAfter = (key: string): string => key.slice(0, key.indexOf("-") + 1) + digest(key).slice(0, 32);

@@ -77,8 +77,10 @@ export class Queue implements Outbox {
     });
     client.connection.tokenListeners.add(() => this.#current());
     client.onEvent(({ kind }) => {
-      if (kind === "connected") this.wake();
-      else if (kind === "failed") this.#failed();
+      if (kind === "connected") {
+        this.#account?.sender.vouched.clear();
+        this.wake();
+      } else if (kind === "failed") this.#failed();
       else if (kind === "step" || kind === "progress" || kind === "stale") this.#advanced(kind);
     });
     this.#current();
@@ -241,13 +243,13 @@ export class Queue implements Outbox {
     const { place, freshness } = this.client.results;
     if (kind === "step") this.#guesses.stepped();
     if (!account || this.#closed) return;
+    const { entries, scope, sender } = account;
     if (place.history !== this.#history) {
       this.#history = place.history;
-      this.#reread();
+      entries.edit(async () => kind === "stale" || sender.markDueAgain()).catch(this.#report);
     }
-    if (freshness.isStale || performance.now() - this.#retiredAt < retireEveryMs) return;
+    if (freshness.isStale || performance.now() - this.#retiredAt < retireEveryMs || sender.doubted[0]) return;
     this.#retiredAt = performance.now();
-    const { entries, scope } = account;
     const old = () =>
       scope.covered.filter((id) => {
         const { stand, at = 0 } = entries.byID.get(id)?.confirmed ?? {};
@@ -256,10 +258,10 @@ export class Queue implements Outbox {
     if (old().length > 0) entries.edit(() => this.#retire(entries, old())).catch(this.#report);
   }
 
-  /** Whether a write has left the outbox. One of another writer's is not sent again. */
+  /** Whether a write has left the outbox. This client's history says nothing of another writer's. */
   #hasLeft(entry: Entry | undefined): boolean {
     if (!entry?.confirmed) return false;
-    return !(isDue(entry, this.client.results.place.history) && this.#last?.writer.owns(entry.owner));
+    return !isDue(entry, this.#last?.writer.owns(entry.owner) ? this.client.results.place.history : 0n);
   }
 
   #unsent(entries: Entries, ids: readonly string[]): string[] {
@@ -353,7 +355,7 @@ export class Queue implements Outbox {
     });
     this.#show(writes, own.length === entries.byID.size ? 0 : scope.held.length);
     sender.look();
-    if (writes.every(({ refusal }) => refusal)) this.#restUnlessUsed();
+    if (writes.every(({ refusal }) => refusal) && !sender.doubted[0]) this.#restUnlessUsed();
   }
 
   #show(writes: readonly SavedWrite[], held: number): void {

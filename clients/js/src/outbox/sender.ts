@@ -1,13 +1,13 @@
 import { claimsOf } from "../claims.js";
 import type { Client } from "../client.js";
-import { asError } from "../errors.js";
+import { asError, type WriteError } from "../errors.js";
 import type { Store } from "../offline/shelf.js";
 import { isReceipt, type Receipt } from "../position.js";
 import { clearTimer, jitter, setTimer, type Timer } from "../time.js";
 import type { Refusal } from "../writekey.js";
 import { parseArgs } from "./args.js";
 import type { Entries } from "./entries.js";
-import { type Entry, isDue, type Stand } from "./entry.js";
+import { type Entry, isDue, isKept, nowhere, type Stand } from "./entry.js";
 import { alone } from "./tabs.js";
 import type { Writes } from "./write.js";
 import type { Writer } from "./writer.js";
@@ -53,6 +53,8 @@ export class Sender {
   #failures = 0;
   #timeouts = 0;
   #ended = false;
+  /** The keys of the confirmed writes for which the present connection has answered. */
+  readonly vouched = new Set<string>();
 
   constructor(
     private readonly owner: SenderOwner,
@@ -65,6 +67,11 @@ export class Sender {
     return this.entries.of(this.writer).find((entry) => isDue(entry, history));
   }
 
+  /** A failover can lose a write and keep the history's name, so each connection is asked about those that are kept. */
+  get doubted(): Entry[] {
+    return this.entries.of(this.writer).filter((entry) => isKept(entry) && !this.vouched.has(entry.key));
+  }
+
   get #stand(): Stand {
     const { history, position } = this.owner.client.results.place;
     return [`${history}`, `${position}`];
@@ -73,7 +80,7 @@ export class Sender {
   /** Starts or ends an attempt, as the outbox and the client now stand. */
   look(): void {
     const { client } = this.owner;
-    const first = this.#ended || client.offline || client.error ? undefined : this.#first;
+    const first = this.#ended || client.offline || client.error ? undefined : (this.#first ?? this.doubted[0]);
     if (!first || (this.#attempt?.key ?? first.key) !== first.key) this.#attempt?.ending.abort();
     if (!first || (this.failure && first.key !== this.failure.key)) this.#forgetFailures();
     if (first && !this.#attempt && !this.#rest) void this.#try(first);
@@ -130,12 +137,24 @@ export class Sender {
     const prepared = client.connection.tokens.ensure().then(() => client.results.keeper?.restored);
     await within(prepared, signal, receiptLimitMs, () => "no token came in time");
     // A failover may have lost a write that was confirmed just before. That one must go again first.
-    if (client.results.freshness.isStale && entries.of(this.writer).some(({ confirmed }) => confirmed)) {
-      await within(client.wait("0/0", signal), signal, receiptLimitMs, () => "no node has answered in time");
+    const { doubted } = this;
+    let lost: Entry[] | undefined;
+    if (doubted[0] || (client.results.freshness.isStale && entries.of(this.writer).some(isKept))) {
+      // A failover loses the end of the log, so the last answers for all.
+      const asked = client.wait(doubted.at(-1)?.confirmed?.receipt ?? "0/0", signal).catch((error: WriteError) => {
+        if (!error.outcome) throw error;
+        if (error.outcome === "lost") lost = doubted;
+      });
+      await within(asked, signal, receiptLimitMs, () => "no node has answered in time");
     }
     await client.results.keeper?.look();
     if (signal.aborted) return;
-    const entry = await entries.edit(() => this.#takeFirst());
+    const entry = await entries.edit(async () => {
+      await this.markDueAgain(lost);
+      for (const { key } of doubted) this.vouched.add(key);
+      // Another connection may have come meanwhile.
+      return this.doubted[0] ? undefined : this.#takeFirst();
+    });
     if (!entry || signal.aborted) return;
     this.#attempt!.key = entry.key;
 
@@ -155,13 +174,26 @@ export class Sender {
       const shows = await within(seen, signal, receiptLimitMs, () => "no node has confirmed the write in time");
       if (shows && !refusal) owner.arrived(entry.key);
     }
-    const confirmed = { stand: this.#stand, at: Date.now() };
+    const confirmed = { stand: this.#stand, at: Date.now(), receipt };
+    this.vouched.add(entry.key);
     await entries.edit(async () => {
       const saved = await entries.get(entry.id);
       if (saved?.key !== entry.key) return;
       if (refusal) await entries.markAnyway(saved, { refusal, confirmed: undefined });
       else await entries.mark(saved, { confirmed }).catch(() => entries.remove(entry.id, "confirmed"));
     });
+  }
+
+  /** A sign-out, or a start with no signal, would take them for done. */
+  async markDueAgain(lost?: readonly Entry[]): Promise<void> {
+    for (const entry of this.entries.of(this.writer)) {
+      const { confirmed } = entry;
+      if (!confirmed || confirmed.stand[0] === "0") continue;
+      const isLost = lost?.some(({ key }) => key === entry.key);
+      if (isLost || isDue(entry, this.owner.client.results.place.history)) {
+        await this.entries.markAnyway(entry, { confirmed: { ...confirmed, stand: nowhere } });
+      }
+    }
   }
 
   async #takeFirst(): Promise<Entry | undefined> {

@@ -146,6 +146,12 @@ test("a function's body is sent as it is", () => {
   );
 });
 
+test("an escaped text may be as long as a photo", () => {
+  const photo = `SELECT E'\\\\x${"ab".repeat(8_000_000)}'';END;\\''\n  ';END;\\''`;
+  const rewritten = rewriteStatements(`${photo}; END`, (statement) => (statement === "end" ? "RELEASE" : undefined));
+  assert.ok(rewritten === `${photo};RELEASE`);
+});
+
 test("quoted text is sent as it is", async () => {
   await applyOnce(pool, newWrite(), async (db) => {
     const { rows } = await db.query(String.raw`SELECT ';END;' AS ";END;", E'\';END;' AS b, $x$;END;$$$x$ AS c -- ;END`);
