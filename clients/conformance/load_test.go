@@ -41,7 +41,7 @@ func nameOf(t *testing.T, address string) protocol.Name {
 // advise gives the node's one client advice, as soon as it has signed in.
 func advise(t *testing.T, n *gt.Node, advice protocol.Advice) {
 	testkit.Eventually(t, "advice is given", func() bool {
-		n.Gateway.Advise(1, advice)
+		n.Gateway.Advise(advice)
 		return n.Metric("fanlight_moves_advised_total") == 1
 	})
 }
@@ -156,7 +156,7 @@ func TestAClientThatNoOtherNodeCouldResumeIsHeld(t *testing.T) {
 		first.Gateway.SetLoad(gateway.Load{HoldBeforeMicros: 1001})
 		first.Behind.Store(true)
 		s.expect(marks, "stale")
-		first.Gateway.Advise(1, protocol.Advice{From: nameOf(t, first.URL), To: nameOf(t, second.URL)})
+		first.Gateway.Advise(protocol.Advice{From: nameOf(t, first.URL), To: nameOf(t, second.URL)})
 		time.Sleep(4 * time.Second)
 		if second.Metric("fanlight_connections")+second.Metric("fanlight_connections_closed_total") > 0 {
 			t.Error("it looked at another node")

@@ -10,10 +10,12 @@ import (
 )
 
 // firstAdviceGap is how long a client that has not followed advice gets no more. It grows fourfold each
-// time, up to maxAdviceGap, since such a client probably has nowhere to go.
+// time, up to maxAdviceGap, since such a client probably has nowhere to go. At a node that is stopping, it has no
+// better chance than to try again after stoppingAdviceGap.
 const (
-	firstAdviceGap = 20 * time.Second
-	maxAdviceGap   = time.Hour
+	firstAdviceGap    = 20 * time.Second
+	maxAdviceGap      = time.Hour
+	stoppingAdviceGap = time.Second
 )
 
 var errOverloaded = &delivery.Refusal{Message: "this node is overloaded, and another one is not", RetryAfter: time.Second}
@@ -27,6 +29,8 @@ type Load struct {
 	Crowded bool
 	// TurnAway refuses every hello.
 	TurnAway bool
+	// Stopping says that the node is handing its clients over.
+	Stopping bool
 	// Standing has a pong's flags besides protocol.Ready.
 	Standing protocol.Standing
 	// HoldBeforeMicros keeps the clients here whose last commit is older than that. Only this node
@@ -34,10 +38,10 @@ type Load struct {
 	HoldBeforeMicros int64
 }
 
-// advised says when a connection may next be given advice.
+// advised says when a connection was last given advice, and how long after that it may get more.
 type advised struct {
-	notBefore time.Time
-	gap       time.Duration
+	at  time.Time
+	gap time.Duration
 }
 
 // SetLoad replaces the Load, which starts as the zero one.
@@ -63,24 +67,26 @@ func (g *Gateway) Advisable() int {
 // Handshakes counts those that wait for a core.
 func (g *Gateway) Handshakes() int { return g.gate.waiting() }
 
-// Advise gives advice to up to count clients among those that take it. It ends no connection: a client
+// HandshakeWait is how long the first of them has waited.
+func (g *Gateway) HandshakeWait() time.Duration { return g.gate.longestWait() }
+
+// Advise gives each piece of advice to a client that takes it, as far as there are such. It ends no connection: a client
 // goes only once it has a better one.
-func (g *Gateway) Advise(count int, advice protocol.Advice) {
+func (g *Gateway) Advise(advice ...protocol.Advice) {
 	var chosen []*connection
-	now := time.Now()
+	now, stopping := time.Now(), g.load.Load().Stopping
 	g.mu.Lock()
 	for c, last := range g.advisable {
-		if len(chosen) == count {
+		if len(chosen) == len(advice) {
 			break
 		}
-		if now.After(last.notBefore) && !c.held() {
-			gap := min(max(4*last.gap, firstAdviceGap), maxAdviceGap)
-			chosen, g.advisable[c] = append(chosen, c), advised{now.Add(gap), gap}
+		if since := now.Sub(last.at); (since > last.gap || stopping && since > stoppingAdviceGap) && !c.held() {
+			chosen, g.advisable[c] = append(chosen, c), advised{now, min(max(4*last.gap, firstAdviceGap), maxAdviceGap)}
 		}
 	}
 	g.mu.Unlock()
-	for _, c := range chosen {
-		c.reply(protocol.AppendAdvice(newBatch(), advice))
+	for i, c := range chosen {
+		c.reply(protocol.AppendAdvice(newBatch(), advice[i]))
 	}
 	g.metrics.advised.Add(float64(len(chosen)))
 }

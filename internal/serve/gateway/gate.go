@@ -232,6 +232,17 @@ func (g *gate) waiting() int {
 	return len(g.begun) + len(g.newcomers)
 }
 
+func (g *gate) longestWait() (wait time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, queue := range [...][]*handshake{g.begun, g.newcomers} {
+		if len(queue) > 0 {
+			wait = max(wait, time.Since(queue[0].queued))
+		}
+	}
+	return wait
+}
+
 // hungUp reports whether the socket is closed at either end, even if input is still unread.
 func (s *socket) hungUp() bool {
 	s.mu.Lock()

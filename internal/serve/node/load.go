@@ -51,6 +51,10 @@ func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics pr
 			coresInReach = (reading.Cores.Own + reading.Cores.Spare) * cores.Allowed()
 		}
 		reading.TailLag = n.engine.TailLag(reading.MeanLag)
+		reading.Wait = max(n.engine.ResumeWait(), front.HandshakeWait())
+		if reading.MeanLag > protocol.StaleAfter {
+			reading.Owed = n.engine.MeanOwed()
+		}
 		reading.Peers, reading.Majority = n.member.PeerLoads()
 		verdict := balancer.Judge(reading)
 		spare.Set(verdict.Load.Spare)
@@ -61,15 +65,15 @@ func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics pr
 		front.SetSpares(lookout.Judge(reading.Now, own, peers))
 		n.engine.HoldBackResumes(verdict.Pressed)
 		n.engine.HoldBackNew(verdict.Pressed || handshakes > 0)
-		load := gateway.Load{Pressed: verdict.Pressed, Crowded: n.engine.WaitingResumes() > manyResumes, TurnAway: verdict.TurnAway, Standing: verdict.Standing}
+		load := gateway.Load{Pressed: verdict.Pressed, Crowded: n.engine.WaitingResumes() > manyResumes, TurnAway: verdict.TurnAway, Stopping: stopping, Standing: verdict.Standing}
 		if verdict.Hold {
 			load.HoldBeforeMicros = holdBefore(n.engine.HeadMicros(), reading.Staleness, n.config.History)
 		}
 		front.SetLoad(load)
 		keepsWaiting = load.Crowded || keepsWaiting && handshakes > 0
 		n.engine.StopHistory(keepsWaiting)
-		if verdict.Advised > 0 {
-			front.Advise(verdict.Advised, verdict.Advice)
+		if len(verdict.Advice) > 0 {
+			front.Advise(verdict.Advice...)
 		}
 		switch was := n.overloaded.Swap(verdict.Overloaded); {
 		case verdict.Overloaded && !was:

@@ -25,6 +25,11 @@ type Load struct {
 	KnowsSpare bool
 	// Cores is how many it used in that second, or could have.
 	Cores float64
+	// Grant is how many more clients a second it can take, if KnowsGrant is set.
+	Grant      float64
+	KnowsGrant bool
+	// Delay adds up how late its deliveries were in each recent second.
+	Delay time.Duration
 	// Strained says that it may well stall for a moment, and go on.
 	Strained bool
 }

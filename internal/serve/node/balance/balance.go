@@ -1,13 +1,15 @@
 // Package balance decides whether a node is overloaded, whether it wants more clients, and how many of
 // its own it should advise to move. It is pure: readings go in, and a Verdict comes out.
 //
+// A node's weight says what part of the clients it can carry, and its grant how fast it can take more. Both are its own
+// to judge, and every wait counts in them. A node with more than its share advises clients within its peers' grants.
+//
 // Nothing here can flap, for three reasons. Each state has a gap between where it starts and where it
 // ends. Clients move only to a node that is asking for them, and it stops asking at its share. And a
-// node that was overloaded, or has cut its share, does not ask for a long time.
+// node that has cut its share does not raise it for a long time.
 package balance
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -38,26 +40,6 @@ const (
 	// A node is strained while it is pressed or has under strainedSpare of its cores to spare, and for strainFor after.
 	strainedSpare = 0.15
 	strainFor     = 2 * time.Second
-	// waryFor is how long it then asks for no clients.
-	waryFor = 5 * time.Minute
-	// It sheds its clients at the rate that would take shedTime for all, so that it stops at about as
-	// many as it can carry, and does not sink the next node with them.
-	shedTime = 10 * time.Second
-	// trendTime is how long it watches its backlog to tell whether it is catching up.
-	trendTime = 3 * time.Second
-
-	// A node asks for clients once it has been short of its share for shortAfter, by a part in startShort
-	// and leastShort more. It stops within a part in stopShort.
-	shortAfter = 2 * time.Second
-	startShort = 10
-	leastShort = 50
-	stopShort  = 50
-	// One that has cut its share sheds clients while it is over by a part in shedShare, and leastShort more.
-	// It does so lateHaste times as fast while it is pressed.
-	shedShare, lateHaste = 30, 2
-	// A node gets them at the rate that would fill it in fillTime, and near its share, that of a fillEnd.
-	fillTime = 30 * time.Second
-	fillEnd  = 2 * time.Second
 )
 
 // Reading is what a node knows at one moment.
@@ -69,6 +51,10 @@ type Reading struct {
 	Staleness time.Duration
 	// Lag is how far deliveries are behind the tables, TailLag the same for the latest users, and MeanLag the mean over all.
 	Lag, TailLag, MeanLag time.Duration
+	// Owed is the bytes of the log that the mean user has yet to get. It may be left out while that user is live.
+	Owed int64
+	// Wait is how long clients that arrive have been waiting, for their handshakes or their resumes.
+	Wait time.Duration
 	// Advisable counts those of Connections that take advice.
 	Connections, Advisable int
 	// Full says that it has hardly a file left for more, and Collecting that it is marking its heap.
@@ -95,9 +81,8 @@ type Verdict struct {
 	Hold bool
 	// Standing has a pong's flags besides protocol.Ready.
 	Standing protocol.Standing
-	// Advised is how many clients get Advice now.
-	Advised int
-	Advice  protocol.Advice
+	// Advice has one for each client that should get some now.
+	Advice []protocol.Advice
 	// HandedOver says that a stopping node should now send away the clients that it still has.
 	HandedOver bool
 }
@@ -110,23 +95,18 @@ type Balancer struct {
 	// DrainTime is how long a stopping node may take to be rid of its clients.
 	DrainTime time.Duration
 
-	handOver           *handOver
-	weight             weight
-	last               time.Duration
-	overloaded, asking bool
-	// timelyAt and filledAt are when the node was last neither late, nor short of clients.
-	timelyAt, filledAt, waryUntil time.Duration
+	handOver   *handOver
+	weight     weight
+	intake     intake
+	trend      trend
+	last       time.Duration
+	overloaded bool
+	// timelyAt is when the node was last not late.
+	timelyAt time.Duration
 	// patientUntil is patience after the tables were last fresh, and strainedUntil is strainFor after it was last strained.
 	patientUntil, strainedUntil time.Duration
-	// owed is the clients that it should have advised, which is less than one.
-	owed float64
-	// backlogs has the readings of the last trendTime.
-	backlogs []backlog
-}
-
-// backlog is how far the mean user was behind the primary at some time.
-type backlog struct {
-	at, behind time.Duration
+	// owed is the clients that it should have advised to go to each peer, which is less than one.
+	owed map[uint32]float64
 }
 
 // Judge takes the next Reading.
@@ -136,75 +116,57 @@ func (b *Balancer) Judge(r Reading) Verdict {
 	b.judgeLateness(r)
 	v := Verdict{Pressed: r.Lag > pressedLag || r.Staleness > pressedStaleness, Overloaded: b.overloaded}
 	v.Load = member.Load{Known: true, Name: uint32(b.Name), Connections: r.Connections, Ready: r.Fresh && !b.overloaded && !r.Keyless, Stopping: r.Stopping, Overloaded: b.overloaded}
-	v.Load.Calm = v.Load.Ready && !v.Pressed && r.TailLag < protocol.StaleAfter
-	v.Hold = b.catchesUp(r) || v.Load.Ready
+	v.Load.Calm = v.Load.Ready && !v.Pressed && r.TailLag < protocol.StaleAfter && r.Wait < swampedWait
+	v.Hold = b.trend.isWorthWaiting(r, b.History) || v.Load.Ready
 
 	// Only a calm node is worth leaving for. When the log itself is late, all hover around being ready.
-	var ready, calm []member.Load
-	allKnown := true
-	for _, peer := range r.Peers {
-		allKnown = allKnown && peer.Known
-		if peer.Ready {
-			ready = append(ready, peer)
-		}
-		if peer.Calm {
-			calm = append(calm, peer)
-		}
-	}
-	all := b.judgeShare(r, ready, &v)
+	spare := haveSpare(r.Peers)
+	v.TurnAway = b.overloaded && spare
 	if r.Fresh {
 		b.patientUntil = r.Now + patience
 	}
-	// A move costs far more than a second's deliveries. Where most nodes are pressed, moves would sink the rest.
-	spare := haveSpare(r.Peers)
+	allKnown := !slices.ContainsFunc(r.Peers, func(peer member.Load) bool { return !peer.Known })
 	if r.Majority && allKnown && (!spare || r.Now < b.patientUntil) {
 		v.Standing |= protocol.Stay
 	}
 	if v.Standing&protocol.Stay != 0 && max(r.Lag, r.TailLag) > busyLag && !r.Stopping {
 		v.Standing |= protocol.Busy
 	}
-	v.TurnAway = b.overloaded && spare
-	if r.Stopping {
-		b.judgeStop(r, elapsed, &v)
-		return v
-	}
 
-	var targets []member.Load
-	var perSecond float64
-	if v.TurnAway {
-		targets, perSecond = calm, max(float64(r.Connections)/shedTime.Seconds(), 1)
-	} else if v.Load.Ready && spare && !anyStopping(r.Peers) {
-		targets, perSecond = give(v.Load, ready, all)
-		if v.Pressed && all.isShedding(v.Load) {
-			perSecond *= lateHaste
-		}
-	}
-	if b.owed += perSecond * elapsed.Seconds(); b.owed >= 1 && len(targets) > 0 {
-		v.Advised = int(b.owed)
-		b.owed -= float64(v.Advised)
-		to := targets[rand.IntN(len(targets))]
-		v.Advice = protocol.Advice{From: b.Name, To: protocol.Name(to.Name), Looks: 1 + len(r.Peers)/len(targets)}
+	b.judgeWeight(r, elapsed, &v)
+	all := sharesOf(v.Load, r.Peers)
+	b.intake.judge(r, elapsed, all, b.weight.hasSurplus, &v)
+	switch {
+	case r.Stopping:
+		b.judgeStop(r, elapsed, all, &v)
+	case all.isInTrouble(v.Load):
+		v.Advice = b.advise(r, all.shed(v.Load, r.Peers, v.TurnAway), elapsed)
+	case !anyStopping(r.Peers):
+		v.Advice = b.advise(r, all.give(v.Load, r.Peers), elapsed)
 	}
 	return v
 }
 
-// judgeShare says in a verdict how the node stands for cores, and whether it has room. It gives the shares of the ready nodes.
-func (b *Balancer) judgeShare(r Reading, ready []member.Load, v *Verdict) shares {
-	own := member.Load{Ready: true, Connections: r.Connections, Cut: b.weight.cut}
-	all := sharesOf(append(slices.Clip(ready), own))
-	b.judgeWeight(r, v.Pressed, ready, all.of(own))
-	measured := b.weight.last
-	if v.Pressed || measured.Known && measured.Spare < strainedSpare {
+// judgeWeight says in a verdict how the node stands for cores, and what it makes of that.
+func (b *Balancer) judgeWeight(r Reading, elapsed time.Duration, v *Verdict) {
+	w := &b.weight
+	v.Load.Cut = w.cut
+	all := sharesOf(v.Load, r.Peers)
+	w.noteLag(r.Lag, elapsed)
+	if r.Cores != nil {
+		w.judge(r, v.Load, v.Pressed, all)
+	}
+	switch {
+	case v.TurnAway && r.Connections > leastShort:
+		w.lower(r.Now, float64(r.Connections)/all.of(v.Load))
+		w.holdUntil = max(w.holdUntil, r.Now+waryFor)
+	case !r.Fresh || b.intake.asking && r.Now >= b.strainedUntil:
+		w.forget() // Catching up and filling up take cores too, but only for a while.
+	}
+	if v.Pressed || w.last.Known && w.last.Spare < strainedSpare {
 		b.strainedUntil = r.Now + strainFor
 	}
-	v.Load.Cut, v.Load.KnowsSpare, v.Load.Spare, v.Load.Strained = b.weight.cut, measured.Known, measured.Spare, r.Now < b.strainedUntil
-	b.judgeShortage(r, v.Load.Ready, all.of(v.Load))
-	relieves := r.Now >= b.waryUntil && all.relieves(v.Load, r.Peers)
-	v.Load.Room = (b.asking || relieves) && v.Load.Calm && mayGrow(r, v.Load, ready) || v.Load.Ready && makesRoom(r, own)
-	if v.Load.Room {
-		v.Standing |= protocol.Room
-	}
-	return all
+	v.Load.Cut, v.Load.KnowsSpare, v.Load.Spare, v.Load.Delay, v.Load.Strained = w.cut, w.last.Known, w.last.Spare, w.delay, r.Now < b.strainedUntil
 }
 
 func (b *Balancer) judgeLateness(r Reading) {
@@ -212,9 +174,6 @@ func (b *Balancer) judgeLateness(r Reading) {
 		b.timelyAt = r.Now
 	}
 	b.overloaded = r.Now-b.timelyAt >= overloadAfter || b.overloaded && (r.Lag > recoveredLag || r.TailLag > protocol.StaleAfter)
-	if b.overloaded && r.Connections > leastShort {
-		b.waryUntil = r.Now + waryFor
-	}
 }
 
 // haveSpare reports whether at least half of some peers are calm.
@@ -226,60 +185,4 @@ func haveSpare(peers []member.Load) bool {
 		}
 	}
 	return calm > 0 && 2*calm >= len(peers)
-}
-
-// catchesUp reports whether the backlog, at its recent pace, will be gone within History. Otherwise clients
-// must be free to go even at the cost of a reset, or no other node could end the overload.
-func (b *Balancer) catchesUp(r Reading) bool {
-	now := backlog{r.Now, r.MeanLag + r.Staleness}
-	b.backlogs = append(b.backlogs, now)
-	for r.Now-b.backlogs[0].at > trendTime {
-		b.backlogs = b.backlogs[1:]
-	}
-	then := b.backlogs[0]
-	return (then.behind-now.behind).Seconds()*b.History.Seconds() > now.behind.Seconds()*trendTime.Seconds()
-}
-
-func (b *Balancer) judgeShortage(r Reading, ready bool, share float64) {
-	enough := shortOf(share)
-	if b.asking {
-		enough = share/stopShort + 1
-	}
-	if !ready || r.Now < b.waryUntil || share-float64(r.Connections) <= enough {
-		b.filledAt = r.Now
-	}
-	b.asking = r.Now-b.filledAt >= shortAfter
-}
-
-// judgeWeight takes the node's share at its present weight.
-func (b *Balancer) judgeWeight(r Reading, pressed bool, ready []member.Load, share float64) {
-	if r.Cores != nil {
-		b.weight.judge(r, pressed, ready, share)
-	}
-	switch {
-	case b.overloaded && r.Connections > leastShort:
-		b.weight.lower(r.Now, float64(r.Connections)/share)
-		b.weight.holdUntil = max(b.weight.holdUntil, b.waryUntil)
-	case !r.Fresh || b.asking && r.Now >= b.strainedUntil:
-		b.weight.forget() // Catching up and filling up take cores too, but only for a while.
-	}
-}
-
-// give finds the peers that ask for clients, and this node's part of the rate at which they get them.
-// Nodes give in proportion to what they have beyond their shares.
-func give(own member.Load, ready []member.Load, all shares) (targets []member.Load, perSecond float64) {
-	excess := -all.short(own)
-	if excess <= 0 {
-		return nil, 0
-	}
-	allExcess := excess
-	for _, peer := range ready {
-		short := all.short(peer)
-		allExcess += max(-short, 0)
-		if peer.Room && short > 0 {
-			targets = append(targets, peer)
-			perSecond += min(all.of(peer)/fillTime.Seconds(), short/fillEnd.Seconds())
-		}
-	}
-	return targets, perSecond * excess / allExcess
 }

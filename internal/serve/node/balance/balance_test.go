@@ -5,85 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fanlight/fanlight/internal/base/cores"
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 	"github.com/fanlight/fanlight/internal/format/protocol"
 )
-
-// model is a node whose deliveries fall behind while it has more clients than it can carry.
-type model struct {
-	Balancer
-	connections, capacity int
-	lag                   time.Duration
-	keyless, stopping     bool
-	verdict               Verdict
-	// machine, if set, decides the lag in place of capacity.
-	machine *machine
-}
-
-// fleet has clients that follow advice half a second after they get it, if the other node still suits them.
-type fleet struct {
-	nodes   []*model
-	now     time.Duration
-	advised []advised
-	moves   int
-}
-
-type advised struct {
-	at       time.Duration
-	from, to *model
-}
-
-func newFleet(connections ...int) *fleet {
-	f := &fleet{}
-	for i, count := range connections {
-		f.nodes = append(f.nodes, &model{Balancer: Balancer{Name: protocol.Name(i), History: time.Minute, DrainTime: 10 * time.Second}, connections: count, capacity: 20_000})
-	}
-	return f
-}
-
-func (f *fleet) run(length time.Duration) {
-	for end := f.now + length; f.now < end; f.now += Every {
-		var loads []member.Load
-		for _, n := range f.nodes {
-			loads = append(loads, n.verdict.Load)
-		}
-		for i, n := range f.nodes {
-			var measured *cores.Use
-			if n.machine != nil {
-				n.lag, measured = n.machine.work(f.now, n.connections)
-			} else {
-				n.lag = max(n.lag+Every*time.Duration(n.connections-n.capacity)/time.Duration(n.capacity), 0)
-			}
-			peers := slices.Delete(slices.Clone(loads), i, i+1)
-			n.verdict = n.Judge(Reading{Now: f.now, Fresh: !n.stopping, Stopping: n.stopping, Advisable: n.connections, Lag: n.lag, MeanLag: n.lag, Connections: n.connections, Keyless: n.keyless, Cores: measured, Full: n.connections >= nearlyFull, Peers: peers, Majority: true})
-			for range n.verdict.Advised {
-				if n.verdict.Hold && n.lag > n.History*3/4 {
-					break
-				}
-				f.advised = append(f.advised, advised{f.now + 500*time.Millisecond, n, f.nodes[n.verdict.Advice.To]})
-			}
-		}
-		for ; len(f.advised) > 0 && f.advised[0].at <= f.now; f.advised = f.advised[1:] {
-			if a := f.advised[0]; a.to.verdict.Load.Room || a.to.verdict.Load.Ready && a.from.lag > protocol.StaleAfter {
-				a.from.connections--
-				a.to.connections++
-				f.moves++
-				if a.to.machine != nil {
-					a.to.machine.backlog += moveCost
-				}
-			}
-		}
-	}
-}
-
-func (f *fleet) mustRest(t *testing.T, length time.Duration) {
-	t.Helper()
-	moves := f.moves
-	if f.run(length); f.moves != moves {
-		t.Errorf("%d more clients moved", f.moves-moves)
-	}
-}
 
 func TestEmptyNodesGetTheirShareAndNoMore(t *testing.T) {
 	for _, test := range []struct{ nodes, empty, share int }{{2, 1, 200}, {3, 1, 12_500}, {20, 1, 12_500}, {20, 5, 12_500}, {50, 1, 16_800}} {
@@ -187,7 +111,7 @@ func TestLateClientsAreHeldOnlyByANodeThatCatchesUp(t *testing.T) {
 			f := newFleet(test.connections, 0)
 			late, other := f.nodes[0], f.nodes[1]
 			late.lag, other.lag, other.connections = 55*time.Second, time.Minute, other.capacity
-			f.run(trendTime)
+			f.run(leastTrend)
 			other.lag, other.connections, other.capacity = 0, 0, 100_000
 			for late.lag > late.History*3/4 && f.now < 2*time.Minute {
 				f.run(Every)
@@ -250,5 +174,32 @@ func TestANodeWhoseLatestUsersAreFarBehindWantsNoMoreUntilTheyAreLive(t *testing
 	}
 	if v := b.Judge(Reading{Now: now, Fresh: true, Lag: time.Second}); v.Standing&protocol.Busy != 0 {
 		t.Error("a node that may be cut off hushes its clients")
+	}
+}
+
+func TestClientsPastTheHistoryAreHeldThroughABurst(t *testing.T) {
+	const history, takes = 10 * time.Second, 50 * time.Second
+	peers := []member.Load{{Known: true, Ready: true, Calm: true}}
+	for name, test := range map[string]struct {
+		// advance is the part of the passing time by which users get on, and written the bytes that other commits add in a second.
+		advance float64
+		written int64
+		held    bool
+	}{
+		"on a quiet database":            {0.01, 0, true},
+		"beside more than it works off":  {0.01, 1 << 20, true},
+		"that was written over 15 s":     {0.3, 1 << 10, true},
+		"but not if the load has no end": {0.3, 1 << 20, false},
+	} {
+		b, held := Balancer{History: history}, true
+		for now := time.Duration(0); now < takes; now += Every {
+			lag := time.Duration(float64(now) * (1 - test.advance))
+			owed := 10*(takes-now).Milliseconds() + test.written*now.Milliseconds()/1000
+			v := b.Judge(Reading{Now: now, Fresh: true, Lag: lag, MeanLag: lag, Owed: owed, Connections: 600, Peers: peers, Majority: true})
+			held = held && (v.Hold || lag < history*3/4)
+		}
+		if held != test.held {
+			t.Errorf("%s: held is %t", name, held)
+		}
 	}
 }

@@ -1,7 +1,6 @@
 package balance
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -13,81 +12,46 @@ import (
 // Meanwhile the others make room for them.
 
 const (
-	// A move costs as much as many seconds of deliveries. So the advice takes adviceShare of DrainTime, unless that would
-	// be under leastPerSecond. The hand-over ends by handOverShare of it, which leaves time to send the rest away.
-	adviceShare, handOverShare = 0.7, 0.85
-	leastPerSecond             = 250
-	// followTime is how long a client may take to follow advice, and the peers to make room.
-	followTime = time.Second
+	// A move costs as much as many seconds of deliveries. So the advice takes adviceShare of DrainTime, unless that would be under
+	// leastPerSecond, or the peers grant more, up to briskPerSecond. The hand-over ends by handOverShare of it, which leaves time to send the rest away.
+	adviceShare, handOverShare     = 0.7, 0.85
+	leastPerSecond, briskPerSecond = 50, 250
 )
 
 // handOver is the state of one.
 type handOver struct {
-	began, advisedAt time.Duration
-	perSecond        float64
-	// unadvised counts the clients that have yet to get advice.
-	unadvised int
+	// movedAt is when a client last got its first advice, or left.
+	began, movedAt time.Duration
+	perSecond      float64
+	// unadvised counts the clients that have yet to get advice, and left those that were still here at movedAt.
+	unadvised, left int
 }
 
 func anyStopping(peers []member.Load) bool {
 	return slices.ContainsFunc(peers, func(peer member.Load) bool { return peer.Stopping })
 }
 
-// makesRoom reports whether a ready node should take clients of a peer that is stopping.
-func makesRoom(r Reading, own member.Load) bool {
-	if !anyStopping(r.Peers) {
-		return false
-	}
-	share := sharesAfterStops(r.Peers, own).of(own)
-	return float64(r.Connections) < share+shortOf(share)
-}
-
-// sharesAfterStops deals out the stopping nodes' clients too.
-func sharesAfterStops(peers []member.Load, own member.Load) shares {
-	return sharesOf(slices.DeleteFunc(append(slices.Clone(peers), own), func(load member.Load) bool { return !load.Ready && !load.Stopping }))
-}
-
 // judgeStop completes the verdict of a node that is stopping.
-func (b *Balancer) judgeStop(r Reading, elapsed time.Duration, v *Verdict) {
+func (b *Balancer) judgeStop(r Reading, elapsed time.Duration, all shares, v *Verdict) {
 	if b.handOver == nil {
 		perSecond := max(float64(r.Advisable)/(adviceShare*b.DrainTime.Seconds()), leastPerSecond)
-		b.handOver = &handOver{began: r.Now, advisedAt: r.Now, perSecond: perSecond, unadvised: r.Advisable}
+		b.handOver = &handOver{began: r.Now, movedAt: r.Now, perSecond: perSecond, unadvised: r.Advisable, left: r.Advisable}
 	}
 	h := b.handOver
 	// In a rolling restart, the last peer may be ready without having said so yet.
 	anyStays := slices.ContainsFunc(r.Peers, func(peer member.Load) bool { return !peer.Stopping })
-	outOfTime := r.Now-h.advisedAt > followTime || (r.Now-h.began).Seconds() >= handOverShare*b.DrainTime.Seconds()
+	timeLeft := handOverShare*b.DrainTime.Seconds() - (r.Now - h.began).Seconds()
 	// A node that has fallen behind is no place to wait.
-	v.HandedOver = r.Advisable == 0 || !anyStays || outOfTime || max(r.Staleness, r.Lag) > protocol.StaleAfter
-
-	to, found := drawTarget(r.Peers, sharesAfterStops(r.Peers, v.Load))
-	if v.HandedOver || !found {
+	if v.HandedOver = r.Advisable == 0 || !anyStays || timeLeft <= 0 || r.Now-h.movedAt > followTime || max(r.Staleness, r.Lag) > protocol.StaleAfter; v.HandedOver {
 		return
 	}
-	b.owed += h.perSecond * elapsed.Seconds()
-	v.Advised = min(int(b.owed), h.unadvised)
-	v.Advice = protocol.Advice{From: b.Name, To: protocol.Name(to.Name), Looks: 2 * len(r.Peers)}
-	b.owed -= float64(v.Advised)
-	h.unadvised -= v.Advised
-	if v.Advised > 0 {
-		h.advisedAt = r.Now
+	// A peer that grants nothing just now gets its part of what all grants leave over, or the last one with room would get it all.
+	takers := slices.DeleteFunc(slices.Clone(r.Peers), func(peer member.Load) bool { return !peer.Room && (!peer.Ready || !peer.KnowsGrant || peer.Grant > 0) })
+	// Clients that found no room get advice again, which must not make the last ones late.
+	perSecond := max(h.perSecond, min(all.granted(takers), briskPerSecond), float64(r.Advisable)/max(timeLeft, followTime.Seconds()/2))
+	flows := all.spread(perSecond, takers, float64(r.Advisable)/perSecond)
+	v.Advice = b.advise(r, flows, elapsed)
+	if h.unadvised > 0 && len(v.Advice) > 0 || len(flows) > 0 && r.Advisable < h.left {
+		h.movedAt, h.left, h.unadvised = r.Now, r.Advisable, h.unadvised-len(v.Advice)
 	}
-}
-
-// drawTarget picks a peer that has room, by how far it is short of its share. Always taking the emptiest would
-// give one node all the handshakes at a time. One that is late is picked only if all are.
-func drawTarget(peers []member.Load, all shares) (to member.Load, found bool) {
-	anyCalm := slices.ContainsFunc(peers, func(peer member.Load) bool { return peer.Room && peer.Calm })
-	total := 0.0
-	for _, peer := range peers {
-		if !peer.Room || anyCalm && !peer.Calm {
-			continue
-		}
-		odds := max(all.short(peer), 1)
-		total += odds
-		if rand.Float64()*total <= odds {
-			to = peer
-		}
-	}
-	return to, total > 0
 }

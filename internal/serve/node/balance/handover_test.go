@@ -29,7 +29,7 @@ func TestARollingRestartHandsOverEveryClientAndFillsNoNode(t *testing.T) {
 					t.Errorf("%+v: a node has %d, and the mean is %d", test, other.connections, mean)
 				}
 			}
-			*n = model{Balancer: Balancer{Name: n.Name, History: n.History, DrainTime: n.DrainTime}, capacity: n.capacity}
+			f.restart(n)
 			f.run(time.Second)
 		}
 	}

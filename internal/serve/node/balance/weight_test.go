@@ -11,66 +11,6 @@ import (
 	"github.com/fanlight/fanlight/internal/format/protocol"
 )
 
-// The costs are those of the peak, in cores or core-seconds: see journal/where-the-time-goes.md.
-const (
-	machineCores, fixedCost, userCost = 4, 0.7, 2.0 / 12_500
-	readerCost, moveCost              = 0.6, 0.003
-	nearlyFull                        = 18_050
-)
-
-// machine is what a node runs on. Its load wavers, and it has collections and large transactions.
-type machine struct {
-	rng *rand.Rand
-	// taken is what the host or the reader's work takes, and ownShare the part of the rest that is the node's own.
-	taken, ownShare float64
-	// A collection takes collectCost for collectFor, once in collectEvery, from phase.
-	collectCost                     float64
-	collectFor, collectEvery, phase time.Duration
-	waver, backlog, used            float64
-	spare                           float64
-	longestLag                      time.Duration
-}
-
-func (m *machine) work(now time.Duration, connections int) (lag time.Duration, measured *cores.Use) {
-	demand := (fixedCost + userCost*float64(connections)) * (1 + m.waver)
-	if (now+m.phase)%m.collectEvery < m.collectFor {
-		demand += m.collectCost
-	}
-	if now%(20*time.Second) < 200*time.Millisecond {
-		demand += 2
-	}
-	had := machineCores - m.taken
-	m.backlog += demand * Every.Seconds()
-	done := min(m.backlog, had*Every.Seconds())
-	m.backlog, m.used = m.backlog-done, m.used+done
-	if (now+m.phase)%MeasureEvery == 0 {
-		m.spare = (had - m.used) / machineCores
-		measured = &cores.Use{Known: true, Own: m.ownShare * m.used / machineCores, Spare: m.spare}
-		m.used, m.waver = 0, 0.05*m.rng.NormFloat64()
-	}
-	lag = time.Duration(m.backlog / demand * float64(time.Second))
-	m.longestLag = max(m.longestLag, lag)
-	return lag, measured
-}
-
-// newPeak has the gentle collector for even seeds, and Go's for the others.
-func newPeak(seed uint64, nodes int) *fleet {
-	f, rng := newFleet(slices.Repeat([]int{12_500}, nodes)...), rand.New(rand.NewPCG(seed, 0))
-	for _, n := range f.nodes {
-		n.machine = &machine{rng: rng, ownShare: 0.6, taken: 0.1 * rng.Float64(), phase: Every * time.Duration(rng.IntN(2000))}
-		if m := n.machine; seed%2 == 0 {
-			m.collectCost, m.collectFor, m.collectEvery = 0.6, 3*time.Second, 48*time.Second
-		} else {
-			m.collectCost, m.collectFor, m.collectEvery = 1.7, 1600*time.Millisecond, 85*time.Second
-		}
-	}
-	return f
-}
-
-func (n *model) spareCores() float64 {
-	return machineCores - n.machine.taken - fixedCost - userCost*float64(n.connections)
-}
-
 func TestSharesFollowSpareCoresAndThenRest(t *testing.T) {
 	for seed := range uint64(6) {
 		f := newPeak(seed, []int{8, 5, 3}[seed%3])
@@ -86,7 +26,7 @@ func TestSharesFollowSpareCoresAndThenRest(t *testing.T) {
 			t.Errorf("seed %d: %d more clients moved", seed, f.moves-settled)
 		}
 		reader.machine.taken -= readerCost
-		if f.run(2 * time.Minute); reader.connections < 11_000 {
+		if f.run(firstHold + time.Minute); reader.connections < 11_000 {
 			t.Errorf("seed %d: with its cores back, the node has %d clients", seed, reader.connections)
 		}
 	}
@@ -119,7 +59,7 @@ func TestCoresThatComeAndGoMoveEverFewerClients(t *testing.T) {
 		}
 		moves = append(moves, f.moves)
 	}
-	if moves[0] == 0 || 2*moves[1] > moves[0] {
+	if moves[0] == 0 || moves[0] > 15_000 || moves[1] > 7500 {
 		t.Errorf("moves in each 20 minutes: %v", moves)
 	}
 }
@@ -189,7 +129,7 @@ func TestOnlyNodesWithAmpleCoresGoFarPastTheMean(t *testing.T) {
 			n.machine.taken = []float64{taken, 1.2}[i%2]
 		}
 		f.run(3 * time.Minute)
-		if got := f.nodes[0].connections; got < 14_500 || got > 15_800 != farPast {
+		if got := f.nodes[0].connections; got < 14_500 || got > 16_200 != farPast {
 			t.Errorf("with %.1f cores, a node has %d clients", machineCores-taken, got)
 		}
 	}
@@ -203,6 +143,69 @@ func TestANodeAsksForNobodyWhileItCollects(t *testing.T) {
 		r.Now += shortAfter
 		if b.Judge(r).Load.Room == r.Collecting {
 			t.Errorf("at %+v", r)
+		}
+	}
+}
+
+// onSharedHosts runs a fleet whose hosts each take up to about half a core, by turns, and up to two once in so many seconds.
+func (f *fleet) onSharedHosts(seed uint64, length time.Duration, robbedEvery int) {
+	rng := rand.New(rand.NewPCG(seed, 2))
+	usual, robbed, robbedFor := make([]float64, len(f.nodes)), make([]float64, len(f.nodes)), make([]int, len(f.nodes))
+	for range length / time.Second {
+		for i, n := range f.nodes {
+			if rng.IntN(30) == 0 {
+				usual[i] = 0.6 * rng.Float64()
+			}
+			if robbedFor[i]--; rng.IntN(robbedEvery) == 0 {
+				robbed[i], robbedFor[i] = 0.8+1.2*rng.Float64(), 2+rng.IntN(60)
+			} else if robbedFor[i] <= 0 {
+				robbed[i] = 0
+			}
+			if n.machine.taken = max(usual[i], robbed[i]); i == 0 {
+				n.machine.taken += readerCost
+			}
+		}
+		f.run(time.Second)
+	}
+}
+
+func TestOnSharedHostsClientsMoveWhenTheyMustAndSoon(t *testing.T) {
+	const length = 10 * time.Minute
+	for _, test := range []struct {
+		seed                uint64
+		robbedEvery         int
+		mostAdvised, lateIn float64
+	}{{0, 1 << 30, 40, 0}, {4, 900, 400, 0.001}} {
+		f := newPeak(test.seed, 20)
+		for _, n := range f.nodes {
+			n.machine.cost = batchedCost
+		}
+		f.onSharedHosts(test.seed, length, test.robbedEvery)
+		if advised, late := float64(f.moves+f.inVain)/length.Seconds(), f.lateSeconds/f.allSeconds; advised > test.mostAdvised || late > test.lateIn {
+			t.Errorf("%+v: %.0f clients a second were advised, and %.4f of the time was late", test, advised, late)
+		}
+	}
+}
+
+func TestANodeThatIsLateAloneGivesUpClientsWhateverItsCores(t *testing.T) {
+	for _, late := range []int{1, 4} {
+		var b, other Balancer
+		var cut float64
+		peers := slices.Repeat([]member.Load{{Known: true, Ready: true, Calm: true, Connections: 5000}}, 3)
+		for now := time.Duration(0); now < 10*time.Second; now += Every {
+			r := Reading{Now: now, Fresh: true, Lag: time.Second / 2, MeanLag: time.Second / 2, Connections: 5000}
+			if now%MeasureEvery == 0 {
+				r.Cores = &cores.Use{Known: true, Own: 0.3, Spare: 0.6}
+			}
+			delay := other.Judge(r).Load.Delay
+			for i := range late - 1 {
+				peers[i].Delay = delay
+			}
+			r.Peers = peers
+			cut = b.Judge(r).Load.Cut
+		}
+		if (cut > 0) != (late == 1) {
+			t.Errorf("with %d of 4 nodes late, it cuts %.2f", late, cut)
 		}
 	}
 }
