@@ -71,7 +71,7 @@ func (n *node) watchLoad(ctx context.Context, front *gateway.Gateway, metrics pr
 		}
 		front.SetLoad(load)
 		keepsWaiting = load.Crowded || keepsWaiting && handshakes > 0
-		n.engine.StopHistory(keepsWaiting)
+		n.engine.StopHistory(keepsWaiting || verdict.ShutsOut)
 		if len(verdict.Advice) > 0 {
 			front.Advise(verdict.Advice...)
 		}

@@ -14,8 +14,10 @@ type Load struct {
 	Ready, Calm, Room bool
 	// Serving says that some connection has signed in.
 	Serving bool
-	// Stopping and Overloaded ask the peers to make room for its clients.
-	Stopping, Overloaded bool
+	// Stopping and Urgent ask the peers to make room for its clients. So does Overloaded, unless KnowsGrant is set.
+	Stopping, Urgent, Overloaded bool
+	// Full says that it has hardly a file left for more.
+	Full bool
 	// TakesSpares says that it has files left for the spare links of their clients.
 	TakesSpares bool
 	// Cut is the part of an equal share of the clients that it has given up, for want of cores.

@@ -30,6 +30,8 @@ const (
 	// within recoveredLag. One commit after a quiet time looks late for a moment.
 	overloadAfter = 500 * time.Millisecond
 	recoveredLag  = 500 * time.Millisecond
+	// It sends clients away once that has lasted for fleeAfter, unless it gains at a pace that would end it within mendTime.
+	fleeAfter, mendTime = 3 * time.Second, 10 * time.Second
 	// It is overloaded too once its latest users are behind by lateTail, and until they are live again.
 	lateTail = 10 * time.Second
 	// With deliveries so late, idle clients are about to ask whether it lives.
@@ -83,6 +85,8 @@ type Verdict struct {
 	Standing protocol.Standing
 	// Advice has one for each client that should get some now.
 	Advice []protocol.Advice
+	// ShutsOut says that some node has lately had no files for clients, so they may be on their way for long.
+	ShutsOut bool
 	// HandedOver says that a stopping node should now send away the clients that it still has.
 	HandedOver bool
 }
@@ -101,10 +105,15 @@ type Balancer struct {
 	trend      trend
 	last       time.Duration
 	overloaded bool
-	// timelyAt is when the node was last not late.
-	timelyAt time.Duration
+	// timelyAt is when the node's deliveries were last not stale, and lateAt when they were last noticeably late.
+	timelyAt, lateAt time.Duration
+	// soundAt is when it was last not overloaded, and worst its longest lag since.
+	soundAt time.Duration
+	worst   backlog
 	// patientUntil is patience after the tables were last fresh, and strainedUntil is strainFor after it was last strained.
 	patientUntil, strainedUntil time.Duration
+	// shutUntil is patience after a node was last full.
+	shutUntil time.Duration
 	// owed is the clients that it should have advised to go to each peer, which is less than one.
 	owed map[uint32]float64
 }
@@ -115,7 +124,7 @@ func (b *Balancer) Judge(r Reading) Verdict {
 	b.last = r.Now
 	b.judgeLateness(r)
 	v := Verdict{Pressed: r.Lag > pressedLag || r.Staleness > pressedStaleness, Overloaded: b.overloaded}
-	v.Load = member.Load{Known: true, Name: uint32(b.Name), Connections: r.Connections, Ready: r.Fresh && !b.overloaded && !r.Keyless, Stopping: r.Stopping, Overloaded: b.overloaded}
+	v.Load = member.Load{Known: true, Name: uint32(b.Name), Connections: r.Connections, Ready: r.Fresh && !b.overloaded && !r.Keyless, Stopping: r.Stopping, Overloaded: b.overloaded, Full: r.Full}
 	v.Load.Calm = v.Load.Ready && !v.Pressed && r.TailLag < protocol.StaleAfter && r.Wait < swampedWait
 	v.Hold = b.trend.isWorthWaiting(r, b.History) || v.Load.Ready
 
@@ -125,6 +134,10 @@ func (b *Balancer) Judge(r Reading) Verdict {
 	if r.Fresh {
 		b.patientUntil = r.Now + patience
 	}
+	if r.Full || slices.ContainsFunc(r.Peers, func(peer member.Load) bool { return peer.Full }) {
+		b.shutUntil = r.Now + patience
+	}
+	v.ShutsOut = r.Now < b.shutUntil
 	allKnown := !slices.ContainsFunc(r.Peers, func(peer member.Load) bool { return !peer.Known })
 	if r.Majority && allKnown && (!spare || r.Now < b.patientUntil) {
 		v.Standing |= protocol.Stay
@@ -133,14 +146,16 @@ func (b *Balancer) Judge(r Reading) Verdict {
 		v.Standing |= protocol.Busy
 	}
 
-	b.judgeWeight(r, elapsed, &v)
+	flees := v.TurnAway && b.isOverloadLasting(r)
+	b.judgeWeight(r, elapsed, flees, &v)
 	all := sharesOf(v.Load, r.Peers)
+	v.Load.Urgent = flees || all.isShedding(v.Load) && r.Now < min(b.weight.cutAt+settleTime, b.lateAt+strainFor)
 	b.intake.judge(r, elapsed, all, b.weight.hasSurplus, &v)
 	switch {
 	case r.Stopping:
 		b.judgeStop(r, elapsed, all, &v)
-	case all.isInTrouble(v.Load):
-		v.Advice = b.advise(r, all.shed(v.Load, r.Peers, v.TurnAway), elapsed)
+	case v.Load.Urgent:
+		v.Advice = b.advise(r, all.shed(v.Load, r.Peers, flees), elapsed)
 	case !anyStopping(r.Peers):
 		v.Advice = b.advise(r, all.give(v.Load, r.Peers), elapsed)
 	}
@@ -148,18 +163,17 @@ func (b *Balancer) Judge(r Reading) Verdict {
 }
 
 // judgeWeight says in a verdict how the node stands for cores, and what it makes of that.
-func (b *Balancer) judgeWeight(r Reading, elapsed time.Duration, v *Verdict) {
+func (b *Balancer) judgeWeight(r Reading, elapsed time.Duration, flees bool, v *Verdict) {
 	w := &b.weight
 	v.Load.Cut = w.cut
 	all := sharesOf(v.Load, r.Peers)
 	w.noteLag(r.Lag, elapsed)
 	if r.Cores != nil {
-		w.judge(r, v.Load, v.Pressed, all)
+		w.judge(r, v.Load, all)
 	}
 	switch {
-	case v.TurnAway && r.Connections > leastShort:
+	case flees && r.Connections > leastShort:
 		w.lower(r.Now, float64(r.Connections)/all.of(v.Load))
-		w.holdUntil = max(w.holdUntil, r.Now+waryFor)
 	case !r.Fresh || b.intake.asking && r.Now >= b.strainedUntil:
 		w.forget() // Catching up and filling up take cores too, but only for a while.
 	}
@@ -174,6 +188,21 @@ func (b *Balancer) judgeLateness(r Reading) {
 		b.timelyAt = r.Now
 	}
 	b.overloaded = r.Now-b.timelyAt >= overloadAfter || b.overloaded && (r.Lag > recoveredLag || r.TailLag > protocol.StaleAfter)
+	if r.Lag > noticedLag || r.Staleness > pressedStaleness {
+		b.lateAt = r.Now
+	}
+	if !b.overloaded {
+		b.soundAt = r.Now
+	}
+	if lag := max(r.Lag, r.TailLag); !b.overloaded || lag >= b.worst.lag {
+		b.worst = backlog{at: r.Now, lag: lag}
+	}
+}
+
+// isOverloadLasting reports whether an overload will not soon end by itself, as one does that a collection has caused.
+func (b *Balancer) isOverloadLasting(r Reading) bool {
+	mended := (r.Now - b.worst.at).Seconds() / mendTime.Seconds()
+	return r.Now-b.soundAt >= fleeAfter && max(r.Lag, r.TailLag).Seconds() >= b.worst.lag.Seconds()*(1-mended)
 }
 
 // haveSpare reports whether at least half of some peers are calm.

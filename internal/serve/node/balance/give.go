@@ -47,20 +47,20 @@ func (s shares) give(own member.Load, peers []member.Load) (flows []flow) {
 	return flows
 }
 
-// shed is give for a node in trouble, which cannot wait until peers are short of their shares. If it turns clients away,
+// shed is give for a node in trouble, which cannot wait until peers are short of their shares. If it flees an overload,
 // most of them are stale, and go to any node that is ready.
-func (s shares) shed(own member.Load, peers []member.Load, turnsAway bool) []flow {
+func (s shares) shed(own member.Load, peers []member.Load, flees bool) []flow {
 	perSecond := -s.short(own) / hastyEnd.Seconds()
-	if turnsAway {
+	if flees {
 		perSecond = max(perSecond, float64(own.Connections)/shedTime.Seconds(), 1)
 	}
-	takers := slices.DeleteFunc(slices.Clone(peers), func(peer member.Load) bool { return s.grant(peer) == 0 || !peer.Room && !turnsAway })
+	takers := slices.DeleteFunc(slices.Clone(peers), func(peer member.Load) bool { return s.grant(peer) == 0 || !peer.Room && !flees })
 	if perSecond <= 0 || len(takers) == 0 {
 		return nil
 	}
 	sharing := 1.0
 	for _, peer := range peers {
-		if s.isInTrouble(peer) {
+		if isUrgent(peer) {
 			sharing++
 		}
 	}

@@ -85,7 +85,7 @@ func (s shares) firstGrant(load member.Load) float64 {
 // wantsMore reports whether a node should take clients, if it can.
 func (s shares) wantsMore(own member.Load, peers []member.Load, asking, surplus bool) bool {
 	short := s.short(own)
-	if slices.ContainsFunc(peers, s.isInTrouble) {
+	if slices.ContainsFunc(peers, isUrgent) {
 		if !own.KnowsSpare {
 			return short > 0 || own.Cut == 0 && short > -s.slack(own)
 		}

@@ -60,7 +60,5 @@ func (s shares) grant(peer member.Load) float64 {
 	return s.firstGrant(peer)
 }
 
-// isInTrouble reports whether a node is late, and needs to be rid of clients.
-func (s shares) isInTrouble(load member.Load) bool {
-	return load.Overloaded || s.isShedding(load) && !load.Calm
-}
+// isUrgent reports whether a peer is late, and needs to be rid of clients.
+func isUrgent(peer member.Load) bool { return peer.Urgent || peer.Overloaded && !peer.KnowsGrant }

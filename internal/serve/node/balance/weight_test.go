@@ -169,6 +169,17 @@ func (f *fleet) onSharedHosts(seed uint64, length time.Duration, robbedEvery int
 	}
 }
 
+// newTightPeak has a fifth of its cores to spare, on hosts that differ. Go's collector makes each node a second or two late.
+func newTightPeak(seed uint64) *fleet {
+	f := newPeak(2*seed+1, 20)
+	for _, n := range f.nodes {
+		more := 0.15 + 0.3*n.machine.rng.Float64()
+		n.machine.cost = func(users int) float64 { return batchedCost(users) + more }
+		n.machine.collectCost, n.machine.collectFor = 3, 2*time.Second
+	}
+	return f
+}
+
 func TestOnSharedHostsClientsMoveWhenTheyMustAndSoon(t *testing.T) {
 	const length = 10 * time.Minute
 	for _, test := range []struct {
