@@ -24,7 +24,7 @@ const (
 
 const (
 	// It judges by so many measures, of which all but outliers must agree, so that a collection moves nobody.
-	measures, outliers = 15, 3
+	measures, outliers = 30, 6
 	// Fewer do if it is starved and late, and gains no ground. At the peak, 96% of such times ended sooner by themselves.
 	starvedMeasures = 5
 	// One does if it is also robbed, or robbedMeasures while it sheds. It then has under robbedReach of the cores that it had within
