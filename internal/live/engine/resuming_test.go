@@ -85,8 +85,11 @@ func TestManyUsersLateResumesAreLagUntilTheyAreCurrent(t *testing.T) {
 				if lag := h.engine.TailLag(0); lag != test.want {
 					t.Errorf("the lag is %s, want %s", lag, test.want)
 				}
+				if wait := h.engine.ResumeWait(); wait != test.want {
+					t.Errorf("resumes wait for %s, want %s", wait, test.want)
+				}
 				release()
-				h.eventually("there is no lag", func() bool { return h.engine.TailLag(0) == 0 })
+				h.eventually("there is no lag", func() bool { return h.engine.TailLag(0)+h.engine.ResumeWait() == 0 })
 			})
 		})
 	}

@@ -155,7 +155,7 @@ func (b *Balancer) Judge(r Reading) Verdict {
 	case r.Stopping:
 		b.judgeStop(r, elapsed, all, &v)
 	case v.Load.Urgent:
-		v.Advice = b.advise(r, all.shed(v.Load, r.Peers, flees), elapsed)
+		v.Advice = b.advise(r, all.shed(v.Load, r), elapsed)
 	case !anyStopping(r.Peers):
 		v.Advice = b.advise(r, all.give(v.Load, r.Peers), elapsed)
 	}

@@ -39,7 +39,7 @@ func TestAWeakNodeShedsSomeClientsAndDoesNotAskThemBack(t *testing.T) {
 	if v := weak.verdict; !v.Overloaded || !v.TurnAway || v.Load.Ready || v.Standing != protocol.Stay|protocol.Busy {
 		t.Errorf("got %+v", v)
 	}
-	if !f.nodes[1].verdict.Load.Room {
+	if f.run(fleeAfter); !f.nodes[1].verdict.Load.Room {
 		t.Error("those of its clients that are still live have nowhere to go")
 	}
 	f.run(time.Minute)

@@ -47,14 +47,15 @@ func (s shares) give(own member.Load, peers []member.Load) (flows []flow) {
 	return flows
 }
 
-// shed is give for a node in trouble, which cannot wait until peers are short of their shares. If it flees an overload,
-// most of them are stale, and go to any node that is ready.
-func (s shares) shed(own member.Load, peers []member.Load, flees bool) []flow {
+// shed is give for a node in trouble, which cannot wait until peers are short of their shares.
+// Clients that are stale go to any node that is ready.
+func (s shares) shed(own member.Load, r Reading) []flow {
+	peers, stale := r.Peers, max(r.Lag, r.TailLag) > protocol.StaleAfter
 	perSecond := -s.short(own) / hastyEnd.Seconds()
-	if flees {
+	if own.Overloaded {
 		perSecond = max(perSecond, float64(own.Connections)/shedTime.Seconds(), 1)
 	}
-	takers := slices.DeleteFunc(slices.Clone(peers), func(peer member.Load) bool { return s.grant(peer) == 0 || !peer.Room && !flees })
+	takers := slices.DeleteFunc(slices.Clone(peers), func(peer member.Load) bool { return s.grant(peer) == 0 || !peer.Room && !stale })
 	if perSecond <= 0 || len(takers) == 0 {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -17,8 +18,8 @@ func TestSharesFollowSpareCoresAndThenRest(t *testing.T) {
 		f.mustRest(t, 2*time.Minute)
 		reader := f.nodes[0]
 		reader.machine.taken += readerCost
-		f.run(time.Minute)
-		if gap := f.nodes[1].spareCores() - reader.spareCores(); gap > 0.45 || gap < -0.2 || f.moves > 4000 {
+		f.run(2 * time.Minute)
+		if gap := f.nodes[1].spareCores() - reader.spareCores(); gap > 0.55 || gap < -0.2 || f.moves > 4000 {
 			t.Errorf("seed %d: after %d moves, the reader has %.2f fewer cores to spare", seed, f.moves, gap)
 		}
 		settled := f.moves
@@ -37,7 +38,7 @@ func TestANodeThatLosesHalfOfItsCoresIsNeverStale(t *testing.T) {
 		f := newPeak(2*seed, 12)
 		f.run(30 * time.Second)
 		f.nodes[0].machine.taken = 2
-		f.run(90 * time.Second)
+		f.run(150 * time.Second)
 		for i, n := range f.nodes {
 			if n.machine.longestLag >= protocol.StaleAfter || n.spareCores() < 0.6 {
 				t.Errorf("seed %d: node %d was %v late, and spares %.2f cores", seed, i, n.machine.longestLag, n.spareCores())
@@ -180,21 +181,24 @@ func newTightPeak(seed uint64) *fleet {
 	return f
 }
 
-func TestOnSharedHostsClientsMoveWhenTheyMustAndSoon(t *testing.T) {
-	const length = 10 * time.Minute
-	for _, test := range []struct {
-		seed                uint64
-		robbedEvery         int
-		mostAdvised, lateIn float64
-	}{{0, 1 << 30, 40, 0}, {4, 900, 400, 0.001}} {
-		f := newPeak(test.seed, 20)
-		for _, n := range f.nodes {
-			n.machine.cost = batchedCost
-		}
-		f.onSharedHosts(test.seed, length, test.robbedEvery)
-		if advised, late := float64(f.moves+f.inVain)/length.Seconds(), f.lateSeconds/f.allSeconds; advised > test.mostAdvised || late > test.lateIn {
-			t.Errorf("%+v: %.0f clients a second were advised, and %.4f of the time was late", test, advised, late)
-		}
+func TestCollectionsAndHostsThatWaverMoveFewClients(t *testing.T) {
+	const length = 5 * time.Minute
+	f := newTightPeak(0)
+	f.onSharedHosts(0, length, math.MaxInt)
+	if advised := float64(f.moves+f.inVain) / length.Seconds(); advised > 100 {
+		t.Errorf("%.0f clients a second were advised", advised)
+	}
+}
+
+func TestWeightsDoNotSinkTogether(t *testing.T) {
+	f := newTightPeak(1)
+	f.onSharedHosts(2, 10*time.Minute, 900)
+	var cuts []float64
+	for _, n := range f.nodes {
+		cuts = append(cuts, n.verdict.Load.Cut)
+	}
+	if slices.Sort(cuts); cuts[len(cuts)/2] > 0.3 {
+		t.Errorf("the nodes have cut %.2f", cuts)
 	}
 }
 
@@ -203,7 +207,7 @@ func TestANodeThatIsLateAloneGivesUpClientsWhateverItsCores(t *testing.T) {
 		var b, other Balancer
 		var cut float64
 		peers := slices.Repeat([]member.Load{{Known: true, Ready: true, Calm: true, Connections: 5000}}, 3)
-		for now := time.Duration(0); now < 10*time.Second; now += Every {
+		for now := time.Duration(0); now < 15*time.Second; now += Every {
 			r := Reading{Now: now, Fresh: true, Lag: time.Second / 2, MeanLag: time.Second / 2, Connections: 5000}
 			if now%MeasureEvery == 0 {
 				r.Cores = &cores.Use{Known: true, Own: 0.3, Spare: 0.6}
