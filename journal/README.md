@@ -186,6 +186,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [cluster-membership](cluster-membership.md): Who reads the log, and how nodes find each other
 - [early-heartbeats](early-heartbeats.md): First results without waiting for the next heartbeat
 - [files-in-a-storm](files-in-a-storm.md): Open files in a storm
+- [grants](grants.md): The receiver grants moves, and shares rest
 - [handing-over](handing-over.md): Handing a stopping node's clients over
 - [handshakes-yield](handshakes-yield.md): Why storms made connected users late
 - [helm-chart](helm-chart.md): A Helm chart in place of the manifest

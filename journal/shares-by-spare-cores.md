@@ -9,6 +9,8 @@ A node shed users only once it was 2 s late, which is when results turn stale an
 
 ## The rules
 
+[Grants](grants.md) have since changed most of these figures.
+
 - **Spare** is the idle time of the cores that the process may run on, less the part that the host would withhold, within its quota and `GOMAXPROCS`. Its own use alone would miss a neighbour, and the network's core.
 - **A cut** needs 10 of 12 seconds to be short by 6% of the cores. It assumes that clients cost all that is in use, so it falls short, and another step follows.
 - **A sinking node** needs only three seconds: no spare core, and further behind at each. It keeps three quarters of what it showed that it can carry.

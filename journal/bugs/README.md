@@ -431,16 +431,16 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [libpq-options](libpq-options.md): URLs that psql takes were refused
 - [limit-collecting-reader-loses-lease](limit-collecting-reader-loses-lease.md): A reader lost the lease during a garbage collection
 - [limit-collections-mark-results-stale](limit-collections-mark-results-stale.md): Garbage collections mark results stale on busy nodes (open)
-- [limit-draining-node-sheds-into-reset](limit-draining-node-sheds-into-reset.md): A late node sends clients away into a reset (open)
+- [limit-draining-node-sheds-into-reset](limit-draining-node-sheds-into-reset.md): A late node sent clients away into a reset
 - [limit-exit-waits-for-gate](limit-exit-waits-for-gate.md): A stopping node waited a minute for its queue of handshakes
 - [limit-hot-row-marks-bystanders-stale](limit-hot-row-marks-bystanders-stale.md): A hot row marks idle users' results stale (open)
 - [limit-impatient-queries-never-end](limit-impatient-queries-never-end.md): A crowd of impatient callers of `POST /query` was never answered
-- [limit-restarted-node-stays-empty](limit-restarted-node-stays-empty.md): A restarted node stays empty beside overloaded ones (open)
+- [limit-restarted-node-stays-empty](limit-restarted-node-stays-empty.md): A restarted node stayed empty beside overloaded ones
 - [limit-resume-expires-in-queue](limit-resume-expires-in-queue.md): Resumes that came in time expired in the node's queue
-- [limit-rolling-restart-swamps-one-node](limit-rolling-restart-swamps-one-node.md): A rolling restart swamps the node that has just restarted (open)
+- [limit-rolling-restart-swamps-one-node](limit-rolling-restart-swamps-one-node.md): A rolling restart swamped the node that had just restarted
 - [limit-second-dials-take-all-files](limit-second-dials-take-all-files.md): Second dials take all open files in a storm (open)
 - [limit-slow-resume-brakes-node](limit-slow-resume-brakes-node.md): One slow client's resume slowed a node's log
-- [limit-starved-node-keeps-its-share](limit-starved-node-keeps-its-share.md): A starved node keeps most of its users (open)
+- [limit-starved-node-keeps-its-share](limit-starved-node-keeps-its-share.md): A starved node kept most of its users
 - [limit-starved-reader-keeps-log](limit-starved-reader-keeps-log.md): A reader that lacked cores kept the lease
 - [lingering-limit](lingering-limit.md): Unmounted hooks took the subscriptions of those on show
 - [link-go-after-is-dropped](link-go-after-is-dropped.md): A query was answered before its `after`, once results had been stale

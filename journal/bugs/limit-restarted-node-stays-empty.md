@@ -1,11 +1,15 @@
-# A restarted node stays empty beside overloaded ones (open)
+# A restarted node stayed empty beside overloaded ones
 
 **Found by** a tester of the system's limits (a model).
 
-**How it shows.** The other nodes are at their limit, and so advise nobody to move to the node that has come back.
+**How it showed.** Five nodes carried a load that took four to their limit. 45 s after one had restarted, it had 46 of its 1,000 clients.
 
-**Cause,** as that tester read it. `Balancer.Judge` advises only while half of the peers are calm. Let the receiver grant moves.
+**Cause.** Nodes advised only while half of their peers were calm. And shares left out the clients of overloaded nodes, so the empty one saw none to ask for.
 
-**Why it is open.** Leaks, losses and wrong answers came first, and no fix was tried.
+**Fix.** [The receiver grants moves](../grants.md), whatever the state of the others, and every node with clients counts in the shares.
 
-**Test.** `go test ./e2e/open -timeout 0 -bugs limit-restarted-node-stays-empty` is expected to fail.
+**Measured** with the tester's script on four nodes, once each: 655 clients after 45 s before, and 870 after 11 s now.
+
+**Cost.** None was seen.
+
+**Test.** `TestARestartedNodeFillsHoweverLateTheOthersAre`.

@@ -6,7 +6,7 @@
 
 **Cause.** A position was judged, and kept in the log, only when its resume got a core.
 
-**Fix.** It is judged on arrival, and the log is kept for it as for a connected client. Clients at the gate have named no position yet, so the history's clock stands still from when the gate gives way to resumes until its queue is empty. They gain at most the history's length again. A client whose dial was closed for lack of open files gains nothing otherwise.
+**Fix.** It is judged on arrival, and the log is kept for it as for a connected client. Clients at the gate have named no position yet, so the history's clock stands still from when the gate gives way to resumes until its queue is empty. They gain at most the history's length again. It also stands still [while any node is out of files](../grants.md#the-design).
 
 **Cost.** In a storm the log is kept longer, within its existing bound in bytes.
 

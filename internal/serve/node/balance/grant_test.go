@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fanlight/fanlight/internal/follow/cluster/member"
 	"github.com/fanlight/fanlight/internal/format/protocol"
 )
 
@@ -91,4 +92,24 @@ func TestClientsMoveToNodesOfAnEarlierRelease(t *testing.T) {
 	if f.stop(f.nodes[0]); f.nodes[0].connections > 20 {
 		t.Errorf("a stopping node keeps %d", f.nodes[0].connections)
 	}
+}
+
+func TestAllNodesKnowWhileOneShutsClientsOut(t *testing.T) {
+	var full, other Balancer
+	for now := time.Duration(0); now < 2*patience; now += Every {
+		load := full.Judge(Reading{Now: now, Fresh: true, Full: now == 0}).Load
+		if want := now < patience; other.Judge(Reading{Now: now, Fresh: true, Peers: []member.Load{load}}).ShutsOut != want {
+			t.Fatalf("at %v, want %t", now, want)
+		}
+	}
+}
+
+func TestAShortOverloadMovesNobody(t *testing.T) {
+	f := newFleet(10_000, 10_000, 10_000)
+	f.run(time.Second)
+	f.nodes[0].lag = 4 * time.Second
+	if f.run(time.Second); !f.nodes[0].verdict.Overloaded {
+		t.Error("it is not overloaded")
+	}
+	f.mustRest(t, time.Minute)
 }
