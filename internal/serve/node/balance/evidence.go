@@ -74,7 +74,8 @@ func (e *evidence) note(r Reading, shedding bool, all shares) {
 	before, digests := e.behind, r.Now < e.digestedAt
 	e.last, e.behind, e.connections = *r.Cores, r.MeanLag+r.Staleness, r.Connections
 	// A node that is on the mend needs no further step.
-	if e.delay -= e.delay / (delayMemory / MeasureEvery); r.Fresh && !shedding && !digests && e.behind > before-noticedLag {
+	e.delay -= e.delay / (delayMemory / MeasureEvery)
+	if r.Fresh && !shedding && !digests && e.behind > before-noticedLag {
 		e.delay += e.newDelay
 	}
 	e.newDelay = 0
@@ -115,7 +116,8 @@ func aim(own float64, peers []member.Load, all shares) float64 {
 func (e *evidence) sinks(shedding bool) (undone float64, sinks bool) {
 	needed := starvedMeasures
 	if e.robbed {
-		if needed = 1; shedding {
+		needed = 1
+		if shedding {
 			needed = robbedMeasures
 		}
 	}

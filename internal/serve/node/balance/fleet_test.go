@@ -66,7 +66,8 @@ func (f *fleet) run(length time.Duration) {
 		for i, n := range f.nodes {
 			n.verdict = n.Judge(n.read(f.now, slices.Delete(slices.Clone(loads), i, i+1)))
 			f.advise(n)
-			if f.allSeconds += float64(n.connections) * Every.Seconds(); n.lag > time.Second {
+			f.allSeconds += float64(n.connections) * Every.Seconds()
+			if n.lag > time.Second {
 				f.lateSeconds += float64(n.connections) * Every.Seconds()
 			}
 		}
@@ -129,7 +130,8 @@ func (f *fleet) look(a advised) {
 }
 
 func (f *fleet) arrive(n *model) {
-	if n.connections++; n.machine != nil {
+	n.connections++
+	if n.machine != nil {
 		n.machine.resumes = append(n.machine.resumes, f.now)
 	}
 }

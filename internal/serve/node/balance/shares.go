@@ -23,7 +23,8 @@ func carries(load member.Load) bool {
 func sharesOf(own member.Load, peers []member.Load) shares {
 	var total, weights, nodes float64
 	add := func(load member.Load) {
-		if total += float64(load.Connections); carries(load) {
+		total += float64(load.Connections)
+		if carries(load) {
 			weights, nodes = weights+1-load.Cut, nodes+1
 		}
 	}

@@ -157,12 +157,14 @@ func (f *fleet) onSharedHosts(seed uint64, length time.Duration, robbedEvery int
 			if rng.IntN(30) == 0 {
 				usual[i] = 0.6 * rng.Float64()
 			}
-			if robbedFor[i]--; rng.IntN(robbedEvery) == 0 {
+			robbedFor[i]--
+			if rng.IntN(robbedEvery) == 0 {
 				robbed[i], robbedFor[i] = 0.8+1.2*rng.Float64(), 2+rng.IntN(60)
 			} else if robbedFor[i] <= 0 {
 				robbed[i] = 0
 			}
-			if n.machine.taken = max(usual[i], robbed[i]); i == 0 {
+			n.machine.taken = max(usual[i], robbed[i])
+			if i == 0 {
 				n.machine.taken += readerCost
 			}
 		}
