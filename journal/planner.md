@@ -80,6 +80,7 @@ Write a key the same wherever you use it. PostgreSQL also finds keys in forms th
 | form | example | remedy |
 |---|---|---|
 | a key that is used with other casts of numbers or texts, another `COLLATE`, or `IN` for `= ANY` | `SELECT n + 1::bigint … GROUP BY n::bigint` | repeat the key as written |
+| another spelling of a key that only some grouping sets have, if other keys could give its value | `SELECT n IN ('1', '5') … GROUP BY n, ROLLUP (n IN (1, 5))` | repeat the key as written |
 | a column that a `FULL JOIN` and another join both merge, unless it is itself the key and no subquery reads it | `… FULL JOIN b USING (n) FULL JOIN c USING (n) GROUP BY a.n, b.n, c.n` | move the joins into a subquery |
 | an expression on a key that only some grouping sets have, if a constant or a parameter may simplify the key | `SELECT coalesce($1, n) IS NULL … GROUP BY ROLLUP (coalesce($1, n))` | compute the key in a subquery |
 

@@ -632,8 +632,10 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [query-loop-order-ranks-hidden-column](query-loop-order-ranks-hidden-column.md): A definer's loop ranked hidden salaries
 - [query-masked-column-shows-in-error](query-masked-column-shows-in-error.md): An error revealed a masked value
 - [query-nested-recursions-stall-planning](query-nested-recursions-stall-planning.md): Nested recursions stalled planning
+- [query-numbering-drops-subquery-order](query-numbering-drops-subquery-order.md): A view that numbered an ordered subquery lost that order
 - [query-raised-code-taken-for-overload](query-raised-code-taken-for-overload.md): A function's own 53000 left a subscriber without an answer
 - [query-repeated-row-stalls-recursion](query-repeated-row-stalls-recursion.md): A recursion escaped the limit on time
+- [query-respelled-literal-misses-rollup-key](query-respelled-literal-misses-rollup-key.md): A `ROLLUP` key with its literal spelled in another way gave a value for NULL
 - [query-set-function-confirms-guess](query-set-function-confirms-guess.md): A set function's error confirmed a guess
 - [query-set-function-order-ranks-hidden-value](query-set-function-order-ranks-hidden-value.md): Orders ranked what a view or a function computes from hidden values
 - [query-unreached-branch-raises](query-unreached-branch-raises.md): A branch that is never reached raised its error

@@ -390,6 +390,10 @@ func TestAListKeepsItsOrderWhereThatRanksNothing(t *testing.T) {
 		"SELECT key, value FROM jsonb_each((SELECT jsonb_object_agg(title, id) FROM events))",
 		`SELECT chr(96 + i::int) || upper(title), 0 FROM events, unnest(refs) WITH ORDINALITY x (a, i), unnest(refs) WITH ORDINALITY y (b, j) WHERE id = 1 AND i = j`,
 		"SELECT title, 0 FROM (SELECT title, row_number() OVER () n FROM (SELECT * FROM events ORDER BY day) e) w WHERE n < 9",
+		"SELECT title, 0 FROM (SELECT *, row_number() OVER () n FROM (SELECT * FROM events ORDER BY day) e) w WHERE n < id + 9",
+		"SELECT string_agg(line, ' '), 0 FROM (SELECT row_number() OVER () || title line FROM (SELECT * FROM events ORDER BY -ascii(title) DESC) e) w",
+		"SELECT title, sum(id) OVER (ROWS UNBOUNDED PRECEDING) - id FROM (SELECT * FROM (SELECT * FROM events ORDER BY day LIMIT 7) e) w",
+		`SELECT title, row_number() OVER () + id FROM ((SELECT * FROM events WHERE title < 'd' ORDER BY day) UNION ALL (SELECT * FROM events WHERE title >= 'd' ORDER BY day)) e`,
 		`WITH RECURSIVE r AS (SELECT title, next, 0 n, ARRAY[id] seen, title path, id total FROM events WHERE id = 7 UNION ALL
 			SELECT e.title, e.next, n + 1, seen || id, path || '/' || e.title, total + id FROM r JOIN events e ON id = r.next WHERE id <> ALL (seen))
 			SELECT repeat(' ', n) || title, path FROM r`,

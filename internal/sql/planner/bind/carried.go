@@ -144,11 +144,15 @@ func (s *selection) applyWindows() []logical.Sort {
 	if last != nil {
 		return slices.Concat(order, s.afterNumbering(logical.Descends(order)))
 	}
-	return slices.Concat(s.afterNumbering(false), order)
+	written := 0
+	for written < len(order) && s.sortKeys[order[written].Expr] {
+		written++
+	}
+	return slices.Concat(order[:written], s.afterNumbering(logical.Descends(order[:written])), order[written:])
 }
 
 // afterNumbering gives the hashes that shuffle rows anew once windows have counted them. The rows would otherwise come in the order
-// of those numbers, however their ties are hashed.
+// of those numbers, however their ties are hashed. Only the keys that an ORDER BY spells out go before them.
 func (s *selection) afterNumbering(descending bool) (order []logical.Sort) {
 	for _, w := range s.calls.windows {
 		if len(w.Numbers) > 0 && s.encloses() {
@@ -247,6 +251,7 @@ func (b *Binder) inTurn(union *logical.Union, parts []*query, written bool) []lo
 			b.standFor(v, keys[i][j])
 			union.Branches[i].Exprs = append(union.Branches[i].Exprs, keys[i][j])
 		}
+		b.sortKeys[v] = j == 0 || !slices.ContainsFunc(keys, func(own []expr) bool { return own[j] != logical.Null && !b.sortKeys[own[j]] })
 	}
 	return order
 }

@@ -13,7 +13,7 @@ import (
 // once it has folded constants. This file refuses the queries for which the binder cannot tell what it finds.
 
 func refuseRespelledKey() {
-	fail(sqlerr.FeatureNotSupported, "a key of GROUP BY that is used with other casts, collations or lists is not supported: write it the same in both places")
+	fail(sqlerr.FeatureNotSupported, "a key of GROUP BY that is used with other literals, casts, collations or lists is not supported: write it the same in both places")
 }
 
 func refuseRemergedKey(name string) {
@@ -59,6 +59,25 @@ func (k phraseCheck) sharesColumn(a, b *phrase) bool {
 func (k phraseCheck) checkRespelled(p *phrase) {
 	if p.isDoubtful() || slices.ContainsFunc(k.keyPhrases, func(key *phrase) bool { return key.isDoubtful() && k.sharesColumn(p, key) }) {
 		refuseRespelledKey()
+	}
+}
+
+// checkComputed looks in p for another spelling of a key that some sets lack. Where that could also be computed from
+// other keys, only PostgreSQL's own trees tell whether a total has its value or NULL.
+func (k phraseCheck) checkComputed(p *phrase) {
+	if len(k.sets) == 1 || p.node == nil || p.aggregate || p.level != k.calls || k.isWrittenAsKey(p) {
+		return
+	}
+	for _, key := range k.keys {
+		if key.target == nil || k.inEverySet(key) {
+			continue
+		}
+		if written := key.target.phrase; written != nil && written != p && written.named() == nil && len(k.reads(p)) > 0 && k.same(p, written) && k.keyFor(p.expr) == nil {
+			refuseRespelledKey()
+		}
+	}
+	for _, part := range p.parts {
+		k.checkComputed(part)
 	}
 }
 

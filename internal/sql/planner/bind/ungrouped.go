@@ -46,6 +46,7 @@ func (g *grouping) checkPhrases() {
 		if name := check.ungrouped(p, false); name != "" {
 			failUngrouped(name)
 		}
+		check.checkComputed(p)
 	}
 }
 

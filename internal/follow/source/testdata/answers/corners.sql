@@ -57,6 +57,11 @@ INSERT INTO t VALUES (1, 2, '1', 'a', true, 'a', '2020-01-01', 1.5), (2, 0, 'x',
 ? SELECT count(*) FROM t GROUP BY n > 0 HAVING NOT n > 0
 ? SELECT n FROM t GROUP BY ROLLUP (n) ORDER BY grouping(n), n LIMIT 3
 ? SELECT DISTINCT ON (n > 0) n > 0 FROM t GROUP BY ROLLUP (n > 0), id ORDER BY n > 0
+! write it the same ? SELECT at, at > timestamp '2019-06-01' FROM t GROUP BY at, ROLLUP (at > '2019-6-1')
+! write it the same ? SELECT n, count(*) OVER (PARTITION BY n IN ('2', '5')) FROM t GROUP BY n, CUBE (n IN (2, 5))
+! write it the same ? SELECT word, NOT word = ANY ('{1, x}') FROM t GROUP BY word, ROLLUP (word = ANY ('{1,x}'))
+? SELECT at, at > timestamp '2019-06-01', at > '2021-1-1' FROM t GROUP BY at, at > '2019-6-1', ROLLUP (at > '2021-1-1')
+? SELECT at, at > '2019-06-02' FROM t GROUP BY at, ROLLUP (at > '2019-6-1')
 ? SELECT grouping(n) FROM t WHERE grouping(n) = 0 GROUP BY n
 ! outer query ? SELECT (SELECT grouping(t.n) FROM d) FROM t GROUP BY ROLLUP (n)
 ? SELECT n FROM t GROUP BY n, ROW(n, id)
