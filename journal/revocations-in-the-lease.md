@@ -24,7 +24,7 @@ Any login can read the lease, so the list is encrypted with the cluster secret. 
 
 - A node is *informed* as of the moment at which it read the lease. Each status passes on the age of that, and counts once its list is covered. A node serves only within 2 s of it.
 - The command needs most nodes and the lease. It waits 2.3 s for a node that has just fallen silent, after which that one has stopped serving.
-- While the database is down, it needs most nodes, and the others known to be stopped. A silent one may be the reader, with the database on its side of a cut.
+- While the database is down, it needs all nodes. One that is silent or refuses connections may be the reader, with the database on its side of a cut.
 
 I first let the reader trust its own stream in place of the lease, since a successor ends that stream. A successor that waits for a longer log does not.
 
@@ -46,5 +46,5 @@ Commands that come together share a write. There is one for each heartbeat at mo
 
 ## What is left
 
-- If a node is down while the database is too, and then starts before any node that has the entry has reached the database, [it serves without it](bugs/revoked-while-database-down.md).
+- If a node outside the roster starts before any node that has the entry has reached the database, [it serves without it](bugs/revoked-while-database-down.md).
 - A lease holds 6 MiB. Past that, which takes long values, the undone and the oldest entries are only on the nodes.

@@ -24,6 +24,8 @@ Any role may write its own setting, so reading all would let it choose which cla
 and another login's only until the restored database has a record of its own. A former login that replicates by a managed service's role, and has neither owner's rights, is still not believed.
 One login's databases share the setting, which [was a bug of its own](refix-simultaneous-undo-fails.md).
 
+A table that is renamed while no node runs, and is then restored, is also published unless [its key bears its name](keeper-left-out-returns.md). The dump is the same as if it had been dropped and another made.
+
 **Tests.** `TestARestoreForgetsNoTableThatIsLeftOut`, `TestOptionsComeBackFromANodeUnlessASetupHasChangedThem`, `TestAnyNodeBringsBackTheOptionsOfADatabaseThatIsMadeAnew`, `TestOptionsComeBackFromTheServerIfNoNodeRemembersThem`, whose case without the comment needs the options again, `TestOptionsComeBackFromTheServerIfNodesHaveNoRole` and `TestOptionsComeBackFromTheLoginThatARestoreHasReplaced`.
 
 **Why no fix is possible.** A new server and empty nodes get the same bytes whether or not a later setup left a table out, so any reader treats both alike. Grants apply, and the restore takes those back too.

@@ -113,7 +113,7 @@ func (c *Cluster) execute(call member.Call) (member.Row, error) {
 	}
 	row, err := c.control(ctx, call)
 	if err == nil {
-		c.readRevocationsIn(row.Document)
+		err = c.readRevocationsIn(row.Document, database)
 	}
 	return member.Row{Version: row.Version, Beat: row.Beat, Document: row.Document, Database: member.Database(database)}, err
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/pbkdf2"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -140,16 +141,24 @@ func (c *Cluster) awaitRevocations(ctx context.Context, position lsn.Position) e
 	return nil
 }
 
-func (c *Cluster) readRevocationsIn(document string) {
+var errLacksRevocations = errors.New("it has revocations that this node lacks, sealed with another cluster secret: " +
+	"give that one as --alternate-cluster-secret, or drop them by running fanlight setup with --undo and then again")
+
+// readRevocationsIn fails for a node that would serve revoked tokens, which so neither takes the lease nor counts as informed.
+func (c *Cluster) readRevocationsIn(document string, database uint64) error {
 	r := &c.revocations
-	if document == r.document {
-		return
+	r.SetDatabase(database)
+	if document != r.document {
+		r.document = document
+		if err := r.Read(member.RevokedIn(document)); err != nil {
+			c.config.Logger.Warn("the list of revocations in the database cannot be read", "error", err)
+		}
+		queue.Signal(r.changed)
 	}
-	r.document = document
-	if err := r.Read(member.RevokedIn(document)); err != nil {
-		c.config.Logger.Warn("the list of revocations in the database is ignored", "error", err)
+	if r.Lacks() {
+		return errLacksRevocations
 	}
-	queue.Signal(r.changed)
+	return nil
 }
 
 // keepRevocationsInLease runs until the node stops.

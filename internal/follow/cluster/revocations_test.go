@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -109,7 +110,15 @@ func TestRevocationsOutlastAllDisks(t *testing.T) {
 			}
 			f.converge(n)
 			n.stop()
-			n.disk, n.config.Secret, n.config.AlternateSecret = vfs.NewMemory(), "the next", n.config.Secret
+			former := n.config.Secret
+			n.disk, n.config.Secret = vfs.NewMemory(), "the next"
+			n.start()
+			eventually(t, "it says that it lacks them", func() bool { return strings.Contains(fmt.Sprint(n.Status()), "--alternate-cluster-secret") })
+			if n.Ready() {
+				t.Error("it is ready without the list")
+			}
+			n.stop()
+			n.config.AlternateSecret = former
 			if f.converge(n); len(n.banned()) != len(many)+1 {
 				t.Errorf("it is ready with %d revocations", len(n.banned()))
 			}

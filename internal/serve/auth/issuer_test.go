@@ -122,3 +122,16 @@ func TestARevocationRefusesItsOlderTokensAndNoOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestARevocationOutlastsTheNamingOfItsIssuer(t *testing.T) {
+	var register revocation.Register
+	register.Merge([]revocation.Entry{{Target: revocation.Target{Issuer: unnamedIssuer, Claim: "sub", Value: "42"}, At: time.Now(), NewerToo: true}})
+	named, moved := twoIssuers(&register), twoIssuers(&register)
+	named.Name = "app"
+	moved.Issuer, moved.More = moved.More[0], []Issuer{named.Issuer}
+	for _, config := range []Config{named, moved} {
+		if _, err := verifierOf(t, config).Verify(t.Context(), hs256(t, "public", `{"iss":"app","aud":"app","sub":"42"}`)); !errors.Is(err, ErrRevoked) {
+			t.Errorf("with %q in the flags, got %v", config.Name, err)
+		}
+	}
+}

@@ -38,11 +38,14 @@ func (v *Verifier) RevokedIfSeen(mark string, seen time.Time) bool {
 }
 
 // issuerNames gives the names under which an operator may mean a token's issuer. Those of a nameless one's tokens
-// cannot be checked beforehand, so a last slash does not count in them.
+// cannot be checked beforehand, so a last slash does not count in them. Once that issuer has a name, nothing says which it was, so its word means all.
 func (v *Verifier) issuerNames(claims jwt.MapClaims) []string {
 	written, _ := claims.GetIssuer()
 	if signer := v.issuerOf(claims); signer == nil || signer.name() == written {
-		return []string{written}
+		if slices.ContainsFunc(v.all, func(i *issuer) bool { return i.name() == unnamedIssuer }) {
+			return []string{written}
+		}
+		return []string{written, unnamedIssuer}
 	}
 	bare := strings.TrimSuffix(written, "/")
 	return []string{bare, bare + "/", unnamedIssuer}

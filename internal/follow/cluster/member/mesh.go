@@ -132,7 +132,6 @@ type peer struct {
 	agreedAt time.Duration
 	// gone is set if nothing listens at the address, as was last found at goneAt.
 	gone       bool
-	goneAt     time.Duration
 	shunUntil  time.Duration
 	questions  []question
 	vouchGiven chain.Proof
@@ -245,7 +244,7 @@ func (m *Member) Gone(address string) {
 		if s := &m.candidacy; !p.gone && p.Term != 0 && s.standby {
 			s.pollNow = true
 		}
-		p.gone, p.goneAt = true, m.awake
+		p.gone = true
 		if m.candidacy.pollNow {
 			m.act()
 		}

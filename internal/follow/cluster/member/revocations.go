@@ -101,7 +101,8 @@ func (m *Member) databaseIsDown() bool {
 }
 
 // mayServeUnseen reports whether a node that lacks an entry may be serving, on the database's side of a cut.
-// This node's roster may be old, so those of its peers count too.
+// This node's roster may be old, so those of its peers count too. A refused connection proves nothing, since a firewall refuses
+// like a stopped node, and one that has said goodbye may be the first to come back.
 func (m *Member) mayServeUnseen(stored []string) bool {
 	known := slices.Clone(m.notes.Roster)
 	for _, p := range m.mesh.peers {
@@ -113,7 +114,7 @@ func (m *Member) mayServeUnseen(stored []string) bool {
 	}
 	return slices.ContainsFunc(known, func(address string) bool {
 		p := m.peer(address)
-		idle := p != nil && (p.gone && m.awake-p.goneAt < settleFor || m.heard(p) && p.Database == 0)
+		idle := p != nil && m.heard(p) && p.Database == 0
 		return !idle && !slices.Contains(stored, address)
 	})
 }

@@ -26,6 +26,7 @@ type Keeper struct {
 	covered []uint64
 	// leased is what the lease was last seen to have, and offered what this node last had for it.
 	leased, offered sealedList
+	database        uint64
 }
 
 type sealedList struct {
@@ -33,6 +34,8 @@ type sealedList struct {
 	list *revocation.List
 	// of is the digest of the whole list, of which a text may have only a part.
 	of uint64
+	// unopened is set for a text whose entries are not known.
+	unopened bool
 }
 
 // Era tells a fetch that began before Disown from a later one.
@@ -105,7 +108,7 @@ func (k *Keeper) Read(text string) (err error) {
 	if text != read.text || text == "" {
 		var entries []revocation.Entry
 		entries, err = k.seal.open(text)
-		read = sealedList{text: text}
+		read = sealedList{text: text, unopened: err != nil}
 		read.list, _ = new(revocation.List).With(entries)
 		k.changing.Lock()
 		defer k.changing.Unlock()
@@ -115,6 +118,24 @@ func (k *Keeper) Read(text string) (err error) {
 	defer k.mu.Unlock()
 	k.leased = read
 	return err
+}
+
+// SetDatabase names the database whose lease is read, for as long as its server runs.
+func (k *Keeper) SetDatabase(database uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.database = database
+}
+
+// Lacks reports whether the lease has a list that cannot be opened, and whose last change this node has missed.
+// One that a dump or a clone has brought along does not count, since it is another cluster's.
+func (k *Keeper) Lacks() bool {
+	k.mu.Lock()
+	leased, database := k.leased, k.database
+	k.mu.Unlock()
+	l := labelOf(leased.text)
+	return leased.unopened && l.database == database && database != 0 &&
+		!slices.ContainsFunc(k.List().Entries(), func(e revocation.Entry) bool { return e.At.UnixNano() == l.lastChange })
 }
 
 // InLease reports whether the lease was last seen with an entry.
@@ -128,13 +149,13 @@ func (k *Keeper) InLease(entry revocation.Entry) bool {
 // It is for one goroutine at a time.
 func (k *Keeper) Offer() (read, wanted string) {
 	k.mu.Lock()
-	leased, offered, list := k.leased, k.offered, k.List()
+	leased, offered, list, database := k.leased, k.offered, k.List(), k.database
 	k.mu.Unlock()
 	if list.Digest() == 0 {
 		return leased.text, leased.text
 	}
-	if offered.of != list.Digest() {
-		offered = k.seal.close(list)
+	if offered.of != list.Digest() || labelOf(offered.text).database != database {
+		offered = k.seal.close(list, database)
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		k.offered = offered

@@ -81,3 +81,25 @@ func TestAFetchFromBeforeAListWasDisownedBringsNothing(t *testing.T) {
 		t.Errorf("it has %v", k.List().Entries())
 	}
 }
+
+func TestANodeWithAnotherSecretMustHaveTheLastChange(t *testing.T) {
+	writer, entries := keeperWith("old"), []revocation.Entry{entryOf("ann", 1), entryOf("bob", 2)}
+	writer.Merge(entries)
+	lacks := func(secret string, database uint64, own ...revocation.Entry) bool {
+		_, text := writer.Offer()
+		k := keeperWith(secret)
+		k.Merge(own)
+		k.SetDatabase(database)
+		_ = k.Read(text) // It fails for the new secret.
+		return k.Lacks()
+	}
+	for _, database := range []uint64{7, 1 << 63} { // The server restarts.
+		writer.SetDatabase(database)
+		if !lacks("new", database) || !lacks("new", database, entries[0]) {
+			t.Error("it goes on without an entry")
+		}
+		if lacks("old", database) || lacks("new", database, entries...) || lacks("new", 8) {
+			t.Error("it waits with the secret, with all entries, or on a clone")
+		}
+	}
+}

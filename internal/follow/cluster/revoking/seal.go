@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/klauspost/compress/flate"
 
@@ -54,21 +55,35 @@ func cipherOf(key []byte) cipher.AEAD {
 	return sealer
 }
 
+// label stands in the clear before a sealed list. It tells a node without the secret whether it may do without that list.
+type label struct {
+	database   uint64
+	lastChange int64
+}
+
+const labelFormat = "%x.%x."
+
+func labelOf(text string) (l label) {
+	_, _ = fmt.Sscanf(text, labelFormat, &l.database, &l.lastChange) // A text without one is of no database.
+	return l
+}
+
 // close gives equal texts for equal lists, so that a new reader need not write. Of a list that is too long it
 // leaves out the undone entries first, and then the oldest.
-func (s Seal) close(list *revocation.List) sealedList {
+func (s Seal) close(list *revocation.List, database uint64) sealedList {
 	entries := list.Entries()
-	text := s.encrypt(entries)
+	label := fmt.Sprintf(labelFormat, database, entries[len(entries)-1].At.UnixNano())
+	text := label + s.encrypt(entries)
 	if len(text) <= MaxSealedBytes {
-		return sealedList{text, list, list.Digest()}
+		return sealedList{text: text, list: list, of: list.Digest()}
 	}
 	newest := slices.Clone(entries[len(entries)-len(entries)/16:])
 	entries = slices.Concat(slices.DeleteFunc(entries[:len(entries)-len(newest)], func(e revocation.Entry) bool { return e.Undone }), newest)
-	for text = s.encrypt(entries); len(text) > MaxSealedBytes; text = s.encrypt(entries) {
+	for text = label + s.encrypt(entries); len(text) > MaxSealedBytes; text = label + s.encrypt(entries) {
 		entries = entries[len(entries)-len(entries)*(MaxSealedBytes*9/10)/len(text):]
 	}
 	part, _ := new(revocation.List).With(entries)
-	return sealedList{text, part, list.Digest()}
+	return sealedList{text: text, list: part, of: list.Digest()}
 }
 
 func (s Seal) encrypt(entries []revocation.Entry) string {
@@ -86,7 +101,7 @@ func (s Seal) open(text string) (entries []revocation.Entry, err error) {
 	if text == "" {
 		return nil, nil
 	}
-	sealed, err := base64.RawStdEncoding.DecodeString(text)
+	sealed, err := base64.RawStdEncoding.DecodeString(text[strings.LastIndexByte(text, '.')+1:])
 	if err != nil || len(sealed) < leastBytes || sealed[0] != sealFormat {
 		return nil, errors.New("it is damaged, or of a later release")
 	}

@@ -197,7 +197,7 @@ func TestACommandSucceedsOnlyIfNoNodeCanServeWithoutIt(t *testing.T) {
 		{"the reader has just died", func(w *world, _, _ *machine) { w.reader().cutPower() }, true},
 		{"it has just started", func(w *world, told, _ *machine) { kill.begin(w, told)() }, true},
 		{"the database is down", func(w *world, _, _ *machine) { crash(w) }, true},
-		{"so is a node", func(w *world, _, other *machine) { crash(w); other.kill() }, true},
+		{"so is a node, or a firewall rejects both", func(w *world, _, other *machine) { crash(w); other.kill() }, false},
 		{"it has restarted meanwhile", func(w *world, told, _ *machine) { crash(w); kill.begin(w, told)() }, true},
 		{"its disk was emptied meanwhile", func(w *world, told, _ *machine) { crash(w); emptyDisk.begin(w, told)() }, true},
 		{"it has long been cut off", func(w *world, told, _ *machine) { cutFromPeers.begin(w, told); w.run(70 * second) }, false},
@@ -245,6 +245,14 @@ func TestANodeThatWasDownWithTheDatabaseKnowsOfARevocation(t *testing.T) {
 	w := running(t, 1, 3)
 	away := w.machines[0]
 	away.kill()
+	for _, m := range w.machines[1:] {
+		m.join = nil
+	}
+	w.run(2 * time.Minute) // It leaves the roster, and is forgotten.
+	for _, m := range w.machines[1:] {
+		kill.begin(w, m)()
+		w.run(5 * second)
+	}
 	w.primary.crash()
 	if !w.await(w.revoke(w.machines[1], ban("ann"))) {
 		t.Fatal("the command failed")

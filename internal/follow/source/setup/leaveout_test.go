@@ -420,3 +420,50 @@ func TestADescriptionRefusesWhatNodesDoForAColumnThatIsLeftOut(t *testing.T) {
 		}
 	}
 }
+
+func leftOutColumns(t *testing.T, db string) string {
+	return textOf(t, db, `SELECT concat(string_agg(id::regclass || '.' || field, ' ' ORDER BY id::regclass::text, field))
+		FROM fanlight.left_out_parts(fanlight.option('left_out'), true)`)
+}
+
+func TestARestoreRevealsNothingThatWasRenamedWhileNoNodeRan(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	db := server.NewDatabase(t)
+	pgtest.Exec(t, db, `CREATE SCHEMA audit; CREATE TABLE audit.log (); CREATE TABLE audit.keys (id int PRIMARY KEY); CREATE TABLE notes ();
+		CREATE TABLE users (old int, id int, ssn text, name text); CREATE TABLE staff (id int, ssn text, name text); CREATE TABLE guests (id int PRIMARY KEY, ssn text)`)
+	install(t, db, Options{LeaveOut: []string{"audit.*", "public.users.ssn", "public.staff.ssn", "public.guests.ssn"}})
+	pgtest.Exec(t, db, `ALTER TABLE audit.log SET SCHEMA public; ALTER TABLE audit.keys SET SCHEMA public; ALTER TABLE keys RENAME TO codes; CREATE TABLE jobs ();
+		ALTER TABLE users DROP old; ALTER TABLE users RENAME ssn TO tax_id; ALTER TABLE staff DROP ssn;
+		ALTER TABLE guests RENAME ssn TO tax_id; ALTER TABLE guests ADD name text; ALTER TABLE guests RENAME TO visitors`)
+	dump := server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", "--exclude-schema=auth", db))
+	server.Run(t, "pg_restore", "--clean", "--if-exists", "--dbname="+db, dump)
+	for range 2 {
+		if got, want := leftOut(t, db)+", "+leftOutColumns(t, db), "codes log, users.tax_id visitors.tax_id"; got != want {
+			t.Errorf("left out %s, want %s", got, want)
+		}
+		pgtest.Exec(t, db, keepOptions)
+	}
+}
+
+func TestADroppedPartitionThatIsRestoredByItselfStaysOut(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t).URL()
+	for _, table := range []string{"events", "payments"} {
+		pgtest.Exec(t, db, "CREATE TABLE "+table+" (id int, card text) PARTITION BY RANGE (id); CREATE TABLE "+table+"_1 PARTITION OF "+table+" DEFAULT")
+	}
+	install(t, db, Options{LeaveOut: []string{"public.events", "public.payments.card"}})
+	for _, step := range []string{"DROP TABLE events_1, payments_1", "CREATE TABLE jobs ()"} {
+		pgtest.Exec(t, db, step+";"+keepOptions)
+	}
+	if got := textOf(t, db, "SELECT concat(count(*)) FROM fanlight.records WHERE lasting"); got != "1" {
+		t.Errorf("there are %s publications of options", got)
+	}
+	pgtest.Exec(t, db, "CREATE TABLE events_1 (id int, card text); CREATE TABLE payments_1 (id int, card text)")
+	for range 2 {
+		if got, want := leftOut(t, db)+", "+leftOutColumns(t, db), "events events_1, payments.card payments_1.card"; got != want {
+			t.Errorf("left out %s, want %s", got, want)
+		}
+		pgtest.Exec(t, db, keepOptions)
+	}
+}

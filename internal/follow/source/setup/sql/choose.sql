@@ -18,7 +18,7 @@ CREATE OR REPLACE FUNCTION fanlight.number_at(moment timestamptz) RETURNS numeri
   RETURN to_number(to_char(moment AT TIME ZONE 'UTC', 'YYYYMMDDHH24MISSMS'), '99999999999999999');
 
 -- The record that would follow one, with some lists replaced. Beside the lists it has:
---   tables   the tables and the columns that are left out now
+--   tables   the tables and the columns that are left out now, and the latest partitions that were dropped, which may be restored without their parents
 --   aliases  their names that neither a pattern nor a parent explains, which a dump may bring back
 --   home     the database that it was made in, and `since`, the number of the first record that was
 --   changed  for each list, the number of the record in which a setup last gave it. Giving the same again counts
@@ -40,9 +40,15 @@ DECLARE
     AND present -> 'changed' -> key >= greatest(present -> 'since', to_jsonb(fanlight.number_at(pg_postmaster_start_time())))) IS NOT TRUE);
 BEGIN
   WITH held AS MATERIALIZED (
-    SELECT pattern, id::int8, nspname AS schema, relname AS name, field, number, (SELECT concat(system_identifier) FROM pg_control_system()) AS system
+    SELECT pattern, id::int8, nspname AS schema, relname AS name, field, number, (SELECT concat(system_identifier) FROM pg_control_system()) AS system,
+      (SELECT true FROM pg_inherits WHERE inhrelid = c.oid LIMIT 1) AS inherits, fanlight.neighbours(id, number) AS beside
     FROM (SELECT * FROM fanlight.left_out_parts(patterns, false) UNION ALL SELECT * FROM fanlight.left_out_parts(patterns, true)) parts
     JOIN pg_class c ON c.oid = id JOIN pg_namespace n ON n.oid = relnamespace),
+  dropped AS ( -- Their OIDs may come to be others', and only give their order.
+    SELECT pattern, 0 AS id, schema, name, field, true AS inherits, max(coalesce(was, id)) AS was
+    FROM jsonb_to_recordset(jsonb_in(textout((fanlight.kept('tables'::text))[1]))) d (pattern text, id int8, schema name, name name, field name, inherits boolean, was int8)
+    WHERE inherits AND pattern = ANY (patterns) AND (schema, name) NOT IN (SELECT schema, name FROM held)
+    GROUP BY pattern, schema, name, field ORDER BY was DESC, pattern, field LIMIT 2000),
   unexplained AS MATERIALIZED (
     SELECT pattern, id, field FROM held
     EXCEPT SELECT given, fanlight.tables_like(ARRAY[given])::int8, NULL FROM unnest(patterns) given
@@ -52,7 +58,8 @@ BEGIN
     SELECT pattern, schema, name, field FROM fanlight.remembered() WHERE id IS NULL
     UNION SELECT * FROM jsonb_to_recordset(present -> 'aliases') a (pattern text, schema name, name name, field name)
     UNION SELECT pattern, schema, name, u.field FROM held JOIN unexplained u USING (pattern, id))
-  SELECT (SELECT jsonb_agg(to_jsonb(held) ORDER BY pattern, id, number) FROM held),
+  SELECT (SELECT coalesce(jsonb_agg(to_jsonb(held) ORDER BY pattern, id, number), '[]') FROM held)
+      || (SELECT coalesce(jsonb_agg(to_jsonb(dropped) ORDER BY was, pattern, field), '[]') FROM dropped),
     (SELECT jsonb_strip_nulls(jsonb_agg(to_jsonb(names) ORDER BY pattern, schema, name, field)) FROM names WHERE pattern = ANY (patterns))
   INTO tables, aliases;
   SELECT fanlight.read_record(written) INTO published FROM fanlight.records WHERE lasting AND number = next_number;
@@ -63,7 +70,7 @@ BEGIN
   SELECT jsonb_object_agg(list, CASE WHEN list = ANY (renewed) THEN to_jsonb(next_number)
     ELSE coalesce(present -> 'changed' -> list, CASE WHEN lists ? list THEN present -> 'number' END) END)
   INTO changed FROM unnest('{left_out,settings,fixed_settings,accepted}'::text[]) list;
-  RETURN jsonb_strip_nulls(jsonb_build_object('number', next_number, 'lists', lists, 'tables', coalesce(tables, '[]'), 'aliases', aliases,
+  RETURN jsonb_strip_nulls(jsonb_build_object('number', next_number, 'lists', lists, 'tables', tables, 'aliases', aliases,
     'home', fanlight.here(), 'since', CASE WHEN at_home THEN present -> 'since' ELSE to_jsonb(next_number) END, 'changed', changed));
 END $$;
 

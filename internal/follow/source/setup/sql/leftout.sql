@@ -63,6 +63,38 @@ BEGIN
   UNION SELECT given, fanlight.bearers(census, shape) FROM unnest(patterns) given, fanlight.like_patterns(ARRAY[given]) shape;
 END $$;
 
+-- The names of the columns on either side of one, which are empty at an end.
+CREATE OR REPLACE FUNCTION fanlight.neighbours(table_id oid, number int2) RETURNS name[] LANGUAGE plpgsql STABLE STRICT AS $$
+BEGIN
+  RETURN ARRAY[
+    coalesce((SELECT attname FROM pg_attribute WHERE attrelid = table_id AND attnum > 0 AND attnum < number AND NOT attisdropped ORDER BY attnum DESC LIMIT 1), ''),
+    coalesce((SELECT attname FROM pg_attribute WHERE attrelid = table_id AND attnum > number AND NOT attisdropped ORDER BY attnum LIMIT 1), '')];
+END $$;
+
+-- What was left out, has lost its name while no node ran, and has then lost its OID in a restore. A table is then one that the census
+-- lacks, and that has its name in another schema or in its key. A column is any between its neighbours, since a dump keeps their order.
+CREATE OR REPLACE FUNCTION fanlight.restored_under_other_names(census jsonb) RETURNS TABLE (pattern text, id oid, field name)
+LANGUAGE plpgsql STABLE STRICT SET enable_nestloop = on AS $$
+BEGIN
+  IF NOT census ? 'restored' THEN
+    RETURN;
+  END IF;
+  RETURN QUERY WITH noted AS MATERIALIZED (
+    SELECT t.*, (SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relname = t.name AND nspname = t.schema) AS namesake
+    FROM jsonb_to_recordset(jsonb_in(textout((fanlight.kept('tables'::text))[1]))) t (pattern text, id int8, schema name, name name, field name, number int2, beside name[])
+    WHERE t.id <> 0
+  ), strangers AS MATERIALIZED (
+    SELECT c.oid, unnest(ARRAY[concat(relname, '_pkey')::name, (SELECT conname FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p')]) AS key_name
+    FROM fanlight.new_tables(census) u JOIN pg_class c ON c.oid = u.id
+  ), homes AS MATERIALIZED (
+    SELECT n.*, coalesce(namesake, s.oid) AS home FROM noted n LEFT JOIN strangers s ON namesake IS NULL AND key_name = concat(n.name, '_pkey')::name)
+  SELECT h.pattern, home, h.field FROM homes h WHERE namesake IS NULL AND home IS NOT NULL
+  UNION SELECT h.pattern, home, unnest(ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = home AND attnum <= number
+    AND attnum > coalesce((SELECT attnum FROM pg_attribute WHERE attrelid = home AND attname = beside[1]), 0)
+    AND attnum < coalesce((SELECT attnum FROM pg_attribute WHERE attrelid = home AND attname = beside[2]), 32767)))
+  FROM homes h WHERE beside IS NOT NULL AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = home AND attname = h.field);
+END $$;
+
 -- All that each pattern names or has named, with its descendants: tables, or with `of_columns` their columns.
 --
 -- A table is known by its OID, which outlasts any change of its name, and by its name, which outlasts a dump. So is a column by its number
@@ -105,6 +137,7 @@ BEGIN
     UNION SELECT given, member, (SELECT attname FROM pg_attribute WHERE attrelid = member AND attnum = place) FROM numbered WHERE of_columns
     UNION SELECT r.pattern, namesake, r.field FROM remembered r
     UNION SELECT r.pattern, r.id::oid, r.field FROM remembered r WHERE keeps_id
+    UNION SELECT * FROM fanlight.restored_under_other_names(census) r WHERE r.pattern = ANY (patterns) AND of_columns = (r.field IS NOT NULL)
     UNION SELECT given, child, part FROM family JOIN descents ON parent = member WHERE NOT is_former OR given = ANY (watched))
   SELECT * FROM (
     SELECT given, member, part, (SELECT attnum FROM pg_attribute WHERE attrelid = member AND attname = part AND attnum > 0 AND NOT attisdropped)

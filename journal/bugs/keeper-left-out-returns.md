@@ -1,0 +1,18 @@
+# Left-out tables and columns were served after a restore or `pg_upgrade`
+
+**Found by** a tester of operations (a model), in three ways.
+
+| case | cause | fix |
+|---|---|---|
+| A column is renamed while nodes are stopped, beside a `pg_upgrade` or before a restore. | It had lost both its name and its table's OID. | The record notes its two neighbours, and a dump keeps the order of columns. If its name is gone after a restore, those between them stay out. |
+| So is a table moved to another schema. | The same. | A table that the census lacks stays out if it, or its key, bears the name of one that has vanished. |
+| A dropped partition comes back by `pg_restore -t`, without its parent. | Only the parent had explained it. | The schema's note keeps the last 2,000 such names. |
+
+**Weighed.** The column's number shifts in a dump if an earlier one was dropped. All names of each table would be a megabyte to parse at 4,000 tenants.
+An alias for each dropped partition would make a publication a day.
+
+**Cost.** If such a column was dropped instead, a new or renamed one in its place stays out, until the pattern is taken away once.
+
+**What remains** is [listed](known-32.md): a table that is renamed and restored while no node runs, and has no key that bears its name.
+
+**Tests.** `TestARestoreRevealsNothingThatWasRenamedWhileNoNodeRan` and `TestADroppedPartitionThatIsRestoredByItselfStaysOut`.
