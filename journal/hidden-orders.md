@@ -80,7 +80,7 @@ The last three are choices, and no proofs: they make an order part of what the v
 | **Compute the labels of the real list** | It is exact. A fixed list is computed while planning. A series with stored ends or `now()` is computed twice in each run, and gives its rows negative numbers if two labels agree. The hash is `NULL` for positive ones, so no bound order changes. Past 16,384 rows it is hashed. |
 
 Lists of one function in one enclosure are hashed together, and copies of one series share their labels, or the labels and the values of a chart would not pair.
-A window's keys are veiled unless they or their rank are shown. Rows that a window has numbered are hashed anew if that number meets a hidden value and is not shown.
+A window's keys are veiled unless they or their rank are shown, or they read only a fixed list whose labels differ. Rows that a window has numbered are hashed anew if that number meets a hidden value and is not shown.
 
 **Cost.** These have no `ORDER BY`, came in PostgreSQL's order, and are now shuffled if they give hidden rows:
 

@@ -37,8 +37,17 @@ A node on a copy of a whole disk has the original's history, but is not in the o
 
 Hearing options later opened a race: after a restore, an empty node could publish a left-out table before a peer had settled its notes. So a first copy waits up to 2 s for such peers.
 
+## Settings of a copy
+
+The nodes cannot always tell a staging directory from their own, but the database often can. What it is meant to have lost was given *before* it became the home of its records.
+So `recall_options` takes no setting that another database was given after that. It also gives its own lists again, or the nodes would keep the other record as the later, and bring it in at the next restore.
+Patterns of `--leave-out` are still added, since a wrong one only refuses. The cost: after a move to another server and back, a setting that was given there must be given again.
+The test is `TestNoSettingComesBackFromAStagingCopy`.
+
+To ask for a tie during a first copy too was weighed, and not built. After a restore of another database's dump, a new node that came first would then have the old ones drop their revocations, which fails open.
+
 ## Limits
 
-A foreign directory is still believed if it has the same secret, and either joins during a first copy or comes from a cluster whose nodes have the same names, or whose dump this one began on.
+A foreign directory is still believed if it has the same secret, and either joins during a first copy or comes from a cluster whose nodes have the same names, or whose dump this one began on. That brings its revocations and what it leaves out, and its settings only into a database that was restored after they were given.
 A node drops its own notes if the database returns to before the first node ever ran, and a node with a new name copies it first.
 One from an earlier release has no mark, so it counts as having the same secret.

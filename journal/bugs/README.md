@@ -344,6 +344,11 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [insert-during-copy-kills-node](insert-during-copy-kills-node.md): Wide rows that were inserted during a copy killed a node
 - [join-alias-row](join-alias-row.md): The whole row of a join's alias
 - [jwks-start](jwks-start.md): A node could not restart while its key server was down
+- [keeper-dropped-column-stays-on-disk](keeper-dropped-column-stays-on-disk.md): A dropped column's values stayed on the nodes' disks
+- [keeper-left-out-returns](keeper-left-out-returns.md): Left-out tables and columns were served after a restore or `pg_upgrade`
+- [keeper-naming-issuer-lifts-revocation](keeper-naming-issuer-lifts-revocation.md): Giving the issuer its name lifted revocations
+- [keeper-new-secret-lifts-revocations](keeper-new-secret-lifts-revocations.md): A node that could not open the lease's revocations served without them
+- [keeper-rejecting-cut-confirms-revocation](keeper-rejecting-cut-confirms-revocation.md): `revoke` succeeded behind a firewall that rejects
 - [key-rotation](key-rotation.md): A new key's tokens were turned away while it was being fetched
 - [known-1](known-1.md): Updates fail after a key is dropped, and an index build then costs a copy of all tables
 - [known-10](known-10.md): A dump from under an earlier release does not restore with `--clean`
@@ -740,7 +745,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [restore-without-engine-role](restore-without-engine-role.md): A dump does not restore on a server that lacks the engine's role
 - [result-after-expiry](result-after-expiry.md): A slow client got a result after its token had expired
 - [retry-in-outage](retry-in-outage.md): One hook's retry took the error from the others in an outage
-- [revoked-while-database-down](revoked-while-database-down.md): A node can miss a revocation that was given while the database was down
+- [revoked-while-database-down](revoked-while-database-down.md): A node can miss a revocation that neither its disk nor the database shows it
 - [role-claim](role-claim.md): Policies read no role in a token that names none
 - [rollup-alias-meets-quoted-value](rollup-alias-meets-quoted-value.md): A quoted value that equalled a literal of a `ROLLUP` key gave other rows
 - [same-node-name](same-node-name.md): A node with the reader's name waited without a word

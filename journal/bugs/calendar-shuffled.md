@@ -6,12 +6,14 @@
 
 | shape | cause |
 |---|---|
-| `d::date` beside `sum(…) OVER (ORDER BY d)` | A window's key must be shown as it is. [Labels](../hidden-orders.md#places) count only for the places of a list. |
+| `d::date` beside `sum(…) OVER (ORDER BY d)`, if the series' ends are stored or `now()` | Such [labels](../hidden-orders.md#places) are judged in each run, by the sign of a row's place, which a window's key does not have. |
 | `to_char(d, 'YYYY-MM')`, where a recursion makes the months | A recursion's labels are not computed. |
 | `day + n * interval '1 month'`, or a recursion that steps by a stored number of days | The label reads a hidden column. |
 
 `ARRAY(SELECT max(…) …)` over a calendar, with no label at all, is shuffled too. That is by design, since the same shape can rank a hidden column. It is the one most likely to surprise, because a sparkline's order is its meaning.
 
-**What to try.** A window's key that is a series' column could follow that series' veil.
+**Fixed** for a series with fixed ends. If its labels differ, they give the row, and so any key that is computed from it.
 
-**Test.** `TestACalendarWithARunningTotalKeepsItsOrder` in `planner` is expected to fail.
+**What to try.** For the others, the window's hash could be `NULL` wherever the series' is.
+
+**Test.** `TestACalendarWithARunningTotalKeepsItsOrder` in `planner` has the fixed case, and expects the other to fail.

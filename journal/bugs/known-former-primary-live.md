@@ -10,5 +10,6 @@
 |---|---|
 | Mark results stale when a standby leaves | Each restart of a replica would stop the cluster, and one that was removed would for good. |
 | Do so only when a synchronous standby leaves | The primary then confirms no writes, so its rows are right unless there was a promotion. Its loss would stop reads too, and most failovers are to other standbys. |
+| Ask a standby that has left whether it was promoted | The primary tells only a monitoring role its address, and never its port. Nodes would send their password to a host that the operator has not named. |
 
 **Test.** `TestAFormerPrimaryProvesNothingBesideAnUnlistedSuccessor`, which is expected to fail.

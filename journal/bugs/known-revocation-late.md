@@ -8,6 +8,6 @@
 
 **Weighed.** Refusing every `iat` up to 30 s ahead. That refuses the user who signs in again at once, which is the usual thing after a theft.
 
-**Cost.** If heartbeats fail for 2 s while the log still arrives, steps wait for the next one. A token from a clock that is ahead, which no node was shown before the revocation, still counts as newer.
+**Cost.** If heartbeats fail for 2 s while the log still arrives, steps wait for the next one. A token from a clock that is ahead, which no node was shown before the revocation, [can still count as newer](early-token-never-shown.md).
 
 **Test.** `TestANodeThatMissedARevocationDeliversNothingUntilItHasIt` and `TestATokenFromAClockThatIsAheadCannotSignInAgain`.

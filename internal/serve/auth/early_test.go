@@ -46,6 +46,32 @@ func revokeEarlyToken(t *testing.T, lead time.Duration) {
 	})
 }
 
+func TestOtherUsersTokensShowThatAnUnseenOneIsOlder(t *testing.T) {
+	for _, witnesses := range []int{leadWitnesses - 1, leadWitnesses} {
+		synctest.Test(t, func(t *testing.T) {
+			var register revocation.Register
+			v := verifierOf(t, Config{Issuer: Issuer{Secrets: []string{revokingSecret}}, Revocations: &register})
+			issue := func(sub any) string {
+				return hs256(t, revokingSecret, fmt.Sprintf(`{"sub":"%v","iat":%d}`, sub, time.Now().Unix()+5))
+			}
+			for user := range 2 * witnesses {
+				_, err := v.Verify(t.Context(), issue(user/2))
+				testkit.Check(t, err)
+			}
+			time.Sleep(20 * time.Second)
+			stolen, news := issue("ann"), []revocation.Entry{{Target: revocation.Target{Claim: "sub", Value: "ann"}, At: time.Now()}}
+			register.Merge(append(news, v.Widen(news)...))
+			if _, err := v.Verify(t.Context(), stolen); errors.Is(err, ErrRevoked) != (witnesses == leadWitnesses) {
+				t.Errorf("after %d users, the stolen token got %v", witnesses, err)
+			}
+			time.Sleep(time.Second)
+			if _, err := v.Verify(t.Context(), issue("ann")); err != nil {
+				t.Errorf("a new token got %v", err)
+			}
+		})
+	}
+}
+
 func TestAnEarlyTokenThatNoNodeWasShownIsRefused(t *testing.T) {
 	var register revocation.Register
 	v := verifierOf(t, Config{Issuer: Issuer{Secrets: []string{revokingSecret}}, Revocations: &register})

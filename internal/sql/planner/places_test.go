@@ -331,10 +331,17 @@ func rankingIn(t *testing.T, body string) error {
 
 func TestACalendarWithARunningTotalKeepsItsOrder(t *testing.T) {
 	t.Parallel()
-	db := sqltest.Open(t, staffSchema, `CREATE VIEW v AS SELECT name, d::date, sum(salary) OVER (ORDER BY d)
-		FROM generate_series('2020-01-01'::timestamp, '2020-01-12', '1 day') d LEFT JOIN staff ON id = extract(day FROM d); GRANT SELECT ON v TO authenticated`)
+	order := func(label, start string) string {
+		db := sqltest.Open(t, staffSchema, `CREATE VIEW v AS SELECT name, `+label+` AS label, max(id) OVER (ORDER BY d) > 0 AS begun
+			FROM generate_series(`+start+`, '2020-01-12', '1 day') d LEFT JOIN staff ON id = extract(day FROM d); GRANT SELECT ON v TO authenticated`)
+		return string(namesUnder(t, db, "a", "SELECT name FROM v", false))
+	}
+	const first = "'2020-01-01'::timestamp"
+	if byDay, byMonth := order("d::date", first), order("to_char(d, 'Mon')", first); byDay != ranked || byMonth == ranked {
+		t.Errorf("the days come as %s, and as %s if only their month is shown", byDay, byMonth)
+	}
 	var wrong error
-	if names := string(namesUnder(t, db, "a", "SELECT name FROM v", false)); names != ranked {
+	if names := order("d::date", "(SELECT "+first+" FROM staff LIMIT 1)"); names != ranked {
 		wrong = fmt.Errorf("the days come as %s", names)
 	}
 	testkit.KnownBug(t, "calendar-shuffled", wrong)

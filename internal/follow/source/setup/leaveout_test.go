@@ -467,3 +467,34 @@ func TestADroppedPartitionThatIsRestoredByItselfStaysOut(t *testing.T) {
 		pgtest.Exec(t, db, keepOptions)
 	}
 }
+
+func TestNoSettingComesBackFromAStagingCopy(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	copyOf := func(db string) string {
+		copied := server.NewDatabase(t)
+		server.Run(t, "pg_restore", "--dbname="+copied, server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", "--exclude-schema=auth", db)))
+		return copied
+	}
+	record := func(db string) string { return literal(textOf(t, db, "SELECT concat(fanlight.options_to_remember())")) }
+	for want, claims := range map[string]map[string]string{"{}": nil, "{app.tenant=org}": {"app.tenant": "org"}} {
+		first := server.NewDatabase(t)
+		install(t, first, Options{Claims: claims})
+		moved := copyOf(first)
+		install(t, moved, Options{})
+		for _, real := range []string{first, moved} {
+			staging := copyOf(real)
+			install(t, staging, Options{Claims: map[string]string{"app.tenant": "anything"}})
+			recall := "SELECT concat(fanlight.recall_options(" + record(staging) + ", false))"
+			pgtest.Exec(t, real, recall)
+			renewed := record(real)
+			pgtest.Exec(t, real, recall)
+			if got := textOf(t, real, "SELECT concat(fanlight.option('settings'))"); got != want || record(real) != renewed {
+				t.Errorf("the settings are %s, want %s, or the record keeps changing", got, want)
+			}
+			if textOf(t, real, "SELECT concat("+renewed+"::jsonb #> '{changed,settings}' > "+record(staging)+"::jsonb #> '{changed,settings}')") != "t" {
+				t.Error("nodes would remember the staging database's settings as the later")
+			}
+		}
+	}
+}

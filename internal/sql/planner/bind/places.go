@@ -103,7 +103,7 @@ func (b *Binder) settlePlaces(e *enclosure, r logical.Rel, readable []expr) (win
 			for i, veil := range w.Places {
 				note(veil, func() bool {
 					key := w.Order[i].Expr
-					isTold := (p.knows(key) || p.showsRanks(w)) && !slices.ContainsFunc(p.carried, veil.Made)
+					isTold := (p.knows(key) || p.showsRanks(w) || p.followsLabels(key)) && !slices.ContainsFunc(p.carried, veil.Made)
 					return !isTold && !p.isStoredOrder(key) && p.givesRows(block, p.listOf(key))
 				})
 			}
@@ -266,6 +266,16 @@ func (p *placing) toldApart(l *list) (apart, decided bool) {
 		return labels.TellApart(nil, func(yield func([]value.Value) error) error { return r.Func.Eval(args, yield) }), true
 	}
 	return p.writtenApart(l.rel), true
+}
+
+// followsLabels reports whether e reads only a fixed list, whose row can be told from what is shown.
+func (p *placing) followsLabels(e expr) bool {
+	l := p.listOf(e)
+	if l == nil || !logical.Summarize(e).Plain() {
+		return false
+	}
+	apart, decided := p.toldApart(l)
+	return apart && decided
 }
 
 // writtenApart is toldApart for a list that is written out. Only the columns count that are fixed in every row.

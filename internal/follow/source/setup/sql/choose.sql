@@ -20,7 +20,7 @@ CREATE OR REPLACE FUNCTION fanlight.number_at(moment timestamptz) RETURNS numeri
 -- The record that would follow one, with some lists replaced. Beside the lists it has:
 --   tables   the tables and the columns that are left out now, and the latest partitions that were dropped, which may be restored without their parents
 --   aliases  their names that neither a pattern nor a parent explains, which a dump may bring back
---   home     the database that it was made in, and `since`, the number of the first record that was
+--   home     the database that it was made in, and `since`, the number of the first record that was, or its time if that is 0
 --   changed  for each list, the number of the record in which a setup last gave it. Giving the same again counts
 --            only after a restore or a restart of the server, which may have taken back a later one
 --
@@ -71,7 +71,8 @@ BEGIN
     ELSE coalesce(present -> 'changed' -> list, CASE WHEN lists ? list THEN present -> 'number' END) END)
   INTO changed FROM unnest('{left_out,settings,fixed_settings,accepted}'::text[]) list;
   RETURN jsonb_strip_nulls(jsonb_build_object('number', next_number, 'lists', lists, 'tables', tables, 'aliases', aliases,
-    'home', fanlight.here(), 'since', CASE WHEN at_home THEN present -> 'since' ELSE to_jsonb(next_number) END, 'changed', changed));
+    'home', fanlight.here(), 'since', CASE WHEN at_home THEN present -> 'since' ELSE to_jsonb(CASE WHEN next_number > 0 THEN next_number ELSE fanlight.number_at(statement_timestamp()) END) END,
+    'changed', changed));
 END $$;
 
 -- What the schema keeps beside a record: the tables that are left out, and which others were there.

@@ -84,6 +84,17 @@ BEGIN
     WHERE split_part(item, '=', 1) = split_part(later, '=', 1))), kept);
 END $$;
 
+-- Whether a record has settings that were given in another database, after this one had its own. That is then a copy of this one,
+-- such as a staging database, and not what this one was restored from.
+CREATE OR REPLACE FUNCTION fanlight.is_of_a_copy(other jsonb, present jsonb) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  origin text[] := fanlight.kept('origin'::text);
+  since jsonb := coalesce(nullif(present -> 'since', '0'), CASE WHEN fanlight.is_here(origin[1]) THEN to_jsonb(int8in(textout(origin[2]))) END);
+BEGIN
+  RETURN fanlight.is_here(present ->> 'home') AND NOT fanlight.is_here(other ->> 'home')
+    AND EXISTS (SELECT FROM jsonb_each(other -> 'changed') WHERE key <> 'left_out' AND value > since);
+END $$;
+
 -- Brings back what the database has lost of a node's record, or for NULL of the server's latest copy, and reports whether there was any.
 -- A table stays out unless a setup has since changed that list in this very database.
 -- Settings do not come back to a database that stems from another first setup, unless that was undone here since. Another login's copy counts only until this database has a record of its own.
@@ -118,6 +129,14 @@ BEGIN
   IF made_anew THEN -- That setup gave every list, if only as empty.
     due := fanlight.with_later_settings(due, jsonb_set(remembered, '{changed}'::text[], (
       SELECT jsonb_object_agg(list, int8in(textout(remembered -> 'origin' ->> 1))) FROM unnest('{settings,fixed_settings,accepted}'::text[]) list) || (remembered -> 'changed')));
+  ELSIF fanlight.is_of_a_copy(remembered, present) THEN
+    -- The lists are given again as they are. Nodes then forget that record, which the next restore would let in.
+    IF NOT only_look AND fanlight.with_later_settings(due, remembered) <> due THEN
+      PERFORM fanlight.store_record(due || jsonb_build_object('changed', (due -> 'changed') - '{settings,fixed_settings,accepted}'::text[],
+          'number', greatest(due -> 'number', remembered -> 'number')),
+        (SELECT jsonb_object_agg(list, coalesce(due -> 'lists' -> list, '[]')) FROM unnest('{settings,fixed_settings,accepted}'::text[]) list));
+      RETURN due <> present;
+    END IF;
   ELSIF (remembered -> 'origin' ->> 1 <> origin[2]) IS NOT TRUE THEN
     due := fanlight.with_later_settings(due, remembered);
   END IF;
