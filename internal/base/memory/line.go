@@ -13,9 +13,11 @@ const (
 	// The nth piece of work in a full line still has an nth of a tailShare of the room, so that a modest
 	// one passes those that are slow and large.
 	tailShare = 4
+	// A kind is rare while it has at most one in rareShare of the line.
+	rareShare = 8
 )
 
-// line is costly work in progress, the oldest first, but for the work that came alone of its kind.
+// line is costly work in progress, the oldest first, but for the work whose kind was rare when it came.
 type line struct {
 	mu          sync.Mutex
 	works       list.List
@@ -25,16 +27,18 @@ type line struct {
 
 // enter keeps the first place for the oldest, so that all work ends. What is passed keeps its memory, so a line may hold twice its room.
 func (l *line) enter(w *Work) *list.Element {
-	last := l.works.Front()
-	w.alone = w.kind != 0
-	for e := last; e != nil && w.alone; e = e.Next() {
+	last, alike := l.works.Front(), 0
+	for e := last; e != nil && w.kind != 0; e = e.Next() {
 		other := e.Value.(*Work)
-		w.alone = other.kind != w.kind
-		if other.alone || other.payer == w.payer && w.payer != 0 {
+		if other.kind == w.kind {
+			alike++
+		}
+		if other.rare || other.payer == w.payer && w.payer != 0 {
 			last = e
 		}
 	}
-	if !w.alone || last == nil {
+	w.rare = w.kind != 0 && alike <= l.works.Len()/rareShare
+	if !w.rare || last == nil {
 		return l.works.PushBack(w)
 	}
 	return l.works.InsertAfter(w, last)

@@ -112,7 +112,7 @@ func TestModestWorkPassesAHundredPiecesThatAreLarge(t *testing.T) {
 	}
 }
 
-func TestWorkThatIsAloneOfItsKindPassesAFullLine(t *testing.T) {
+func TestWorkOfARareKindPassesAFullLine(t *testing.T) {
 	var n Node
 	grows := func(payer Payer, kind uint64) bool {
 		return new(n.Begin(Queue{RoomBytes: 128 << 20, Kind: kind}, payer)).Grow(1<<20, giveUp) == nil
@@ -120,7 +120,13 @@ func TestWorkThatIsAloneOfItsKindPassesAFullLine(t *testing.T) {
 	for payer := range Payer(200) {
 		grows(1+payer, 1)
 	}
-	if grows(300, 1) || !grows(301, 2) || grows(302, 2) || grows(1, 3) {
-		t.Error("only the first of another kind may pass, and not its own user's work")
+	if grows(300, 1) || !grows(301, 2) || !grows(302, 2) || grows(1, 3) {
+		t.Error("only another kind may pass, and not its own user's work")
+	}
+	for payer := range Payer(40) {
+		grows(400+payer, 2)
+	}
+	if grows(500, 2) {
+		t.Error("a second crowd passes")
 	}
 }

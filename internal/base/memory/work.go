@@ -24,7 +24,7 @@ type Queue struct {
 	Starts, Visitors bool
 	// RoomBytes is about what all of the line's work may have made. Zero is no bound.
 	RoomBytes int
-	// Kind, if not zero, is equal for work of one tenant or one query. The only work of its kind need not wait behind many of another.
+	// Kind, if not zero, is equal for work of one tenant, query or commit. A few of one kind need not wait behind many of another.
 	Kind uint64
 }
 
@@ -39,8 +39,8 @@ type Work struct {
 	// The line's mu guards these, once it is in line. Only the work's own goroutine changes reserved.
 	counted  int
 	reserved bool
-	// alone is set if there was no other of its kind when it came.
-	alone bool
+	// rare is set if there were few of its kind when it came.
+	rare bool
 	// admitted is closed when it may go on.
 	admitted chan struct{}
 }

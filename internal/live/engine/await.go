@@ -13,7 +13,7 @@ func (s *session) Await(position lsn.Position) {
 	s.mu.Lock()
 	sc := s.scope
 	s.mu.Unlock()
-	if ep := sc.epoch; ep.lagUpTo(rankWide) > lateForRenewals && ep.isRenewal(position) {
+	if ep := sc.epoch; ep.lagUpTo(rankDue) > lateForRenewals && ep.isRenewal(position) {
 		sc.renew()
 		return
 	}

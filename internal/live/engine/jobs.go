@@ -17,7 +17,7 @@ const maxQueueWait = 15 * time.Second
 // jobAt makes a job that is good until the runner's next. Outside the pool, a read that needs a new index waits for it.
 func (r *runner) jobAt(at match.Mark, kind window.Kind) window.Job {
 	r.snapshot = r.pin.At(at.Position)
-	job := window.Job{Kind: kind, Tables: &r.snapshot, NowMicros: at.NowMicros, Worker: r, WaitForIndex: !r.inPool, Strangers: r.strangers}
+	job := window.Job{Kind: kind, Tables: &r.snapshot, NowMicros: at.NowMicros, Worker: r, WaitForIndex: !r.inPool, Strangers: r.strangers, Line: r.applying}
 	if kind.IsNew() {
 		job.Worker = starter{r}
 	}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/fanlight/fanlight/internal/base/memory"
+	"github.com/fanlight/fanlight/internal/base/wait"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 )
 
@@ -90,6 +92,22 @@ func TestACrowdWaitsForTheDiskBeforeItBegins(t *testing.T) {
 			h.eventually("all places are free", func() bool { return h.engine.places.taken() == 0 })
 		})
 	}
+}
+
+func TestALargeEditPassesAnotherCommitsCrowdInTheLineForMemory(t *testing.T) {
+	h := newHarness(t, time.Hour, "CREATE TABLE documents (id int PRIMARY KEY, body text)", "GRANT SELECT ON documents TO authenticated")
+	h.engine.windows.NodeBytes = 128 << 20
+	who := user(0)
+	who.Subject = "ann"
+	c := h.connect(who)
+	document := c.subscribe("SELECT body FROM documents")
+	for n := range memory.Payer(200) {
+		work := h.engine.config.Memory.Begin(memory.Queue{RoomBytes: 16 << 20, Kind: 1}, 1+n)
+		_ = work.Grow(1<<20, func(wait.Cause, <-chan struct{}) error { return errNoPlace }) // It keeps its place in the line.
+		defer work.End()
+	}
+	h.commit("INSERT INTO documents VALUES (1, repeat('x', 100000))")
+	c.awaitEvents(document, 2)
 }
 
 func TestAStartWhoseIndexIsNeverFinishedIsAnswered(t *testing.T) {
