@@ -44,6 +44,5 @@ In two runs each, a wide commit took 73 to 75 ms and 63 to 64, and 500 starts 19
 - **Waiting runners are not bounded.** Each keeps a goroutine with a grown stack. The resumes above took over 150 MiB more than the changed policy, whose users are set aside. A resume could wait with no goroutine too, if it could be queued again as a command.
 - **Places are counted, and not weighed.** What one holds below 64 KiB, its stack, and a page below 512 KiB still show only as `other`. Above that the lines apply.
 - **A kind is served in order.** A user for whom a commit is cheap waits behind those for whom it is costly, once 128 of those have begun.
-- A line's kind is still zero for commits, so a bystander's step of over 64 KiB waits there behind the work that has begun. That is now at most the places, and no longer the whole crowd.
 - None of this was run at 100,000 windows or 8 GiB.
 - In the store, [fetched rows](bugs/copy-unread-column-updates-fill-memory.md) and [unused guesses](bugs/copy-rolled-back-updates-fill-memory.md) are now counted where they are taken. A commit's own changes and the stage's bound are still estimates, and the store's random tests do not weigh the heap.

@@ -323,7 +323,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [grown-query](grown-query.md): A query that had outgrown the limits on a start cost its connection steps
 - [half-lost](half-lost.md): The slot stands still when half of the nodes are lost
 - [haproxy-refuses-when-all-are-late](haproxy-refuses-when-all-are-late.md): HAProxy's example refused everyone when all nodes were late
-- [heavy-bystander-waits-in-memory-line](heavy-bystander-waits-in-memory-line.md): A large edit waits behind another commit's crowd (open)
+- [heavy-bystander-waits-in-memory-line](heavy-bystander-waits-in-memory-line.md): A large edit waited behind another commit's crowd
 - [heavy-cold-resumes-kill-survivor](heavy-cold-resumes-kill-survivor.md): The users of a lost node killed the one that they resumed on
 - [heavy-crowded-client-marks-late](heavy-crowded-client-marks-late.md): In a Go program with thousands of clients, `stale` came late
 - [heavy-gone-users-keep-node-unready](heavy-gone-users-keep-node-unready.md): A node computed results for users who had gone
@@ -438,7 +438,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [limit-collections-mark-results-stale](limit-collections-mark-results-stale.md): Garbage collections mark results stale on busy nodes (open)
 - [limit-draining-node-sheds-into-reset](limit-draining-node-sheds-into-reset.md): A late node sent clients away into a reset
 - [limit-exit-waits-for-gate](limit-exit-waits-for-gate.md): A stopping node waited a minute for its queue of handshakes
-- [limit-hot-row-marks-bystanders-stale](limit-hot-row-marks-bystanders-stale.md): A hot row marks idle users' results stale (open)
+- [limit-hot-row-marks-bystanders-stale](limit-hot-row-marks-bystanders-stale.md): A hot row marked idle users' results stale
 - [limit-impatient-queries-never-end](limit-impatient-queries-never-end.md): A crowd of impatient callers of `POST /query` was never answered
 - [limit-restarted-node-stays-empty](limit-restarted-node-stays-empty.md): A restarted node stayed empty beside overloaded ones
 - [limit-resume-expires-in-queue](limit-resume-expires-in-queue.md): Resumes that came in time expired in the node's queue

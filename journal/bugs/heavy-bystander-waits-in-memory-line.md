@@ -1,11 +1,13 @@
-# A large edit waits behind another commit's crowd (open)
+# A large edit waited behind another commit's crowd
 
 **Found by** a tester at the brief's sizes (a model).
 
-**How it shows.** While 1,500 users take 25 s over a wide commit, an edit that adds 64 KiB to another result waits 17 s.
+**How it showed.** While 1,500 users took 25 s over a wide commit, an edit that added 100 KB to another user's result waited 17 s.
 
-**Cause,** as that tester read it. Work past `CostlyBytes` joins one line, oldest first. Give a commit's work its position as its kind.
+**Cause.** Work past `CostlyBytes` joins one line, oldest first. Only work of another kind may pass, and a commit's work had none.
 
-**Why it is open.** Leaks, losses and wrong answers came first, and no fix was tried.
+**Fix.** A commit's work has its position as its kind. A kind now passes while it has at most an eighth of the line, where only its first did, so a document with several readers passes too. The tester's script now has no delay.
 
-**Test.** `go test ./e2e/open -timeout 0 -bugs heavy-bystander-waits-in-memory-line` is expected to fail.
+**Cost.** None was seen: the wide commit took 27 s. Those that pass keep their order, so the line still holds at most twice its room.
+
+**Tests.** `TestALargeEditPassesAnotherCommitsCrowdInTheLineForMemory` and `TestWorkOfARareKindPassesAFullLine`.

@@ -1,11 +1,15 @@
-# A hot row marks idle users' results stale (open)
+# A hot row marked idle users' results stale
 
 **Found by** a tester of the system's limits (a model).
 
-**How it shows.** 2,000 commits go to a row that 6,000 users watch, on two cores. Idle users who do not watch it are stale for 4 s.
+**How it showed.** 2,000 commits went to a row that 6,000 users watch, on two cores. All 500 idle users who did not watch it were stale for 4 s.
 
-**Cause,** as that tester read it. Progress marks queue behind each hot user's visit. Promote one that is overdue.
+**Cause.** Progress marks waited in the pool's queue for wide commits, behind each watcher's visit of a millisecond.
 
-**Why it is open.** Leaks, losses and wrong answers came first, and no fix was tried.
+**Fix.** Marks and timers have a rank of their own, after wide commits, which gets its share of the pool once it has waited 0.25 s. A user who is already owed a visit stays out of it, or the watchers would fill that queue too. The tester's script now has no stale mark.
 
-**Test.** `go test ./e2e/open -timeout 0 -bugs limit-hot-row-marks-bystanders-stale` is expected to fail.
+**Weighed.** Promoting overdue marks needs a search of the queue, and puts thousands of them ahead of a wide commit's users.
+
+**Cost.** A wide commit that takes over 0.25 s gives up to a fifth of the pool's time to marks.
+
+**Test.** `TestAnIdleUsersProgressDoesNotWaitForAHotRowsWatchers`.
