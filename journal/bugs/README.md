@@ -406,6 +406,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [known-8](known-8.md): A dump with grants fails on a server without the nodes' role
 - [known-9](known-9.md): A part of a dump takes one more option where Fanlight is not
 - [known-check-passes](known-check-passes.md): Before the setup, `check` passes tables that its login will not serve
+- [known-copy-starves](known-copy-starves.md): Vacuums kept a large table from being copied
 - [known-differential-rest](known-differential-rest.md): Fresh seeds of the differential tests still differ now and then
 - [known-former-primary-live](known-former-primary-live.md): A former primary stays live beside a successor that nodes cannot reach
 - [known-idle-cost](known-idle-cost.md): An idle cluster logged in every few seconds again

@@ -18,6 +18,9 @@ import (
 // errHeld means that DDL or a vacuum has the lock that keeps new expressions out.
 var errHeld = fmt.Errorf("%w, or a vacuum", errRaced)
 
+// errWanted means that only a vacuum or the like waits for that lock.
+var errWanted = fmt.Errorf("%w, or a vacuum waits", errRaced)
+
 // listExpressions gives the objects with expressions, and the table's owner, who decides whether the lock is needed.
 const listExpressions = `SELECT ARRAY(SELECT relowner FROM pg_class WHERE oid = $1
 	UNION ALL SELECT indexrelid FROM pg_index WHERE indrelid = $1 AND (indexprs IS NOT NULL OR indpred IS NOT NULL)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -34,6 +35,8 @@ const (
 	reusedTransactions = 1 << 20
 	// A copy lets a table go first that has less than one part in yieldShare of its own work left.
 	yieldShare = 2
+	// Ranges are given up once vacuums have held them up for one part in contestShare of starvedFor, and for as long as one whole read takes.
+	contestShare, wholeBytesPerSecond = 4, 64 << 20
 )
 
 var errYielded = errors.New("a smaller table waits")
@@ -41,6 +44,11 @@ var errYielded = errors.New("a smaller table waits")
 // suitsRanges reports whether a table is to be copied range by range. Only a key says which row a change has replaced.
 func (s *Source) suitsRanges(ctx context.Context, conn *pgx.Conn, table *catalog.Table, facts tableFacts) (bool, error) {
 	if len(table.Key) == 0 || facts.bytes < minRanges*s.copyLimits.rangeBytes || facts.pages == 0 {
+		return false, nil
+	}
+	// A less trusted owner's ranges need the lock that VACUUM and ANALYZE take. One plain COPY does not, unless it has generated columns.
+	wholeTime := time.Duration(facts.bytes/wholeBytesPerSecond) * time.Second
+	if !facts.generates && s.setbacks.contestedFor(table.ID, s.starvedFor/contestShare+wholeTime) {
 		return false, nil
 	}
 	return plansSafely(ctx, conn, table)

@@ -222,3 +222,15 @@ func TestTheGaugeTellsTheTimeLeft(t *testing.T) {
 	g.expect(nil)
 	wantEqual(t, "the report at the end", after(time.Hour), "")
 }
+
+func TestALargeTableIsCopiedWholeIfAVacuumKeepsItsRangesOut(t *testing.T) {
+	t.Parallel()
+	m := prepare(t, pgtest.Start(t, "autovacuum=off").URL(), largeTables+"; ALTER TABLE keyed OWNER TO anon")
+	m.source.copyLimits, m.source.starvedFor = copyLimits{allBytes: 1 << 20, firstBytes: 1 << 20, rangeBytes: 150 << 10}, 0
+	m.copy()
+	wantEqual(t, "whether it is left to the stream", m.table("keyed").Copying != 0, true)
+	must(pgtest.Connect(t, m.ownerURL).Exec(t.Context(), "BEGIN; LOCK keyed IN SHARE UPDATE EXCLUSIVE MODE"))(t)
+	check(t, m.connect())
+	m.exec("UPDATE keyed SET n = 5 WHERE id < 50")
+	m.verify()
+}

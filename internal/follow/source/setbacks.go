@@ -32,6 +32,8 @@ type setback struct {
 	interruptions int
 	// held is set if the last read that needed it could not have the lock which keeps new expressions out.
 	held bool
+	// contestedAt is when a read first lost that lock to another session, since the last that succeeded.
+	contestedAt time.Time
 }
 
 // note counts a copy that was lost, and how long it had run.
@@ -84,6 +86,25 @@ func (s *setbacks) keepMarked(cat *catalog.Catalog) {
 // noteHeld says whether another session has that lock.
 func (s *setbacks) noteHeld(table catalog.TableID, held bool) {
 	s.update(table, func(b *setback) { b.held = held })
+}
+
+// noteContest takes a read that has lost that lock, or has succeeded.
+func (s *setbacks) noteContest(table catalog.TableID, lost bool) {
+	s.update(table, func(b *setback) {
+		if !lost {
+			b.contestedAt = time.Time{}
+		} else if b.contestedAt.IsZero() {
+			b.contestedAt = time.Now()
+		}
+	})
+}
+
+// contestedFor reports whether reads have been losing that lock for some time.
+func (s *setbacks) contestedFor(table catalog.TableID, least time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	since := s.tables[table].contestedAt
+	return !since.IsZero() && time.Since(since) >= least
 }
 
 func (s *setbacks) isHeld(table catalog.TableID) bool {

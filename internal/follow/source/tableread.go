@@ -62,6 +62,8 @@ type tableFacts struct {
 	pages, bytes int64
 	// rows is a guess from the statistics, or 0.
 	rows int64
+	// generates is set if it has a generated column.
+	generates bool
 }
 
 // findings is what a read finds besides the rows.
@@ -82,6 +84,9 @@ func (s *Source) read(ctx context.Context, t tableRead) (findings, error) {
 		found, err = s.readText(ctx, t, rows, watch)
 		return err
 	})
+	if err == nil || errors.Is(err, errHeld) || errors.Is(err, errWanted) {
+		s.setbacks.noteContest(t.table.ID, err != nil)
+	}
 	switch {
 	case errors.Is(err, errHeld):
 		if t.exported == "" { // A first copy leaves the table to the stream.
@@ -125,21 +130,25 @@ func (s *Source) readText(ctx context.Context, t tableRead, rows *copytext.Decod
 	return found, err
 }
 
-// awaitRival returns errRaced when someone waits for a session's lock, and others queue behind. So it does for a vacuum behind
-// holdExpressions. With forIndexes it also does for an index that is built concurrently, which waits for the snapshot. It returns nil after the read.
+// awaitRival returns errRaced when someone waits for a session's lock, and others queue behind. For a vacuum behind holdExpressions, that
+// is errWanted. With forIndexes it also gives way to an index that is built concurrently, which waits for the snapshot. It returns nil after the read.
 func (s *Source) awaitRival(ctx, reading context.Context, pid uint32, forIndexes bool) error {
-	const sql = `SELECT EXISTS (SELECT FROM pg_locks WHERE CASE WHEN NOT granted AND CASE
+	const sql = `SELECT every(mode = 'ShareUpdateExclusiveLock') FROM pg_locks WHERE CASE WHEN NOT granted AND CASE
 			WHEN locktype = 'virtualxid' THEN $2
 			WHEN locktype = 'relation' THEN mode IN ('ShareUpdateExclusiveLock', 'ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
 			ELSE mode = 'AccessExclusiveLock' AND locktype <> 'tuple' END
-		THEN $1 = ANY (pg_blocking_pids(pid)) END)`
+		THEN $1 = ANY (pg_blocking_pids(pid)) END`
 	for wait.Sleep(reading, yieldPoll) == nil {
-		var waits bool
+		var vacuums *bool
 		// A short question would wait for the read's own session, while the application waits for its lock.
-		if err := s.pool.Work(ctx, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, sql, pid, forIndexes).Scan(&waits) }); err != nil {
+		if err := s.pool.Work(ctx, func(conn *pgx.Conn) error { return conn.QueryRow(ctx, sql, pid, forIndexes).Scan(&vacuums) }); err != nil {
 			return err
 		}
-		if waits {
+		switch {
+		case vacuums == nil:
+		case *vacuums:
+			return errWanted
+		default:
 			return errRaced
 		}
 	}
@@ -167,6 +176,7 @@ func (t *tableRead) run(ctx context.Context, s *Source, conn *pgx.Conn, rows *co
 	}
 	var names, generated []string
 	err = conn.QueryRow(ctx, inspectTable, uint32(t.table.ID), name).Scan(&found.snapshot, &found.file, &found.pages, &found.bytes, &found.rows, &names, &generated)
+	found.generates = len(generated) > 0
 	same := slices.EqualFunc(t.table.Columns, names, func(c *catalog.Column, name string) bool { return c.Dropped && name == "" || c.Name == name })
 	switch {
 	case errors.Is(err, pgx.ErrNoRows), err == nil && !same:
