@@ -52,7 +52,7 @@ func (c *Catalog) View(schema, name string) *View {
 
 // Enum finds an enumerated type, or returns nil.
 func (c *Catalog) Enum(schema, name string) *Enum {
-	c.consult(name)
+	c.consultObject(schema, name)
 	return find(c.Enums, func(e *Enum) bool { return e.Schema == schema && e.Name == name })
 }
 
@@ -64,7 +64,7 @@ func (c *Catalog) EnumOf(qualified string) *Enum {
 
 // Domain finds a domain, or returns nil.
 func (c *Catalog) Domain(schema, name string) *Domain {
-	c.consult(name)
+	c.consultObject(schema, name)
 	return find(c.Domains, func(d *Domain) bool { return d.Schema == schema && d.Name == name })
 }
 
@@ -82,7 +82,7 @@ func (c *Catalog) DomainOf(written string) (domain *Domain, array bool) {
 
 // Overloads lists the functions with one name. Each has a copy of the fields of its ResultRow, so that counts as looked up too.
 func (c *Catalog) Overloads(schema, name string) []*Function {
-	c.consult(name)
+	c.consultObject(schema, name)
 	found := filter(c.Functions, func(f *Function) bool { return f.Is(schema, name) })
 	for _, f := range found {
 		c.consultRowType(f.ResultRow)
@@ -97,20 +97,22 @@ func (c *Catalog) Function(r Reference) *Function {
 
 // SignaturesOf lists the signatures with one name.
 func (c *Catalog) SignaturesOf(schema, name string) []*Signature {
-	c.consult(name)
+	c.consultObject(schema, name)
 	return filter(c.Signatures, func(s *Signature) bool { return s.Is(schema, name) })
 }
 
 // ExtensionSchemas lists the schemas in which an extension has a routine with this name.
 func (c *Catalog) ExtensionSchemas(name string) (schemas []string) {
-	c.consult(name)
+	c.consultExtensions(name)
 	for _, s := range c.Signatures {
-		if s.Name == name && s.Origin != "" && s.Origin != BuiltIn && !slices.Contains(schemas, s.Schema) {
+		if s.Name == name && s.isExtensions() && !slices.Contains(schemas, s.Schema) {
 			schemas = append(schemas, s.Schema)
 		}
 	}
 	return schemas
 }
+
+func (s *Signature) isExtensions() bool { return s.Origin != "" && s.Origin != BuiltIn }
 
 // CastsFrom lists the casts from a type.
 func (c *Catalog) CastsFrom(typ string) []*Cast {
@@ -149,7 +151,7 @@ func (c *Catalog) LacksBuiltinCollation(name string) bool {
 
 // Type finds one of Types, or returns nil.
 func (c *Catalog) Type(schema, name string) *Type {
-	c.consult(name)
+	c.consultObject(schema, name)
 	return find(c.Types, func(t *Type) bool { return t.Name == name && t.Schema == schema })
 }
 

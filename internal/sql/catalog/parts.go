@@ -12,9 +12,9 @@ type Place struct{ Schema, Name string }
 // Place gives an object's.
 func (o *Object) Place() Place { return Place{o.Schema, o.Name} }
 
-// Part narrows the doubt of a name to a relation that has it. With neither Column nor Grantee, it is all of that relation.
+// Part narrows the doubt of a name to what has it in one schema. With neither Column nor Grantee, it is all of that.
 type Part struct {
-	// Schema is the relation's. It is empty for one whose schema may have had any name, and so have been on any search path.
+	// Schema is empty for something whose schema may have had any name, and so have been on any search path.
 	Schema string `json:"schema,omitempty"`
 	// Column is the name of a column that may have been otherwise, or not there.
 	Column string `json:"column,omitempty"`
@@ -32,8 +32,8 @@ func compareParts(a, b Part) int {
 func (p Part) touches(name string, r *Reads) bool {
 	switch {
 	case p.Unplaced:
-		return r.unplaced[name] && r.roles[p.Grantee]
-	case r.unplaced[name]:
+		return r.hasObject(Place{p.Schema, name}) && r.roles[p.Grantee]
+	case r.hasObject(Place{p.Schema, name}):
 		return true
 	case !r.places[Place{p.Schema, name}]:
 		return false
@@ -45,7 +45,7 @@ func (p Part) touches(name string, r *Reads) bool {
 	return true
 }
 
-// DoubtOfParts doubts parts of relations, by their names. It is nil if there is none.
+// DoubtOfParts doubts parts, by their names. It is nil if there is none.
 func DoubtOfParts(parts map[string][]Part) *Doubt {
 	d := &Doubt{Reason: ReasonSchema, Parts: map[string][]Part{}}
 	for name, own := range parts {
@@ -107,9 +107,35 @@ func QueryDifferences(before, after *Catalog) *Doubt {
 	b.Schemas = apartFromGrants(parts, a.Schemas, b.Schemas, func(s *Schema) *Object { return &s.Object })
 	b.Functions = apartFromGrants(parts, a.Functions, b.Functions, func(f *Function) *Object { return &f.Object })
 	b.Signatures = apartFromGrants(parts, a.Signatures, b.Signatures, func(s *Signature) *Object { return &s.Object })
-	a.Tables, a.Views, a.Relations = nil, nil, nil
-	b.Tables, b.Views, b.Relations = nil, nil, nil
+	addChangedPlaces(parts, a.Functions, b.Functions, (*Function).Place)
+	addChangedPlaces(parts, a.Signatures, b.Signatures, (*Signature).Place)
+	addChangedPlaces(parts, a.Enums, b.Enums, func(e *Enum) Place { return Place{e.Schema, e.Name} })
+	addChangedPlaces(parts, a.Domains, b.Domains, func(d *Domain) Place { return Place{d.Schema, d.Name} })
+	addChangedPlaces(parts, a.Types, b.Types, func(t *Type) Place { return Place{t.Schema, t.Name} })
+	for _, side := range []*Catalog{a, b} {
+		side.Tables, side.Views, side.Relations, side.Functions, side.Enums, side.Domains = nil, nil, nil, nil, nil, nil
+		// Planning also looks for these in all schemas.
+		side.Signatures = filter(side.Signatures, (*Signature).isExtensions)
+		side.Types = filter(side.Types, func(t *Type) bool { return t.Kind == "b" })
+	}
 	return Changes(a, b).Join(DoubtOfParts(parts))
+}
+
+// addChangedPlaces compares two lists in which a place may have several items.
+func addChangedPlaces[T any](parts map[string][]Part, before, after []*T, placeOf func(*T) Place) {
+	sides := map[Place][2][]*T{}
+	for i, items := range [][]*T{before, after} {
+		for _, item := range items {
+			both := sides[placeOf(item)]
+			both[i] = append(both[i], item)
+			sides[placeOf(item)] = both
+		}
+	}
+	for place, both := range sides {
+		if !same(reflect.ValueOf(both[0]), reflect.ValueOf(both[1])) {
+			parts[place.Name] = append(parts[place.Name], Part{Schema: place.Schema})
+		}
+	}
 }
 
 // addChangedParts compares two lists of relations by place. If narrow is set, it says how two that differ do so.
@@ -196,7 +222,7 @@ func apartFromGrants[T any](parts map[string][]Part, before, after []*T, objectO
 	for i, now := range after {
 		is := objectOf(now)
 		if old := find(were[is.Place()], func(old *T) bool { return sameButForGrants(old, now, objectOf) }); old != nil {
-			after[i], parts[is.Name] = old, append(parts[is.Name], granteeParts(Part{Unplaced: true}, objectOf(old).Grants, is.Grants)...)
+			after[i], parts[is.Name] = old, append(parts[is.Name], granteeParts(Part{Schema: is.Schema, Unplaced: true}, objectOf(old).Grants, is.Grants)...)
 		}
 	}
 	return after

@@ -10,9 +10,11 @@ import (
 type Reads struct {
 	names, roles set
 	// places has the look-ups of relations, and without a schema the names that were searched for along a path.
-	// unplaced has those of names that were also looked up as anything else.
-	places   map[Place]bool
-	unplaced set
+	// objects has those of functions and types, each also without its schema. unplaced has the names that were looked up as anything else.
+	places, objects map[Place]bool
+	unplaced        set
+	// namesakes has the names that were looked for in all schemas, only to decide serverSetting.
+	namesakes set
 	// columns has the names that were looked up as columns of any relation, and wholeRows the tables of which all columns count.
 	columns, wholeRows set
 	// anyName is set after a look-up that an object of any name could have answered.
@@ -58,7 +60,10 @@ func (s set) meets(other set) bool {
 // Recording gives a view of the catalog, for one goroutine, whose methods add their look-ups to reads.
 func (c *Catalog) Recording() (view *Catalog, reads *Reads) {
 	recording := *c
-	recording.reads = &Reads{names: set{}, roles: set{Public: true}, places: map[Place]bool{}, unplaced: set{}, columns: set{}, wholeRows: set{}, onServersPath: set{}}
+	recording.reads = &Reads{
+		names: set{}, roles: set{Public: true}, places: map[Place]bool{}, objects: map[Place]bool{},
+		unplaced: set{}, namesakes: set{}, columns: set{}, wholeRows: set{}, onServersPath: set{},
+	}
 	return &recording, recording.reads
 }
 
@@ -82,6 +87,27 @@ func (c *Catalog) MeetsEdited(plan func(*Catalog)) string {
 func (c *Catalog) consult(name string) {
 	if c.reads != nil {
 		c.reads.names[name], c.reads.unplaced[name] = true, true
+	}
+}
+
+// consultObject records the look-up of a function or a type.
+func (c *Catalog) consultObject(schema, name string) {
+	if c.reads != nil {
+		c.reads.names[name], c.reads.objects[Place{schema, name}], c.reads.objects[Place{"", name}] = true, true, true
+	}
+}
+
+// consultNamesakes records a search of all schemas that can only lead to NoteServerSetting.
+func (c *Catalog) consultNamesakes(name string) {
+	if c.reads != nil {
+		c.reads.names[name], c.reads.namesakes[name] = true, true
+	}
+}
+
+// consultExtensions records a look-up among their routines. Those differ by bare name.
+func (c *Catalog) consultExtensions(name string) {
+	if c.reads != nil {
+		c.reads.names[name] = true
 	}
 }
 
@@ -119,7 +145,7 @@ func (c *Catalog) NoteWholeRow(table string) {
 func (c *Catalog) consultQualified(qualified string) {
 	for i := range len(qualified) {
 		if qualified[i] == '.' {
-			c.consult(qualified[i+1:])
+			c.consultObject(qualified[:i], qualified[i+1:])
 		}
 	}
 }
@@ -150,6 +176,11 @@ func (c *Catalog) consultAnyRole() {
 	if c.reads != nil {
 		c.reads.anyRole = true
 	}
+}
+
+// hasObject reports whether something other than a relation was looked up at a place, or at any if that has no schema.
+func (r *Reads) hasObject(place Place) bool {
+	return r.unplaced[place.Name] || r.objects[place] || r.namesakes[place.Name] && !r.serverSetting
 }
 
 func (r *Reads) meetsRoles(roles set) bool {

@@ -106,15 +106,15 @@ func (c *Catalog) NoteServersPath(name string) {
 	}
 }
 
-// FunctionSchemas lists the schemas in which a routine of this name is described.
+// FunctionSchemas lists the schemas in which a routine of this name is described. Only NoteServerSetting may depend on that.
 func (c *Catalog) FunctionSchemas(name string) []string {
-	c.consult(name)
+	c.consultNamesakes(name)
 	return union(schemasWith(c.Functions, name, (*Function).Place), schemasWith(c.Signatures, name, (*Signature).Place))
 }
 
-// TypeSchemas lists the schemas in which a type of this name is described.
+// TypeSchemas lists the schemas in which a type of this name is described. Only NoteServerSetting may depend on that.
 func (c *Catalog) TypeSchemas(name string) []string {
-	c.consult(name)
+	c.consultNamesakes(name)
 	return union(
 		slices.Concat(schemasWith(c.Tables, name, (*Table).Place), schemasWith(c.Views, name, (*View).Place)),
 		slices.Concat(

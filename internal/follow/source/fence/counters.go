@@ -32,6 +32,7 @@ var (
 	wordListsSQL, sampledSQL     = statement("wordlists"), statement("sampled")
 	namedSQL, rewrittenSQL       = statement("named"), statement("rewritten")
 	unrenamedSQL, deadNamesSQL   = statement("unrenamed"), statement("deadnames")
+	homesSQL                     = statement("homes")
 	deadObjectsSQL               = statement("deadobjects")
 	versioned                    = regexp.MustCompile(`VERSIONED\{(\w+)\}`)
 	edited                       = regexp.MustCompile(`EDITED\{(\w+)\}`)

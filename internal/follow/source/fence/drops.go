@@ -58,7 +58,7 @@ func (f *Fence) findDrops(ctx context.Context, conn *pgx.Conn) {
 	if conn.QueryRow(ctx, dropsSQL, tables, columns).Scan(&droppers) != nil {
 		return
 	}
-	f.awaitWitness(ctx, f.account.catalog.Stamp.Changed, func() bool {
+	f.awaitWitness(ctx, f.account.catalog.Stamp.Changed, dropWait, func() bool {
 		history, _ := f.gate.History()
 		for i, dropper := range droppers {
 			if dropper != nil {
@@ -70,9 +70,9 @@ func (f *Fence) findDrops(ctx context.Context, conn *pgx.Conn) {
 	f.account.drops = append(f.account.drops, drops...)
 }
 
-// awaitWitness hears it until that is enough, it has reached a position, or dropWait has passed.
-func (f *Fence) awaitWitness(ctx context.Context, until lsn.Position, enough func() bool) {
-	ctx, cancel := context.WithTimeout(ctx, dropWait)
+// awaitWitness hears it until that is enough, it has reached a position, or a time has passed.
+func (f *Fence) awaitWitness(ctx context.Context, until lsn.Position, limit time.Duration, enough func() bool) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	f.nudger.wantEntry() // Only what is flushed is sent.
 	for f.hearWitness(); !enough() && f.witness != nil && ctx.Err() == nil; f.hearWitness() {

@@ -80,6 +80,8 @@ type migrator struct {
 	queries        []string
 	// wide is set from a migration for which anyone may be reset, until its dead rows are cleared.
 	wide bool
+	// readsLog is set if each fence has the physical log.
+	readsLog bool
 }
 
 func newMigrator(t *testing.T, seed uint64) *migrator {
@@ -171,8 +173,10 @@ func (m *migrator) keepsLive(before *catalog.Catalog, sql string) bool {
 func (m *migrator) checkOneLook(forms []string, migrations int) (changed int) {
 	m.exec(fillTables)
 	m.history = append(m.history, "-- rows, and a look")
-	m.findings()
-	before, first := m.account.catalog, m.answers()
+	if m.findings(); m.readsLog && m.witness == nil {
+		m.witnessFromNow()
+	}
+	before, first, head := m.account.catalog, m.answers(), m.flushed()
 	differences := map[string]string{}
 	for range migrations {
 		m.migrate(forms, func() {
@@ -186,7 +190,11 @@ func (m *migrator) checkOneLook(forms []string, migrations int) (changed int) {
 	switch m.history = append(m.history, "-- a look"); m.random.IntN(10) {
 	case 0, 1:
 		m.history = append(m.history, "-- by a new reader")
-		m.start(before)
+		if m.readsLog {
+			m.retraceFrom(before, head)
+		} else {
+			m.start(before)
+		}
 	case 2:
 		if len(forms) == 1 { // That would doubt everyone, and so prove nothing of the form.
 			break

@@ -31,6 +31,7 @@ type RowVersion struct {
 
 // rowHistory is a row's versions at two looks, and at most how many updates lie between. That is zero if it is not known.
 type rowHistory struct {
+	catalog  string
 	old, now RowVersion
 	updates  int
 	// lone is set if one transaction made them all, and what held inside it is of no account.

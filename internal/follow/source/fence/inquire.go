@@ -40,8 +40,8 @@ func (f *Fence) look(ctx context.Context, a *alarm) error {
 	}
 	if found.hasNews(first) {
 		err = f.learn(ctx, found, first)
-	} else {
-		err = found.conclude(ctx, conn)
+	} else if err = found.conclude(ctx, conn); err == nil {
+		err = f.consultLog(ctx, found, f.account.catalog, first)
 	}
 	if err != nil {
 		return err
@@ -81,7 +81,7 @@ func (f *Fence) find(ctx context.Context, a *alarm, first bool) (*finding, error
 	}
 
 	var b batch
-	a.loneAt = nil
+	a.loneAt, found.seen = nil, snapshot.Activity(0)
 	f.askLone(&b, snapshot, func(seen *gate.Activity) { a.loneAt = seen })
 	// Without versions, only the probe shows that a role's attributes were switched and switched back.
 	if roles, watched := a.roles, !a.anyRole; !f.watch.versioned {
@@ -177,7 +177,7 @@ func (f *finding) deadRowSearch(a *alarm) *deadRowSearch {
 // findPassing adds to a finding what dead rows show.
 func (f *Fence) findPassing(ctx context.Context, search *deadRowSearch, found *finding) error {
 	deadRows, err := search.finish(ctx, f.watch.conn)
-	found.slots = search.slots
+	found.slots, found.deadRows = search.slots, deadRows
 	for in, things := range deadRows {
 		if !found.lone {
 			found.passing.join(things)
@@ -303,6 +303,9 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 	read.holding.surplusFor, read.holding.narrows = f.config.SurplusFor, found.narrows
 	cat, err := read.assemble(found.before, stamp, settings)
 	if err != nil {
+		return err
+	}
+	if err := f.consultLog(ctx, found, cat, first); err != nil {
 		return err
 	}
 	if err := found.judgeTables(ctx, conn, cat); err != nil {

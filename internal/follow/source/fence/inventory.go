@@ -14,7 +14,7 @@ import (
 //
 // The place of a row means something only while the slot keeps that version. Each change to one of these rows has the next
 // commit log a new stamp, and the slot is not confirmed past a commit that is not logged. So the inventory at any head holds.
-// Its fields are exported for handover.go, and a change to them takes a new edition.
+// Its fields are exported for handover.go, and a change to their meaning takes a new edition.
 type inventory struct {
 	Relations map[uint32]relation
 	Named     []namedRow
@@ -25,6 +25,8 @@ type inventory struct {
 	FormerNames map[uint32][]string
 	// Shares has each relation's part of the versions of its name.
 	Shares map[share]int64
+	// Homes is nil in one of an earlier release, which costs only wider doubts.
+	Homes homes
 	// Replaced has versions of the relations' own rows that looks have seen replaced, and of the columns that they have seen dropped.
 	Replaced buried
 	// Files changes when one of these catalogs is rewritten.
@@ -89,6 +91,7 @@ func askInventory(b *batch, shares map[share]int64, earlier *inventory) *invento
 	b.Queue(filesSQL).QueryRow(scan(&in.Files))
 	b.Queue(databaseSQL).QueryRow(scan(&in.Database.At, &in.Database.CatalogFile, &in.Database.Version))
 	b.Queue(namedSQL).Query(collect(&in.Named))
+	in.Homes = askHomes(b)
 	b.Queue(presetsSQL).Query(collect(&in.Presets))
 	in.askColumns(b, in.changedSince(cmp.Or(earlier, &inventory{}), kindRelation))
 	return in

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/source/fence/gate"
+	"github.com/fanlight/fanlight/internal/follow/source/physical"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
@@ -18,8 +20,9 @@ type finding struct {
 	// foreign is set if the stamp is another server's or another edition's, and lost has what it may not hold for this server.
 	foreign bool
 	lost    *catalog.Ahead
-	// lone is explained in lone.go, and seenUpTo is after each commit that the look sees.
+	// lone is explained in lone.go. seen is the look's snapshot, and seenUpTo is after each commit that it sees.
 	lone     bool
+	seen     gate.Activity
 	seenUpTo lsn.Position
 	// contradicted is set if an audit has found what no look has.
 	contradicted bool
@@ -39,8 +42,9 @@ type finding struct {
 	// steady has the names of kindName that went straight from one description to the next, and unrenamed some schemas that had no other name.
 	steady    map[string]bool
 	unrenamed []uint32
-	// passing has those of changes that dead rows have shown.
+	// passing has those of changes that dead rows have shown, and deadRows has them by catalog.
 	changes, passing changes
+	deadRows         map[string]changes
 	newcomers        newcomers
 	// affected names what holds or gives a changed type, and users the tables and views whose definitions use any of that.
 	affected []string
@@ -73,6 +77,8 @@ type finding struct {
 	relabelled []string
 	// unwatched is the look's snapshot, if roles may have had other attributes unseen.
 	unwatched *moment
+	// retraced is what a first look has found in the physical log, once it has searched that.
+	retraced *physical.LastChanges
 	// rolesSteadyFrom is a position since which no role has changed, up to the look's end. It is zero if none is known.
 	rolesSteadyFrom lsn.Position
 	// reloaded is set if the server has read its configuration again, and unticked is the alarm's.
@@ -220,7 +226,7 @@ func (f *finding) relationsDoubt(after *catalog.Catalog) *catalog.Doubt {
 }
 
 func (f *finding) otherNamesDoubt(after *catalog.Catalog) *catalog.Doubt {
-	return readNamesDoubt(slices.DeleteFunc(f.newcomers.narrow(f.changes[kindName], after), func(name string) bool { return f.steady[name] }), after)
+	return f.placedDoubt(slices.DeleteFunc(f.newcomers.narrow(f.changes[kindName], after), func(name string) bool { return f.steady[name] }), after)
 }
 
 // castsDoubt has everyone, since planning does not record the types that it casts, unless those are new.

@@ -197,7 +197,7 @@ func (f *Fence) searchLog(ctx context.Context, search func(context.Context, *pgc
 		return errLogUnsearchable
 	}
 	f.dismissWitness() // It has the search's seat.
-	ctx, cancel := context.WithTimeout(ctx, readLogLimit)
+	ctx, cancel := context.WithTimeout(ctx, f.readLogLimit)
 	defer cancel()
 	conn, err := f.config.Replicate(ctx)
 	if err != nil {

@@ -27,6 +27,15 @@ func (c changes) add(kind string, names ...string) {
 	}
 }
 
+// remove takes back one mention of a name.
+func (c changes) remove(kind, name string) {
+	if i := slices.Index(c[kind], name); i >= 0 {
+		if c[kind] = slices.Delete(c[kind], i, i+1); len(c[kind]) == 0 {
+			delete(c, kind)
+		}
+	}
+}
+
 func (c changes) join(other changes) {
 	for kind, names := range other {
 		c.add(kind, names...)

@@ -44,6 +44,8 @@ type rig struct {
 	t     testing.TB
 	url   string
 	owner *pgx.Conn
+	// stopReadingLog is set while the fence may read the physical log.
+	stopReadingLog func()
 }
 
 // newRig prepares a database. Unless versioned is set, the fence may not read pg_authid.
@@ -141,6 +143,10 @@ func surveyOnce(ctx context.Context, conn *pgx.Conn) (string, error) {
 
 // start replaces the fence with one that knows only a stored catalog.
 func (r *rig) start(cat *catalog.Catalog) {
+	if r.stopReadingLog != nil {
+		r.stopReadingLog()
+		r.stopReadingLog = nil
+	}
 	if r.watch != nil {
 		r.watch.conn.Close(r.t.Context())
 	}
@@ -194,8 +200,12 @@ func (r *rig) findings() string {
 }
 
 func (r *rig) doubtsAfterAWrite() string {
-	r.account.judgeBlind([]*decode.Commit{{Entry: &entry.Entry{Position: 1, Ops: []entry.Op{{Kind: entry.Insert}}}}}, false)
+	r.account.judgeBlind(aWrite(), false)
 	return r.doubts()
+}
+
+func aWrite() []*decode.Commit {
+	return []*decode.Commit{{Entry: &entry.Entry{Position: 1, Ops: []entry.Op{{Kind: entry.Insert}}}}}
 }
 
 // doubts is findings without a tick or a write.

@@ -2,7 +2,6 @@ package fence
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -18,17 +17,17 @@ func (f *finding) changesInventory() bool {
 	return len(f.changes[kindRelation])+len(f.changes[kindName])+len(f.changes[kindSettings])+len(f.changes[kindOwner]) > 0
 }
 
-// askUnrenamed asks about the changed schemas that have changed relations. It needs indexPlans.
+// askUnrenamed asks about the schemas that have a changed name. It needs indexPlans.
 func (f *finding) askUnrenamed(b *batch) {
-	schemas := map[uint32]bool{}
-	ids, _ := f.changed(kindRelation)
-	for _, r := range f.states(ids) {
-		if slices.Contains(f.changes[kindName], r.Schema) {
-			schemas[r.SchemaID] = true
+	var schemas []uint32
+	changed := setOf(f.changes[kindName])
+	for id, names := range f.schemaNames() {
+		if slices.ContainsFunc(names, func(name string) bool { return changed[name] }) {
+			schemas = append(schemas, id)
 		}
 	}
 	if len(schemas) > 0 && f.earlier != nil {
-		b.Queue(unrenamedSQL, slices.Collect(maps.Keys(schemas))).QueryRow(scan(&f.unrenamed))
+		b.Queue(unrenamedSQL, schemas).QueryRow(scan(&f.unrenamed))
 	}
 }
 
@@ -138,7 +137,7 @@ func (f *finding) askPresets(b *batch, role string) (histories []*presetHistory)
 
 // ask has a batch count the updates between two versions of a catalog's row.
 func (h *rowHistory) ask(b *batch, catalog string, old, now RowVersion) {
-	h.old, h.now = old, now
+	h.catalog, h.old, h.now = catalog, old, now
 	if old.Version != now.Version && old.CatalogFile == now.CatalogFile {
 		b.Queue(updatesSQL, catalog, old.At, now.At).QueryRow(func(row pgx.Row) error { return row.Scan(&h.updates) })
 	}

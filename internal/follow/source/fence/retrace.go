@@ -32,9 +32,10 @@ const wholeFromSQL = `SELECT coalesce(max(restart_lsn) - '0/0', 0) FROM pg_repli
 func (f *Fence) retrace(ctx context.Context, found *finding, after *catalog.Catalog, own span, inherited *catalog.Doubt) span {
 	s, head := span{doubt: own.doubt.Join(inherited), until: own.until}, f.config.Head
 	mayNarrow := reachesReaders(s.doubt, after) && found.stamp.Edition == edition && !found.contradicted
-	last, err := f.findLastChanges(ctx, s.until, mayNarrow && !found.readsRows(), mayNarrow && len(found.changes[kindRole]) > 0 || found.unwatched != nil)
-	if err != nil {
-		slog.Info("cannot tell when the schema and the roles last changed, so some subscriptions may be reset needlessly", "error", err)
+	ofCatalogs := mayNarrow && !found.readsRows()
+	last := f.lastChanges(ctx, found, s.until, ofCatalogs, mayNarrow && len(found.changes[kindRole]) > 0 || found.unwatched != nil)
+	if !ofCatalogs {
+		last.Catalogs = 0
 	}
 	found.rolesSteadyFrom = last.Roles
 
@@ -55,6 +56,18 @@ func (f *Fence) retrace(ctx context.Context, found *finding, after *catalog.Cata
 		}
 	}
 	return s
+}
+
+// lastChanges makes at most one search for a look. Any position after the look's transaction will do, since the next round finds all later changes.
+func (f *Fence) lastChanges(ctx context.Context, found *finding, to lsn.Position, ofCatalogs, ofRoles bool) physical.LastChanges {
+	if found.retraced == nil {
+		last, err := f.findLastChanges(ctx, to, ofCatalogs, ofRoles)
+		if err != nil {
+			slog.Info("cannot tell when the schema and the roles last changed, so some subscriptions may be reset needlessly", "error", err)
+		}
+		found.retraced = &last
+	}
+	return *found.retraced
 }
 
 // findLastChanges searches from the head to a position. It leaves zero what is not wanted, or would cost too much.

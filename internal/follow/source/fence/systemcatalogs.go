@@ -6,7 +6,7 @@ import (
 )
 
 // The catalogs that a look has questions of its own for.
-const pgClass, pgOpclass = "pg_class", "pg_opclass"
+const pgClass, pgOpclass, pgAuthid, pgAuthMembers = "pg_class", "pg_opclass", "pg_authid", "pg_auth_members"
 
 // OIDs below 10000 are fixed in PostgreSQL's source, and the others below 16384 are given out by initdb.
 const (
@@ -210,7 +210,7 @@ var bearingCatalogs = []*systemCatalog{
 	// Roles and settings.
 	{
 		// Not every login may read the catalog itself. sql/roles.sql has a probe for each role.
-		name: "pg_authid", shared: true, from: "pg_roles", joins: []string{"fanlight.role_versions() v ON v.id = x.oid"},
+		name: pgAuthid, shared: true, from: "pg_roles", joins: []string{"fanlight.role_versions() v ON v.id = x.oid"},
 		key: "hashtext((x.oid, rolsuper, rolinherit, rolbypassrls)::text)",
 		// The function gives no xmax, so there is none where a statement puts that in place of xmin.
 		version: "CASE 'xmin' WHEN 'xmax' THEN '0' ELSE coalesce(v.version, '0') END",
@@ -222,7 +222,7 @@ var bearingCatalogs = []*systemCatalog{
 		numbered: &numbered{}, locked: true,
 	},
 	{
-		name: "pg_auth_members", shared: true, key: "(roleid::int8 << 32) + grantor::int8", joins: []string{"pg_roles r ON r.oid = member"},
+		name: pgAuthMembers, shared: true, key: "(roleid::int8 << 32) + grantor::int8", joins: []string{"pg_roles r ON r.oid = member"},
 		claims:   []claim{{"", kindRole, "rolname"}},
 		also:     []string{`SELECT 'row', concat('member ', member, '/', roleid)::name, 0, 0, '0' FROM pg_auth_members`},
 		probe:    probe{cached: "pg_has_role(1::oid, 2::oid, 'MEMBER')", index: "pg_auth_members_member_role_index"},

@@ -171,7 +171,7 @@ func everydayStatements(release int) []string {
 	statements = append(statements, watchedSQL, catalogIDsSQL, abortedSQL, serverSQL, versionedSQL, insertPositionSQL, horizonSQL, stillOpenSQL, workingSQL,
 		touchedSQL, reachedSQL, plannedSQL, versionsSQL, ownSnapshotSQL, untoldSQL, slotsSQL, committedSQL, momentSQL, deadRowsSQL, deadObjectsSQL,
 		filesSQL, relationsSQL, databaseSQL, namedSQL, presetsSQL, columnsSQL, mayCountSQL, materializedSQL, relabelledSQL,
-		updatesSQL, columnNamesSQL, unrenamedSQL, dependentsSQL, newcomersSQL, someRelationsSQL, namesSQL, builtinsSQL, supportsSQL, boundsSQL, coverageSQL)
+		updatesSQL, columnNamesSQL, homesSQL, unrenamedSQL, dependentsSQL, newcomersSQL, someRelationsSQL, namesSQL, builtinsSQL, supportsSQL, boundsSQL, coverageSQL)
 	for _, c := range numberedCatalogs {
 		if release >= c.numbered.since {
 			statements = append(statements, c.statement(knownSQL), c.statement(unseenSQL))

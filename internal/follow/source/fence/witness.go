@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -26,13 +27,14 @@ const (
 )
 
 // interestSQL gives a physical.Interest for the inert catalogs in $1. Each has the file of its OID until it is rewritten, and then counts again.
-// $2 has the physical.TemporaryCatalogs.
+// $2 has those whose rows are read.
 const interestSQL = `SELECT oid, ARRAY(SELECT file FROM pg_class, unnest(ARRAY[pg_class.oid, reltoastrelid]) file
 	WHERE relnamespace = 11 AND relname = ANY ($1) AND file BETWEEN 1 AND 9999),
 	(SELECT json_object_agg(pg_relation_filenode(id), id::int8) FROM unnest($2::oid[]) id) FROM pg_database WHERE datname = current_database()`
 
 func askInterest(b *batch, interest *physical.Interest) {
-	b.Queue(interestSQL, namesOf(inertCatalogs), physical.TemporaryCatalogs).QueryRow(scan(&interest.Database, &interest.InertFiles, &interest.CatalogsByFile))
+	read := slices.Compact(slices.Sorted(slices.Values(slices.Concat(physical.TemporaryCatalogs, physical.SubjectCatalogs))))
+	b.Queue(interestSQL, namesOf(inertCatalogs), read).QueryRow(scan(&interest.Database, &interest.InertFiles, &interest.CatalogsByFile))
 }
 
 var (

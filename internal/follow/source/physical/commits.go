@@ -55,6 +55,8 @@ func Search(ctx context.Context, conn *pgconn.PgConn, from, to lsn.Position, ids
 type LastChanges struct {
 	// Catalogs holds only if the stretch has the whole of each transaction that matters. Roles needs only their commits.
 	Catalogs, Roles lsn.Position
+	// All lists the changes that are not inert, and holds if Catalogs does.
+	All []Change
 }
 
 // FindLastChanges reads from the page of one position up to another. It uses the connection up.
@@ -64,10 +66,10 @@ func FindLastChanges(ctx context.Context, conn *pgconn.PgConn, from, to lsn.Posi
 		return LastChanges{}, err
 	}
 	began := cmp.Or(finder.from, to)
-	last := LastChanges{began, max(began, finder.lastShared)}
+	last := LastChanges{Catalogs: began, Roles: max(began, finder.lastShared)}
 	for _, c := range finder.changes {
 		if !c.Inert {
-			last.Catalogs = c.End
+			last.Catalogs, last.All = c.End, append(last.All, c)
 		}
 	}
 	return last, nil

@@ -81,6 +81,7 @@ type catalogWriter struct {
 	matters bool
 	// files lists those of interest that it has written.
 	files []uint32
+	edits rowEdits
 	// added has its new rows of those, and is nil if they are too many. A row leaves only if no rollback to a savepoint can bring it back.
 	added map[rowPlace]addedRow
 	// deleted lists older temporary rows that are surely gone if it commits.
@@ -117,10 +118,12 @@ func (all *catalogWriters) note(write CatalogWrite, by uint32) {
 		w = &catalogWriter{added: map[rowPlace]addedRow{}}
 		all.open[write.Transaction] = w
 	}
-	if all.interest.covers(write) && !slices.Contains(w.files, write.File) {
-		w.files = append(w.files, write.File)
-	}
 	place := rowPlace{write.Database, write.File, write.page, write.line}
+	if all.interest.covers(write) {
+		if w.edits.note(place, write.adds, by); !slices.Contains(w.files, write.File) {
+			w.files = append(w.files, write.File)
+		}
+	}
 	old, wasTemporary := all.temporary[place]
 	if write.adds { // A row that was there has been deleted, or rolled back.
 		delete(all.temporary, place)
@@ -170,10 +173,10 @@ func (all *catalogWriters) read(r record, version uint16) {
 		if !found || b.data.short || b.database != places[i].database || b.file.Number != places[i].file {
 			continue
 		}
-		switch catalog := all.interest.CatalogsByFile[b.file.Number]; {
-		case !updates:
-			added.catalogRow = readCatalogRow(catalog, data, version)
-		case catalog != pgNamespace: // A schema can be renamed.
+		catalog, edit := all.interest.CatalogsByFile[b.file.Number], w.edits.added(places[i], len(places)-1-i)
+		if !updates {
+			added.catalogRow, edit.Subject = readCatalogRow(catalog, data, version), subjectOf(catalog, data, version)
+		} else if edit.Kept = b.keptBytes(); catalog != pgNamespace { // A schema can be renamed.
 			added.catalogRow = w.replaced
 		}
 		w.added[places[i]] = added

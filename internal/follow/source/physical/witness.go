@@ -34,6 +34,8 @@ type Change struct {
 	Inert bool
 	// Files has those of the catalogs that it was seen to write. It is nil if they are not known.
 	Files []uint32
+	// Edits has those that it was seen to commit, in order. It is nil if they are not known, as for an inert one.
+	Edits []RowEdit
 }
 
 // firstRewrittenFile is above the OID of any catalog. Each has the file of that number until it is rewritten.
@@ -49,7 +51,7 @@ type Interest struct {
 	Database uint32
 	// InertFiles has the numbers of their files. These must be fixed in PostgreSQL's source, so that no other catalog can get one.
 	InertFiles []uint32
-	// CatalogsByFile has the OIDs of the TemporaryCatalogs.
+	// CatalogsByFile has the OIDs of the TemporaryCatalogs and the SubjectCatalogs.
 	CatalogsByFile map[uint32]uint32
 	// Scribe, if set, is also told of that database's rows.
 	Scribe Scribe
@@ -199,7 +201,11 @@ func (f *changeFinder) take(r record, end lsn.Position) (err error) {
 		}
 		if w := f.writers.end(e); e.Committed && (e.invalidates || w != nil) {
 			w = cmp.Or(w, &catalogWriter{})
-			f.changes = append(f.changes, Change{end, e.Transaction, !w.matters && len(r) < floodBytes, w.files})
+			c := Change{End: end, Transaction: e.Transaction, Inert: !w.matters && len(r) < floodBytes, Files: w.files}
+			if !c.Inert {
+				c.Edits = w.edits.committed(e)
+			}
+			f.changes = append(f.changes, c)
 		}
 		if e.Committed && e.staleShared() {
 			f.lastShared = end

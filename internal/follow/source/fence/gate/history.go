@@ -49,6 +49,14 @@ func (h *History) Harmless(transaction uint32) bool {
 	return h.sawWhole(transaction) && !slices.ContainsFunc(h.changes, func(c physical.Change) bool { return c.Transaction == transaction })
 }
 
+// ChangesBy lists those of some transactions that have ended within the history, in order. It reports whether it has seen all of each.
+func (h *History) ChangesBy(transactions []uint32) (changes []physical.Change, whole bool) {
+	if h == nil || slices.ContainsFunc(transactions, func(id uint32) bool { return !h.sawWhole(id) }) {
+		return nil, false
+	}
+	return slices.DeleteFunc(slices.Clone(h.changes), func(c physical.Change) bool { return !slices.Contains(transactions, c.Transaction) }), true
+}
+
 func (h *History) sawWhole(transaction uint32) bool {
 	return h != nil && h.young != 0 && int32(transaction-h.young) >= 0
 }

@@ -103,6 +103,9 @@ func (g *Gate) Unanswered() (changes []physical.Change, upTo lsn.Position) {
 	return w.changes, upTo
 }
 
+// WitnessIsLate reports whether it is too far behind the stream to be waited for.
+func (g *Gate) WitnessIsLate() bool { return g.witness.late }
+
 // TakeWitnessed counts the commits that the witness has cleared since the last call.
 func (g *Gate) TakeWitnessed() (n int) {
 	n, g.witness.cleared = g.witness.cleared, 0
