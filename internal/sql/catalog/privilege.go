@@ -11,15 +11,17 @@ type Authority struct {
 }
 
 // Authority resolves a role's memberships. A role that does not exist has only what Public has.
-func (c *Catalog) Authority(role string) *Authority {
+func (c *Catalog) Authority(role string) *Authority { return authorityOf(role, c.Role) }
+
+func authorityOf(role string, find func(name string) *Role) *Authority {
 	a := &Authority{Role: Role{Name: role}, inherited: map[string]bool{Public: true}}
-	if r := c.Role(role); r != nil {
+	if r := find(role); r != nil {
 		a.Role = *r
 	}
 	for pending := []string{role}; len(pending) > 0; pending = pending[1:] {
 		if name := pending[0]; !a.inherited[name] {
 			a.inherited[name] = true
-			if r := c.Role(name); r != nil {
+			if r := find(name); r != nil {
 				pending = append(pending, r.Inherits...)
 				if len(r.MayNotInherit) > 0 && !a.Superuser {
 					a.Doubted = r

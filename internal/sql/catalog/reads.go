@@ -24,6 +24,8 @@ type Reads struct {
 	// These are what the server's own files bear on. See ServerFiles.
 	serverSetting, zones bool
 	onServersPath        set
+	// withoutPrivilege has those of onServersPath that are used in a way which takes none.
+	withoutPrivilege set
 }
 
 type set map[string]bool
@@ -62,7 +64,7 @@ func (c *Catalog) Recording() (view *Catalog, reads *Reads) {
 	recording := *c
 	recording.reads = &Reads{
 		names: set{}, roles: set{Public: true}, places: map[Place]bool{}, objects: map[Place]bool{},
-		unplaced: set{}, namesakes: set{}, columns: set{}, wholeRows: set{}, onServersPath: set{},
+		unplaced: set{}, namesakes: set{}, columns: set{}, wholeRows: set{}, onServersPath: set{}, withoutPrivilege: set{},
 	}
 	return &recording, recording.reads
 }

@@ -14,29 +14,14 @@ type ServerFiles struct {
 	// Namesakes goes with Settings. It lists the names that another search path could give to another relation.
 	// Planning cannot tell those, since a plan outlasts a new table that is not on its path.
 	Namesakes []string `json:"namesakes,omitempty"`
+	// Readers narrows some of those to the roles that may read more than one such relation. It is safe to ignore, as earlier releases do.
+	Readers map[string][]string `json:"readers,omitempty"`
 }
 
 // DoubtOfServerSettings gives all whose answer another configuration of the server could change.
 func DoubtOfServerSettings(of *Catalog) *Doubt {
-	count := make(map[string]int, len(of.Tables))
-	for _, table := range of.Tables {
-		if table.ID != BacklogID {
-			count[table.Name]++
-		}
-	}
-	for _, relation := range of.Relations {
-		count[relation.Name]++
-	}
-	for _, view := range of.Views {
-		count[view.Name]++
-	}
 	files := &ServerFiles{Settings: true}
-	for name, n := range count {
-		if n > 1 {
-			files.Namesakes = append(files.Namesakes, name)
-		}
-	}
-	slices.Sort(files.Namesakes)
+	files.Namesakes, files.Readers = relationNamesakes(of)
 	return &Doubt{Reason: ReasonSettings, Everyone: true, Only: files}
 }
 
@@ -55,7 +40,7 @@ func joinServerFiles(a, b *Doubt) *ServerFiles {
 	}
 	return &ServerFiles{
 		Settings: a.Only.Settings || b.Only.Settings, Zones: a.Only.Zones || b.Only.Zones,
-		Namesakes: union(a.Only.Namesakes, b.Only.Namesakes),
+		Namesakes: union(a.Only.Namesakes, b.Only.Namesakes), Readers: joinReaders(a.Only, b.Only),
 	}
 }
 
@@ -70,19 +55,11 @@ func (d *Doubt) touchesAsOneOfAll(r *Reads) bool {
 		return false
 	}
 	for name := range r.onServersPath {
-		if _, has := slices.BinarySearch(d.Only.Namesakes, name); has || d.mayHideRelation(name) {
+		if d.mayLeadElsewhere(name, r) {
 			return true
 		}
 	}
 	return false
-}
-
-// mayHideRelation reports whether a relation may have had a name, or have been readable, though the catalog does not show that.
-func (d *Doubt) mayHideRelation(name string) bool {
-	if parts := d.Parts[name]; len(parts) > 0 {
-		return slices.ContainsFunc(parts, func(p Part) bool { return p == Part{Schema: p.Schema} })
-	}
-	return slices.Contains(d.Names, name)
 }
 
 // NoteServerSetting records that another value in the server's configuration could give another answer.
@@ -100,9 +77,10 @@ func (c *Catalog) NoteZones() {
 }
 
 // NoteServersPath records that a relation is looked for along a search path that the server's configuration may set.
-func (c *Catalog) NoteServersPath(name string) {
+// reads is set if that use fails without the privilege to read it, as that of its row type does not.
+func (c *Catalog) NoteServersPath(name string, reads bool) {
 	if c.reads != nil {
-		c.reads.onServersPath[name] = true
+		c.reads.onServersPath[name], c.reads.withoutPrivilege[name] = true, c.reads.withoutPrivilege[name] || !reads
 	}
 }
 

@@ -34,7 +34,17 @@ const namesakesSchema = `CREATE SCHEMA decoy; GRANT USAGE ON SCHEMA decoy TO PUB
 	CREATE OPERATOR decoy.* (leftarg = int, rightarg = int, function = int4mi);
 	CREATE DOMAIN amount AS int; CREATE DOMAIN decoy.amount AS numeric; CREATE DOMAIN lone AS int; CREATE DOMAIN decoy.int2 AS numeric;
 	CREATE COLLATION decoy."C" (locale = 'C.UTF-8');
-	GRANT SELECT ON ALL TABLES IN SCHEMA public, decoy TO authenticated`
+	GRANT SELECT ON ALL TABLES IN SCHEMA public, decoy TO authenticated;
+	CREATE ROLE staff ROLE authenticated; CREATE ROLE keeper;
+	DO $$ DECLARE name text; BEGIN FOREACH name IN ARRAY '{hidden, by_column, by_group, by_owner, by_type}'::text[] LOOP
+		EXECUTE format('CREATE TABLE %1$s AS SELECT 1 AS n; CREATE TABLE decoy.%1$s AS SELECT 2.5 AS n; GRANT SELECT ON %1$s TO PUBLIC', name);
+	END LOOP; END $$;
+	GRANT SELECT (n) ON decoy.by_column TO authenticated; GRANT SELECT ON decoy.by_group TO staff; GRANT SELECT ON decoy.by_owner TO keeper;
+	GRANT INSERT ON decoy.hidden TO authenticated; GRANT SELECT ON decoy.hidden TO keeper;
+	CREATE FUNCTION as_keeper() RETURNS text LANGUAGE plpgsql STABLE SECURITY DEFINER AS 'BEGIN RETURN (SELECT n FROM by_owner); END';
+	ALTER FUNCTION as_keeper OWNER TO keeper;
+	CREATE FUNCTION as_root() RETURNS text LANGUAGE plpgsql STABLE SECURITY DEFINER AS 'BEGIN RETURN (SELECT n FROM hidden); END';
+	CREATE FUNCTION typed() RETURNS text LANGUAGE plpgsql STABLE AS 'DECLARE n by_type.n%TYPE := 1.5; BEGIN RETURN n; END'`
 
 var otherSettings = []string{
 	"search_path = decoy", "search_path = decoy, public", "search_path = public, decoy", "search_path = decoy, public, pg_catalog", "search_path = ''",
@@ -68,6 +78,7 @@ func TestAReloadConcernsJustThoseWhomAnotherSettingGivesOtherRows(t *testing.T) 
 	for item := range strings.SplitSeq(`id; body = 'cats'; label = 'x'; nick = 'ann'; max(id); max(body); (SELECT count(*) FROM guarded); lower(body); upper(body); id + 2; id * 2;
 		id::text; at IS NULL; at::date - (at AT TIME ZONE 'UTC')::date; utc_day(at) - utc_day(at); utc_day(at)::text; span::text; ratio::text; raw::text;
 		(TABLE twin); (TABLE public.twin); (TABLE of_twin); loose(); pinned(); same(1); public.same(1); wide(1); wide(1::int8); body(notes);
+		(TABLE hidden); (TABLE by_column); (TABLE by_group); (TABLE by_owner); public.as_keeper(); public.as_root();
 		uuid(md5(body)); 1.5::amount; 1.5::lone; 1.5::int2; 1.5::smallint; lower('É' COLLATE "C"); lower('É' COLLATE "POSIX");
 		('{NULL}'::text[])[1]; id = NULL; 'a\b'; to_tsvector(body)::text; body % 'cat'; public.try_claim(); public.try_call(); public.try_read();
 		public.unreached(id) + public.try_operator(); half_styled(at); (SELECT a[1] FROM json_to_record('{"a": "{NULL}"}') r (a text[]))`, ";") {
@@ -85,6 +96,10 @@ func TestAReloadConcernsJustThoseWhomAnotherSettingGivesOtherRows(t *testing.T) 
 		if got := concerned(cat, sql); got != (len(causes) > 0) {
 			t.Errorf("%s: concerned is %v, and it has other rows under %q", sql, got, causes)
 		}
+	}
+
+	if !concerned(cat, "SELECT public.typed()") { // A session keeps the type that it first found, so this one cannot show that.
+		t.Error("a type that takes no privilege is spared")
 	}
 
 	cat.RoleSettings = map[string]map[string]catalog.Setting{"authenticated": {"search_path": {Value: "public"}, "timezone": {Value: "UTC"}}}

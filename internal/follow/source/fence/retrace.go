@@ -21,8 +21,9 @@ import (
 //
 // If the search fails, they end at the look.
 
-// retracedBytes bounds the search, since everyone waits for it.
-const retracedBytes = 32 << 20
+// Everyone waits for the search, so it reads only so much from before the head. The stream has to decode what
+// comes after the head anyway, which takes it far longer.
+const retracedBefore, retracedAfter = 32 << 20, 256 << 20
 
 // wholeFromSQL gives a position before all records of each transaction that commits after $1, or zero.
 const wholeFromSQL = `SELECT coalesce(max(restart_lsn) - '0/0', 0) FROM pg_replication_slots
@@ -73,7 +74,9 @@ func (f *Fence) lastChanges(ctx context.Context, found *finding, to lsn.Position
 // findLastChanges searches from the head to a position. It leaves zero what is not wanted, or would cost too much.
 func (f *Fence) findLastChanges(ctx context.Context, to lsn.Position, ofCatalogs, ofRoles bool) (last physical.LastChanges, err error) {
 	head := f.config.Head
-	near := func(from lsn.Position) bool { return from != 0 && from <= to && to-from <= retracedBytes }
+	near := func(from lsn.Position) bool {
+		return from != 0 && from <= head && head <= to && head-from <= retracedBefore && to-head <= retracedAfter
+	}
 	if !ofCatalogs && !ofRoles || !near(head) || f.config.MayRetrace == nil || !f.config.MayRetrace() {
 		return last, nil
 	}
