@@ -34,6 +34,8 @@ type rowHistory struct {
 	catalog  string
 	old, now RowVersion
 	updates  int
+	// newFiles counts those of them that are known only to have given a table another file.
+	newFiles int
 	// lone is set if one transaction made them all, and what held inside it is of no account.
 	lone bool
 }
@@ -43,7 +45,7 @@ func (h rowHistory) judge(explained int) answer {
 	switch {
 	case h.old.At.Valid && h.old.Version == h.now.Version:
 		return unchanged
-	case h.updates < 1 || h.updates > 1+explained && !h.lone:
+	case h.updates < 1 || h.updates > 1+explained+h.newFiles && !h.lone:
 		return unknown
 	}
 	return changed

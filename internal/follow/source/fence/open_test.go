@@ -18,6 +18,18 @@ func (r *rig) onlyFound(want string) error {
 	return nil
 }
 
+// outlastDeadRows returns once nothing keeps those that there are now, as after a minute in real use.
+func (r *rig) outlastDeadRows() {
+	var last string
+	check(r.t, r.owner.QueryRow(r.t.Context(), "SELECT pg_current_xact_id()::xid::text").Scan(&last))
+	testkit.Eventually(r.t, "all horizons to move on", func() (moved bool) {
+		r.letGo()
+		check(r.t, r.owner.QueryRow(r.t.Context(), `SELECT max(age(id)) < age($1::text::xid)
+			FROM (SELECT catalog_xmin FROM pg_replication_slots UNION ALL SELECT backend_xmin FROM pg_stat_activity) horizons (id)`, last).Scan(&moved))
+		return moved
+	})
+}
+
 func TestATruncationDisturbsNobody(t *testing.T) {
 	r := parallelRig(t)
 	r.exec("TRUNCATE notes")
@@ -84,8 +96,12 @@ func TestATableWithoutAKeyLosesAColumnWithoutACopy(t *testing.T) {
 
 func TestATableThatIsRewrittenWithTheColumnsCatalogNeedsNoCopy(t *testing.T) {
 	r := parallelRig(t)
-	r.execTicking([]string{"ALTER TABLE teams ADD n int DEFAULT 3", "", "VACUUM FULL teams, pg_attribute"})
-	testkit.KnownBug(t, "operator-vacuum-full-copies-table", r.nothingFound())
+	for _, c := range [][2]string{{"", "VACUUM FULL teams"}, {"teams +teams", "ALTER TABLE teams ALTER n TYPE int USING n + 1"}} {
+		r.execTicking([]string{"ALTER TABLE teams DROP IF EXISTS n", "", "ALTER TABLE teams ADD n int DEFAULT 3", ""})
+		r.outlastDeadRows()
+		r.exec(c[1], "VACUUM FULL pg_attribute")
+		check(t, r.onlyFound(c[0]))
+	}
 }
 
 func TestATableThatIsVacuumedAndGetsAColumnNeedsNoCopy(t *testing.T) {

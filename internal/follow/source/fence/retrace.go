@@ -4,8 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-
-	"github.com/jackc/pgx/v5/pgconn"
+	"strconv"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/follow/source/physical"
@@ -95,14 +94,22 @@ func (f *Fence) findLastChanges(ctx context.Context, to lsn.Position, ofCatalogs
 		from = head
 	}
 	f.nudger.wantEntry() // Only what is flushed is sent.
-	err = f.searchLog(ctx, func(ctx context.Context, conn *pgconn.PgConn) (err error) {
-		last, err = physical.FindLastChanges(ctx, conn, from, to, interest)
-		return err
-	})
+	ctx, cancel := context.WithTimeout(ctx, f.readLogLimit)
+	defer cancel()
+	last, err = physical.FindLastChanges(ctx, f.searchLog, from, to, f.formerTimeline(), interest)
 	if !ofCatalogs {
 		last.Catalogs = 0
 	}
 	return last, err
+}
+
+// formerTimeline is a guess, since the server sends only a timeline that leads to its own, and only up to the fork.
+func (f *Fence) formerTimeline() uint64 {
+	present, _ := strconv.ParseUint(f.watch.server.Timeline, 16, 32)
+	if stamped, _ := strconv.ParseUint(f.config.Catalog.Stamp.Server.Timeline, 16, 32); stamped != present {
+		return stamped
+	}
+	return max(present, 1) - 1
 }
 
 // readsRows reports whether the look has asked about tables' own rows. The answer speaks only for that moment.

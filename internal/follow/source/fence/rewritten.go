@@ -8,40 +8,68 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 )
 
-// VACUUM FULL gives the rows of pg_class other places, so their updates cannot be counted from where the last look saw them.
-// But it keeps the versions that the slot needs, and their links. So all versions of a row are counted, less those that
-// earlier looks saw replaced and that are surely still there.
+// VACUUM FULL gives a catalog's rows other places, so their updates cannot be counted from where the last look saw them.
+// But it keeps the versions that the slot needs, and their links. So all versions of a row are counted. For a table's own row,
+// that is less those that earlier looks saw replaced and that are surely still there.
 
 func replacedPlace(relation uint32) string { return strconv.FormatUint(uint64(relation), 10) }
 
-// countAcrossRewrite completes the histories of tables whose rows have changed, and are in another file.
+func (h *rowHistory) isAcrossRewrite() bool {
+	return h.old.Version != h.now.Version && h.old.CatalogFile != h.now.CatalogFile
+}
+
+// countAcrossRewrite completes the histories of the tables' rows and columns that have changed, and are in another file.
 func (f *finding) countAcrossRewrite(ctx context.Context, conn *pgx.Conn) error {
-	var moved []*tableHistory
-	var places []pgtype.TID
+	var rows, columns []*rowHistory
 	for _, h := range f.tables {
-		if h.old.Version != h.now.Version && h.old.CatalogFile != h.now.CatalogFile {
-			moved, places = append(moved, h), append(places, h.now.At)
+		if h.row.isAcrossRewrite() {
+			rows = append(rows, &h.row)
+		}
+		for i := range h.columns {
+			if h.columns[i].isAcrossRewrite() {
+				columns = append(columns, &h.columns[i])
+			}
 		}
 	}
-	if moved == nil {
+	var b batch
+	askVersions(&b, rows)
+	if askVersions(&b, columns); b.Len() == 0 {
 		return nil
 	}
-	var versions []int
-	var latest []bool // An update during the count would have taken some versions from it.
-	var b batch
-	b.Queue(rewrittenSQL, places).Query(list(&versions))
-	b.Queue("SELECT ARRAY(SELECT currtid2('pg_class', at) = at FROM unnest($1::tid[]) at)", places).QueryRow(scan(&latest))
 	f.slots.ask(&b)
 	if err := b.send(ctx, conn); err != nil {
 		return err
 	}
 	older := f.earlier.Replaced.kept(f.slots)
-	for i, h := range moved {
-		if latest[i] {
-			h.row.updates = versions[i] - 1 - len(older[replacedPlace(h.now.ID)])
+	for id, h := range f.tables {
+		if h.row.isAcrossRewrite() {
+			h.row.updates -= len(older[replacedPlace(uint32(id))])
 		}
 	}
 	return nil
+}
+
+// askVersions has a batch count the updates of some rows of one catalog, as if all their versions were new.
+func askVersions(b *batch, rows []*rowHistory) {
+	if rows == nil {
+		return
+	}
+	var places []pgtype.TID
+	for _, h := range rows {
+		places = append(places, h.now.At)
+	}
+	var versions []int
+	b.Queue(rewrittenSQL, places, rows[0].catalog).Query(list(&versions))
+	b.Queue("SELECT ARRAY(SELECT currtid2($2::text, at) = at FROM unnest($1::tid[]) at)", places, rows[0].catalog).QueryRow(func(row pgx.Row) error {
+		var latest []bool
+		err := row.Scan(&latest)
+		for i := range latest {
+			if latest[i] { // An update during the count would have taken some versions from it.
+				rows[i].updates = versions[i] - 1
+			}
+		}
+		return err
+	})
 }
 
 // noteReplaced completes the inventory's Replaced.

@@ -16,13 +16,21 @@ import (
 // namedBytes is the start of a row of pg_class, with its OID, name and schema. An update that keeps those makes no namesake.
 const namedBytes = 4 + 64 + 4
 
+// fileAt is where such a row has the number of its file. PostgreSQL changes nothing that bears on a query in the same update, as for TRUNCATE.
+const fileAt = namedBytes + 4*4
+
 // trail is what all commits between two looks did to the catalogs' rows. Further commits before or after only make it doubt more.
-// A nil trail knows nothing.
 type trail struct {
 	// passing has, by catalog, the subject of each row that came and went.
 	passing map[string][]physical.Subject
-	// addedBy has the last transaction that added a version at a place, and deletedBy the first that deleted one.
-	addedBy, deletedBy map[physical.RowPlace]uint32
+	// added and deleted have the last such edit at each place. The slot keeps it from being used again while that matters.
+	added, deleted map[physical.RowPlace]step
+}
+
+// step is a transaction's edit. For a deletion that is known to be part of an update, it has the edit that added the next version.
+type step struct {
+	by   uint32
+	next *physical.RowEdit
 }
 
 // tenure is a row that a commit of the trail has added, with all its versions that have the same name.
@@ -33,31 +41,28 @@ type tenure struct {
 
 // newTrail takes the names of all catalogs by their present files. It gives nil if any edit is not known, or was in a file that has been replaced.
 func newTrail(changes []physical.Change, catalogs map[physical.CatalogFile]string) *trail {
-	t := &trail{passing: map[string][]physical.Subject{}, addedBy: map[physical.RowPlace]uint32{}, deletedBy: map[physical.RowPlace]uint32{}}
+	t := &trail{passing: map[string][]physical.Subject{}, added: map[physical.RowPlace]step{}, deleted: map[physical.RowPlace]step{}}
 	tenures := map[physical.RowPlace]tenure{}
 	for _, c := range changes {
 		if c.Edits == nil {
 			return nil
 		}
-		var carried *tenure
 		for i, edit := range c.Edits {
 			name, known := catalogs[edit.At.File]
 			if !known {
 				return nil
 			}
 			if edit.Adds {
-				t.addedBy[edit.At], tenures[edit.At] = c.Transaction, tenure{c.Transaction, edit.Subject}
-				if carried != nil {
-					tenures[edit.At], carried = *carried, nil
+				t.added[edit.At] = step{by: c.Transaction}
+				if i == 0 || !keepsName(name, nextVersion(c.Edits[i-1:])) {
+					tenures[edit.At] = tenure{c.Transaction, edit.Subject}
 				}
 				continue
 			}
-			if t.deletedBy[edit.At] == 0 {
-				t.deletedBy[edit.At] = c.Transaction
-			}
-			ended := tenures[edit.At] // It is zero for a row from before the trail.
-			if name == pgClass && keepsName(edit, c.Edits[i+1:]) {
-				carried = &ended
+			next, ended := nextVersion(c.Edits[i:]), tenures[edit.At] // That is zero for a row from before the trail.
+			t.deleted[edit.At] = step{c.Transaction, next}
+			if keepsName(name, next) {
+				tenures[next.At] = ended
 			} else if ended.begunBy != 0 && ended.begunBy != c.Transaction {
 				t.passing[name] = append(t.passing[name], ended.subject)
 			}
@@ -66,25 +71,41 @@ func newTrail(changes []physical.Change, catalogs map[physical.CatalogFile]strin
 	return t
 }
 
-// keepsName takes a deletion, and the edits after it.
-func keepsName(deleted physical.RowEdit, next []physical.RowEdit) bool {
-	return len(next) > 0 && next[0].Adds && next[0].At.File == deleted.At.File && next[0].Kept >= namedBytes
+// nextVersion gives the second of some edits, if the first two are known to be an update. It is nil otherwise.
+func nextVersion(edits []physical.RowEdit) *physical.RowEdit {
+	if len(edits) < 2 || edits[0].Adds || !edits[1].Updates || edits[0].At.File != edits[1].At.File {
+		return nil
+	}
+	return &edits[1]
+}
+
+func keepsName(catalog string, next *physical.RowEdit) bool {
+	return catalog == pgClass && next != nil && next.Kept >= namedBytes
 }
 
 // calm reports whether no row of a catalog came and went.
-func (t *trail) calm(catalog string) bool { return t != nil && len(t.passing[catalog]) == 0 }
+func (t *trail) calm(catalog string) bool { return len(t.passing[catalog]) == 0 }
 
-// straight reports whether one transaction led from a row's old version to its present one.
-func (t *trail) straight(h *rowHistory) bool {
-	if t == nil || !h.old.At.Valid || !h.now.At.Valid {
-		return false
+// complete adds what the trail knows to a row's history.
+func (t *trail) complete(h *rowHistory) {
+	if !h.old.At.Valid || !h.now.At.Valid {
+		return
 	}
 	shared := slices.ContainsFunc(systemCatalogs, func(c *systemCatalog) bool { return c.name == h.catalog && c.shared })
 	place := func(v RowVersion) physical.RowPlace {
 		return physical.RowPlace{File: physical.CatalogFile{Shared: shared, Number: v.CatalogFile}, Page: v.At.BlockNumber, Line: v.At.OffsetNumber}
 	}
-	by := t.deletedBy[place(h.old)]
-	return by != 0 && by == t.addedBy[place(h.now)]
+	at, now, newFiles := place(h.old), place(h.now), 0
+	h.lone = h.lone || t.deleted[at].by != 0 && t.deleted[at].by == t.added[now].by
+	for left := h.updates; left > 0 && at != now && t.deleted[at].next != nil; left-- {
+		next := t.deleted[at].next
+		if at = next.At; next.Kept >= fileAt && next.Kept < fileAt+4 {
+			newFiles++
+		}
+	}
+	if at == now && h.catalog == pgClass {
+		h.newFiles = newFiles
+	}
 }
 
 // histories lists those of rows for which only committed states count. The log has rows from inside a transaction too, so columns are not such.
@@ -109,7 +130,7 @@ func (f *finding) wantsTrail() bool {
 	return len(f.passing) > 0 || f.unwatched != nil || slices.ContainsFunc(f.histories(), func(h *rowHistory) bool { return h.updates > 1 && !h.lone })
 }
 
-// follow takes back those suspicions that a trail rules out. after has the roles at the look's snapshot, if it has described anything.
+// follow takes back those suspicions that a trail rules out, if there is one. after has the roles at the look's snapshot, if it has described anything.
 func (f *finding) follow(t *trail, after *catalog.Catalog) {
 	if t == nil {
 		return
@@ -129,7 +150,7 @@ func (f *finding) follow(t *trail, after *catalog.Catalog) {
 		}
 	}
 	for _, h := range f.histories() {
-		h.lone = h.lone || t.straight(h)
+		t.complete(h)
 	}
 	if f.tables != nil {
 		f.noteSteadyNames()

@@ -71,6 +71,10 @@ func (r *rig) retraceFrom(cat *catalog.Catalog, head lsn.Position) {
 	r.readLog()
 }
 
+// toANewPage leaves room beside a table's own row, since only an update within a page shows what it has kept.
+const toANewPage = `DO $$ DECLARE pages int8 := pg_relation_size('pg_class') / 8192; BEGIN
+	WHILE (SELECT (ctid::text::point)[0] < pages FROM pg_class WHERE relname = 'diary') LOOP ALTER TABLE diary SET (fillfactor = 90); END LOOP; END $$`
+
 // Each case has a query, steps that must not put it in doubt, and their twin that must. A step that begins a transaction has another session.
 var trailCases = []struct {
 	query, before   string
@@ -102,6 +106,12 @@ var trailCases = []struct {
 		query:    "SELECT id FROM teams",
 		harmless: []string{"GRANT INSERT ON teams TO barred; GRANT INSERT ON teams TO auditor", "CREATE TABLE other ()"},
 		twins:    []string{"REVOKE SELECT ON teams FROM authenticated", "GRANT SELECT ON teams TO authenticated"},
+	},
+	{ // truncations
+		query:    "SELECT id FROM diary",
+		before:   toANewPage,
+		harmless: []string{"TRUNCATE diary", "GRANT DELETE ON diary TO barred", "TRUNCATE diary"},
+		twins:    []string{"TRUNCATE diary", "ALTER TABLE diary ENABLE ROW LEVEL SECURITY", "TRUNCATE diary", "ALTER TABLE diary DISABLE ROW LEVEL SECURITY"},
 	},
 	{ // another table's policy
 		query: "SELECT id FROM notes",
@@ -218,6 +228,7 @@ func (m *migrator) migrateInSavepoints(steps []string) {
 func TestATrailHasExactlyTheRowsThatCameAndWent(t *testing.T) {
 	t.Parallel()
 	m, ctx := newMigrator(t, *migrationSeed), t.Context()
+	m.readLogLimit = time.Minute
 	var interest physical.Interest
 	var b batch
 	askInterest(&b, &interest)
@@ -243,11 +254,8 @@ func TestATrailHasExactlyTheRowsThatCameAndWent(t *testing.T) {
 				m.migrate(m.forms, see)
 			}
 		}
-		conn, err := m.replicate(ctx)
+		last, err := physical.FindLastChanges(ctx, m.searchLog, from, m.flushed(), 0, interest)
 		check(t, err)
-		last, err := physical.FindLastChanges(ctx, conn, from, m.flushed(), interest)
-		check(t, err)
-		conn.Close(ctx)
 		catalogs, err := readCatalogFiles(ctx, m.owner)
 		check(t, err)
 		trail := newTrail(changesAfter(last.All, from), catalogs)

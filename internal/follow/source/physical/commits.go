@@ -3,12 +3,15 @@ package physical
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 )
+
+const undefinedFile = "58P01"
 
 // Sign is what a stretch of the log shows of a transaction.
 type Sign uint8
@@ -44,7 +47,7 @@ func Search(ctx context.Context, conn *pgconn.PgConn, from, to lsn.Position, ids
 		}
 		return nil
 	}
-	if err := s.scanUpTo(ctx, conn, to); err != nil {
+	if err := s.scanUpTo(ctx, conn, to, 0); err != nil {
 		return nil, 0, err
 	}
 	return signs, cmp.Or(s.from, to), nil
@@ -59,10 +62,23 @@ type LastChanges struct {
 	All []Change
 }
 
-// FindLastChanges reads from the page of one position up to another. It uses the connection up.
-func FindLastChanges(ctx context.Context, conn *pgconn.PgConn, from, to lsn.Position, interest Interest) (LastChanges, error) {
+// Lender runs something on a new connection, which that uses up.
+type Lender func(context.Context, func(context.Context, *pgconn.PgConn) error) error
+
+// FindLastChanges reads from the page of one position up to another. If that begins in a file from before a promotion,
+// it reads the former timeline as far as that goes. former is zero if there has been none.
+func FindLastChanges(ctx context.Context, lend Lender, from, to lsn.Position, former uint64, interest Interest) (LastChanges, error) {
 	finder := newChangeFinder(from-from%PageBytes, interest)
-	if err := cmp.Or(finder.scanUpTo(ctx, conn, to), finder.checkVersion()); err != nil {
+	read := func(timeline uint64) error {
+		return lend(ctx, func(ctx context.Context, conn *pgconn.PgConn) error { return finder.scanUpTo(ctx, conn, to, timeline) })
+	}
+	err := read(0)
+	if missing, _ := errors.AsType[*pgconn.PgError](err); missing != nil && missing.Code == undefinedFile && former != 0 {
+		if err = read(former); errors.Is(err, ErrUnavailable) {
+			err = read(0)
+		}
+	}
+	if err = cmp.Or(err, finder.checkVersion()); err != nil {
 		return LastChanges{}, err
 	}
 	began := cmp.Or(finder.from, to)
@@ -75,8 +91,8 @@ func FindLastChanges(ctx context.Context, conn *pgconn.PgConn, from, to lsn.Posi
 	return last, nil
 }
 
-func (s *scanner) scanUpTo(ctx context.Context, conn *pgconn.PgConn, to lsn.Position) error {
-	for log := open(ctx, conn, s.at, 0); s.at < to; {
+func (s *scanner) scanUpTo(ctx context.Context, conn *pgconn.PgConn, to lsn.Position, timeline uint64) error {
+	for log := open(ctx, conn, s.at, timeline); s.at < to; {
 		data, err := log.take()
 		if err == nil {
 			err = s.scan(data[:min(lsn.Position(len(data)), to-s.at)])

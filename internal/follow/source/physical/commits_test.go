@@ -1,9 +1,12 @@
 package physical
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -56,5 +59,44 @@ func TestJustTheCommitsInAStretchOfTheLogAreFound(t *testing.T) {
 		if found := find(from, starts[i+1]); !slices.Contains(found, ids[i]) || slices.Contains(found, ids[i+1]) {
 			t.Errorf("from %s to after the commit of %d, found %d", from, ids[i], found)
 		}
+	}
+}
+
+func TestASearchGoesOnThroughAPromotion(t *testing.T) {
+	t.Parallel()
+	first, ctx := pgtest.Start(t, "autovacuum=off", "wal_keep_size=1GB", "synchronous_commit=on"), t.Context()
+	second := first.NewStandby(t)
+	h := &history{conn: pgtest.Connect(t, first.URL())}
+	var want []uint32
+	migrate := func() {
+		testkit.Check(t, h.conn.PgConn().Exec(ctx, fmt.Sprintf("CREATE TABLE t%d ()", len(want))).Close())
+		want = append(want, 0)
+		testkit.Check(t, h.conn.QueryRow(ctx, "SELECT xmin FROM pg_class WHERE relname = $1", fmt.Sprint("t", len(want)-1)).Scan(&want[len(want)-1]))
+	}
+	h.start(t)
+	migrate()
+	pgtest.Exec(t, first.URL(), "SELECT pg_switch_wal()")
+	migrate()
+	first.Stop(t)
+	second.Promote(t)
+	h.conn = pgtest.Connect(t, second.URL())
+	migrate()
+
+	lend := func(ctx context.Context, use func(context.Context, *pgconn.PgConn) error) error {
+		return use(ctx, replicate(t, h.conn))
+	}
+	last, err := FindLastChanges(ctx, lend, h.from, h.flushed(t), 1, h.interest)
+	testkit.Check(t, err)
+	var got []uint32
+	for _, c := range last.All {
+		if c.End > h.from {
+			got = append(got, c.Transaction)
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("found the changes of %d, want %d", got, want)
+	}
+	if _, err := FindLastChanges(ctx, lend, h.from, h.flushed(t), 0, h.interest); err == nil {
+		t.Error("the present timeline has all of the log")
 	}
 }

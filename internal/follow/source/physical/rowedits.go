@@ -47,7 +47,9 @@ type RowPlace struct {
 type RowEdit struct {
 	At   RowPlace
 	Adds bool
-	// Kept counts the bytes at the start of an added version that surely are those of the version which the edit before it deleted.
+	// Updates is set if an added version is known to follow the one that the edit before it deleted.
+	Updates bool
+	// Kept counts the bytes at its start that it has from that one, after which one differs. It is zero if that is not known.
 	Kept uint16
 	// Subject is known at most for an insert.
 	Subject Subject
