@@ -34,7 +34,7 @@ A commit after the last change ran under the same catalog as the first commit af
 
 | case | what is done |
 |---|---|
-| A direct edit of `pg_policy` has no invalidation, and may be logged before the head and commit after it. | The search starts at the slot's restart point, so it sees each transaction whole. If that is over 32 MiB back, only the roles are searched, from the head. |
+| A direct edit of `pg_policy` has no invalidation, and may be logged before the head and commit after it. | The search starts at the slot's restart point, so it sees each transaction whole. If that is over 32 MiB before the head, only the roles are searched, from the head. |
 | A look spares a table whose rows no longer have a renamed label. A row may have had it long after the rename. **The first design missed this.** | A look that has searched rows, for labels or for empty partitions, keeps its whole span. |
 | The doubt at the head may come from such a look. | It lasts at least to the stamp's `Changed`, which is where the last reader would have ended it. |
 | The server's files and settings change with no commit. | A look that finds a reload, another server or other files does not end its doubt sooner. It may still drop it, since that takes equal descriptions, and a reload has a doubt of its own. |
@@ -59,4 +59,5 @@ A second run logged each search, and none failed. Its resets for roles followed 
 ## Not built
 
 - **A later start.** The search also knows the first change, but [earlier commits](bugs/record-reset-reaches-back.md) would have to pass under the old catalog while copies wait.
-- **One change to roles.** A switch and its undoing take two commits, so a single one needs no blind span.
+
+The same search now also gives [the trail](the-trail.md), which spares a single change to roles.

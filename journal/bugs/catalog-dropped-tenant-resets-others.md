@@ -6,7 +6,7 @@
 
 **Fix.** The look that sees a relation go counts one dead row at its name and schema, for as long as a slot surely keeps that. Any other number is doubted. A schema with one entry in the index of OIDs was never renamed.
 
-**Left.** An old snapshot keeps the row after the slots have let go, and nothing proves that it is still the same one. That, and a drop during a takeover, still reset.
-In the recorder's seed 874956763, one such drop reset the same readers again 4 s later, at the next migration. The fence's tests did not reproduce that second reset.
+**Second fix.** An old snapshot keeps the row after the slots have let go, and no count proves that it is still the same one. That, and a drop during a takeover, still reset, and so did a tenant that was not yet committed.
+[The physical log](../the-trail.md) now shows that no relation of that name came and went. Without that log they still do.
 
-**Test.** `TestADroppedTenantHidesNoOtherNamesake`. `TestANamesakeThatIsDroppedDuringATakeoverDisturbsNobody` is expected to fail.
+**Tests.** `TestADroppedTenantHidesNoOtherNamesake` and `TestTheLogTellsWhatCameAndWentFromWhatOnlyLooksSo`.

@@ -20,4 +20,8 @@ The grantee's readers of the table still get the reset of any grant, but no stal
 **Still open.** The first grant or definition that needs a column which has values, and is not held, has the table copied. So has a new column of a partitioned or inherited table, or of one without a key.
 To fill in one column beside the table's readers was not built: a copy's rows replace whole rows, in the store and in the backlog.
 
+A later design was weighed, and not built. The decoder would pass the column from some commit on, and the copy would send updates that leave all other columns unchanged, less the keys that commits have touched since its snapshot.
+It needs a state in which a column is stored and cannot be queried, which nodes of the last release would misread. It needs a count of blank columns that can fall, and a way back to the whole copy for each large value that an update leaves out.
+A mistake in any of those is a wrong answer, and no time was left for a tester.
+
 **Tests.** `TestANewColumnIsServedWithoutACopyUntilItsFirstValue`, `TestOnlyAColumnThatIsNeededCostsACopy`, whose last step is expected to fail, and `TestWhatNoClientReachesAddsNoColumn`.

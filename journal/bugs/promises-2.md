@@ -16,7 +16,7 @@ three nodes just after such a reset did not show the repeat, in two tries, so th
 
 **Cost.** The stamp grows by a range of OIDs for each run of policies, constraints and functions, and by a key for each row without an OID.
 
-**Open.** Some graves still count again, unless [the physical log shows](../retracing.md) that nothing has changed since a new reader's head:
+**Open.** Some graves still count again, unless [the physical log shows](../the-trail.md) that no such row came and went:
 
 - One without an OID whose row no stamp saw alive, that was made while no reader watched, or that outlasts a restart or the slots. Its number is no proof, since a row that is not yet committed counts the same, and may commit and be deleted while the number stands still. `TestADeadRowThatCannotBeCountedIsDoubtedOnce` shows it.
 - That of a table or type whose name is also in another schema.

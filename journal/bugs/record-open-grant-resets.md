@@ -13,10 +13,10 @@ Columns are counted as before, since rows are also logged inside a transaction. 
 
 **Cost.** Two more queries in each look, and a list of the IDs since the last tick.
 
-**Still open.** A savepoint's ID, another database's commit, a write of unpublished rows and a commit that the stream has yet to bring all count, and a new reader has no count. Such a look doubts as before.
-Waiting for the stream would help only the fourth, and hold up everyone.
+**Second fix.** A savepoint's ID, another database's commit, a write of unpublished rows and a commit that the stream has yet to bring all count, and a new reader has no count. Such a look now asks
+[the physical log](../the-trail.md) whose memberships came and went. Without that log it doubts as before.
 
-**Tests.** `fence/lone_test.go`, each case with its twin. `TestOtherHarmlessChangesDisturbNobody` shows what is open.
+**Tests.** `fence/lone_test.go` and `TestTheLogTellsWhatCameAndWentFromWhatOnlyLooksSo`, each case with its twin.
 
 **A later reading,** by a model that wrote neither this nor `columnnames.go`, looked for a leak in both and took nothing back. These were its suspects.
 

@@ -14,6 +14,7 @@ An outage counted the same way: it reset those readers if rows were written duri
 
 **Test.** `TestDroppedCachesDoubtOnlyRowSecurityAndOnlyAroundWrites`, `TestARestartWithoutWritesDisturbsNobody`.
 
-A new reader now [searches the physical log](../retracing.md) for a change to a role.
+A new reader now [searches the physical log](../retracing.md) for a change to a role. One change is no reason, and nor is a membership or a setting:
+it takes [a version of a role's row that came and went](../the-trail.md). `TestRolesThatNobodyWatchedAreDoubtedOnlyIfOneChangedTwice` shows that.
 
-**Open.** If that search fails or finds one, such a login has no other evidence after an outage amid writes: `TestAnOutageDisturbsNobodyWithoutTheRolesVersions`. `ALTER ROLE … BYPASSRLS` and its undoing write only to `pg_authid`, which the login may not read. `pg_roles` is a view, with no `xmin`. The logical log leaves those transactions out, and invalidations reach only sessions that are open. The table's statistics are written late, also count passwords, and are lost in a crash. With `pg_read_all_data` the reset does not happen.
+**Open.** If that search fails or finds such a version, such a login has no other evidence after an outage amid writes: `TestAnOutageDisturbsNobodyWithoutTheRolesVersions`. `ALTER ROLE … BYPASSRLS` and its undoing write only to `pg_authid`, which the login may not read. `pg_roles` is a view, with no `xmin`. The logical log leaves those transactions out, and invalidations reach only sessions that are open. The table's statistics are written late, also count passwords, and are lost in a crash. With `pg_read_all_data` the reset does not happen.
