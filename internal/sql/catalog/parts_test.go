@@ -21,7 +21,7 @@ func TestAPartTouchesOnlyTheReadsThatDependOnIt(t *testing.T) {
 		want  [4]bool
 	}{
 		"the table":             {part(Part{Schema: "acme"}), [4]bool{true, true, true, true}},
-		"a namesake":            {other, [4]bool{false, false, false, true}},
+		"a namesake":            {other, [4]bool{false, false, false, false}},
 		"one on any path":       {part(Part{}), [4]bool{false, false, true, true}},
 		"a column that is used": {part(Part{Schema: "acme", Column: "id"}), [4]bool{true, true, true, true}},
 		"another column":        {part(Part{Schema: "acme", Column: "due"}), [4]bool{false, true, false, true}},

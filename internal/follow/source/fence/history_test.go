@@ -95,7 +95,7 @@ var partCases = [][]string{
 	{"public.a public.b public.visits", newBranch, "INSERT INTO visits VALUES (1)", "TRUNCATE b"},
 	{"public.a public.b public.visits", newBranch, "INSERT INTO visits VALUES (1)", "DELETE FROM b", "VACUUM b"},
 	{"a public.b public.visits", newBranch, "INSERT INTO visits VALUES (1)", "", "ALTER TABLE a DETACH PARTITION b", "ALTER TABLE a ATTACH PARTITION b DEFAULT"},
-	{"public.visits+state public.visits_30+state state", newState, "INSERT INTO visits (yr, state) VALUES (2030, 'held')", "",
+	{"public.state public.visits+state public.visits_30+state", newState, "INSERT INTO visits (yr, state) VALUES (2030, 'held')", "",
 		"ALTER TYPE state RENAME VALUE 'held' TO 'due'", "DELETE FROM visits"},
 	{"teams", "CREATE TABLE heir () INHERITS (teams)", "DROP TABLE heir"},
 	{"public.teams", "ALTER TABLE teams ENABLE ROW LEVEL SECURITY, ADD CHECK (id > 0)", "ALTER TABLE teams DISABLE ROW LEVEL SECURITY"},
