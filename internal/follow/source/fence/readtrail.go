@@ -69,8 +69,8 @@ func (f *Fence) witnessedChanges(ctx context.Context, found *finding) (changes [
 		history, to = f.gate.History()
 	}
 	ids, listed := f.interval.unexcused(found.seen, history)
-	if to < found.seenUpTo || !listed {
+	if to < found.seenUpTo || !listed || !history.SawAllOf(ids...) {
 		return nil, false
 	}
-	return history.ChangesBy(ids)
+	return history.Between(f.interval.from, found.seen), true
 }

@@ -49,12 +49,10 @@ func (r *rig) witnessFromNow() {
 	}
 	r.callWitness(r.t.Context(), r.flushed())
 	testkit.Eventually(r.t, "a witness", func() bool {
-		var id uint32
-		check(r.t, r.owner.QueryRow(r.t.Context(), "SELECT pg_current_xact_id()::xid, pg_logical_emit_message(true, 'test', '')").Scan(&id, nil))
+		r.flushed()
 		r.findings()
 		history, _ := r.gate.History()
-		_, whole := history.ChangesBy([]uint32{r.interval.from.UnseenFrom})
-		return whole && len(r.interval.from.Running) == 0
+		return history.SawAllOf(r.interval.from.UnseenFrom) && len(r.interval.from.Running) == 0
 	})
 }
 

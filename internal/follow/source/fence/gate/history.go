@@ -49,12 +49,14 @@ func (h *History) Harmless(transaction uint32) bool {
 	return h.sawWhole(transaction) && !slices.ContainsFunc(h.changes, func(c physical.Change) bool { return c.Transaction == transaction })
 }
 
-// ChangesBy lists those of some transactions that have ended within the history, in order. It reports whether it has seen all of each.
-func (h *History) ChangesBy(transactions []uint32) (changes []physical.Change, whole bool) {
-	if h == nil || slices.ContainsFunc(transactions, func(id uint32) bool { return !h.sawWhole(id) }) {
-		return nil, false
-	}
-	return slices.DeleteFunc(slices.Clone(h.changes), func(c physical.Change) bool { return !slices.Contains(transactions, c.Transaction) }), true
+// SawAllOf reports whether the witness has seen the whole of each of some transactions.
+func (h *History) SawAllOf(transactions ...uint32) bool {
+	return h != nil && !slices.ContainsFunc(transactions, func(id uint32) bool { return !h.sawWhole(id) })
+}
+
+// Between lists the changes that one snapshot does not see and a later one does, in order.
+func (h *History) Between(earlier, later Activity) []physical.Change {
+	return slices.DeleteFunc(slices.Clone(h.changes), func(c physical.Change) bool { return !earlier.Runs(c.Transaction) || later.Runs(c.Transaction) })
 }
 
 func (h *History) sawWhole(transaction uint32) bool {
