@@ -56,6 +56,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [splitting-source](splitting-source.md): Taking the connections out of `source`
 - [steering-the-window](steering-the-window.md): A window that follows a distant sender
 - [the-gate](the-gate.md): The gate as a state machine
+- [the-trail](the-trail.md): Following the catalogs' rows through the physical log
 - [the-witness](the-witness.md): A witness of the physical log
 - [transcribing-the-log](transcribing-the-log.md): Decoding rows from the physical log
 - [waiting-tables](waiting-tables.md): Tables that wait to be published

@@ -398,8 +398,8 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [known-60](known-60.md): A failover just after the primary's restart copies all tables
 - [known-61](known-61.md): A slow shutdown needs `fanlight follow`
 - [known-62](known-62.md): A harmless change just before a restart or a failover reset its table's readers
-- [known-63](known-63.md): Empty partitions that are made in quick succession reset their parent's readers (open)
-- [known-64](known-64.md): Another schema's function or type resets the users of its name (open)
+- [known-63](known-63.md): Empty partitions that were made in quick succession reset their parent's readers
+- [known-64](known-64.md): Another schema's function or type reset the users of its name
 - [known-65](known-65.md): A slow key server delayed a new key by a failed fetch
 - [known-66](known-66.md): An effect could loop on an inline `mapWith`
 - [known-7](known-7.md): A table that had a left-out name between two looks is published
@@ -531,7 +531,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [operator-upgrade-ends-subscriptions](operator-upgrade-ends-subscriptions.md): Amid a rolling upgrade, upgraded nodes end subscriptions with `0A000`
 - [operator-upgrade-fails-a-dump](operator-upgrade-fails-a-dump.md): The upgrade's setup spoils a dump that is under way
 - [operator-upgrade-resets-for-roles](operator-upgrade-resets-for-roles.md): An upgrade resets each role that has a membership or a setting
-- [operator-vacuum-full-copies-table](operator-vacuum-full-copies-table.md): VACUUM FULL of the database copies tables that once got a default
+- [operator-vacuum-full-copies-table](operator-vacuum-full-copies-table.md): VACUUM FULL of the database copied tables that once got a default
 - [operator-whole-restore-not-announced](operator-whole-restore-not-announced.md): A late client was not told of a restore of every disk
 - [operator-wide-cold-rows-kill-node](operator-wide-cold-rows-kill-node.md): An update of wide rows among narrow ones killed a node
 - [ops-early-node-spoils-directory](ops-early-node-spoils-directory.md): A node that started too early spoiled an earlier release's directory
@@ -725,6 +725,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [refused-at-restore](refused-at-restore.md): A restore during a migration went unannounced, or stranded a subscription
 - [refusing-host](refusing-host.md): A listed host that refuses the login hides the primary after it
 - [regex-classes](regex-classes.md): Everyday text ended live queries with `\s`, `\w` or `\y`
+- [reload-counts-unreadable-namesake](reload-counts-unreadable-namesake.md): A restart reset the readers of a table whose namesake they could not read
 - [renamed-left-out](renamed-left-out.md): A renamed table that was left out got published
 - [reopen-panic](reopen-panic.md): A node crashed as it went back to its own tables
 - [reopen-passes-lease](reopen-passes-lease.md): A takeover amid a migration with a backfill passed the lease round the cluster
@@ -885,6 +886,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [trial-zones-replace-all-nodes](trial-zones-replace-all-nodes.md): Giving zones to a release replaced all its nodes at once
 - [two-readers-of-one-socket](two-readers-of-one-socket.md): A node could crash when its connection for the log failed early
 - [two-servers](two-servers.md): Nodes mixed up two servers that take writes
+- [two-truncations-reset-readers](two-truncations-reset-readers.md): Two truncations in one look reset their table's readers
 - [type-names](type-names.md): Types that a node holds as text reached clients under internal names
 - [ucs-basic](ucs-basic.md): `ucs_basic` was taken for `"C"`
 - [unaliased-function-hides-call](unaliased-function-hides-call.md): `SELECT unnest.fn FROM unnest(…)` was refused in a definer's function
