@@ -294,6 +294,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [flaky-scribe-outruns-shelf](flaky-scribe-outruns-shelf.md): A test's large transaction came from the physical log, unpacked
 - [flaky-socket-dir](flaky-socket-dir.md): A test needed a temporary directory that every account may write in
 - [flaky-timed-totals](flaky-timed-totals.md): The test of cost failed on a starved machine
+- [flaky-word-in-both-logs](flaky-word-in-both-logs.md): A test's network lost the wrong log
 - [full-server-meets-reload](full-server-meets-reload.md): A reload on a full server, or a renewed authority, stopped all delivery
 - [gate-check-ignores-annotations](gate-check-ignores-annotations.md): `check` ignored roles and names
 - [gate-column-names-fill-memory](gate-column-names-fill-memory.md): Headings of empty results filled a node
@@ -786,6 +787,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [silent-first-host](silent-first-host.md): Nodes never followed a promoted standby if the first host died silently
 - [silent-seize](silent-seize.md): Nodes on an earlier release's setup waited in silence
 - [slot-after-takeover](slot-after-takeover.md): The slot stood still for seconds after a takeover
+- [slot-holder-never-named](slot-holder-never-named.md): The transaction that endangers the slot was not named
 - [slot-on-former-primary](slot-on-former-primary.md): After a switchover, the old slot kept log and stopped VACUUM
 - [slow-dial](slow-dial.md): Followers kept hanging up on a new reader
 - [slow-reader](slow-reader.md): A reader with a slow link kept the lease

@@ -2,6 +2,7 @@ package source
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
@@ -28,13 +29,18 @@ func TestTheTransactionThatEndangersTheSlotIsNamed(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t, "max_slot_wal_keep_size=64MB", "fsync=off", "autovacuum=off")
 	elsewhere := pgtest.Connect(t, server.NewDatabase(t))
-	m := follow(t, server.URL(), notes)
+	m := prepare(t, server.URL(), notes)
+	m.source.holdsAfter = capEvery
+	m.copy()
+	check(t, m.connect())
+	m.beatAndApply() // As on any node, others have committed since PostgreSQL last logged what is running.
 	must(elsewhere.Exec(t.Context(), "SET application_name = nightly; BEGIN; CREATE TABLE report ()"))(t)
 	m.exec("SELECT pg_logical_emit_message(false, 'filler', repeat('x', 1 << 20)) FROM generate_series(1, 36)")
-	eventually(t, "the slot to reach the transaction", func() bool {
+	m.awaitWait("max_slot_wal_keep_size", "once the nodes have caught up")
+	eventually(t, "the transaction to be named", func() bool {
 		m.beatAndApply()
 		m.confirm()
-		return m.ask("SELECT count(*) FROM pg_replication_slots JOIN pg_stat_activity ON backend_xid = catalog_xmin AND application_name = 'nightly'") == "1"
+		return strings.Contains(fmt.Sprint(m.source.Waits()), "nightly")
 	})
 	m.awaitWait("max_slot_wal_keep_size", `"nightly"`, fmt.Sprintf("pg_terminate_backend(%d)", elsewhere.PgConn().PID()))
 	if used := m.source.CapUsed(); used < 0.5 || used >= 1 {

@@ -142,8 +142,9 @@ func TestASenderThatSeemsBusyAndSendsNothingIsGivenUp(t *testing.T) {
 	m.source.senderLimit = silenceLimit // So it comes before the sender is twice seen to be idle.
 	m.copy()
 	check(t, m.connect())
-	network.at.Store(new("unheard"))
-	m.exec("INSERT INTO notes VALUES (2, 'unheard')")
+	// Only the logical stream has a number's digits. A word would be in the physical log too, which may carry it first.
+	network.at.Store(new("1987654321"))
+	m.exec("INSERT INTO notes VALUES (1987654321)")
 	_, err := m.tryCatchUp()
 	wantError(t, err, errSilent)
 	wantEqual(t, "the next limit", m.source.senderPatience.Stretch(silenceLimit), 2*silenceLimit)

@@ -94,6 +94,7 @@ type Source struct {
 	copies     copyGauge
 	copyLimits copyLimits
 	starvedFor time.Duration
+	holdsAfter time.Duration
 	// readTurns is set if each read of a table needs a watchdog.
 	readTurns *semaphore.Weighted
 	clearing  rate.Sometimes
@@ -143,7 +144,7 @@ type querier interface {
 // Open checks the URL. It does not connect.
 func Open(config Config) (*Source, error) {
 	id := strings.ToLower(rand.Text()[:8])
-	s := &Source{config: config, senderLimit: 2 * silence.WorkLimit, stallLimit: stallLimit, starvedFor: starvedFor, copyLimits: defaultCopyLimits}
+	s := &Source{config: config, senderLimit: 2 * silence.WorkLimit, stallLimit: stallLimit, starvedFor: starvedFor, holdsAfter: holdsAfter, copyLimits: defaultCopyLimits}
 	s.seals = decode.NewClusterSeals(config.Secret, config.AlternateSecret)
 	s.maxEarlyBytes, s.maxHeldBytes, s.costlyBytes, s.surplusFor = maxEarlyBytes, maxHeldBytes, costlyBytes, surplusFor
 	conns, err := connect.Open(connect.Config{
