@@ -36,7 +36,8 @@ func (f *finding) changedHomes(name string) (schemas []uint32) {
 	rest := f.stamp.Versions[key] ^ f.versions[key]
 	for _, side := range []map[uint32]int64{were, are} {
 		for schema, version := range side {
-			if rest ^= version; were[schema] != are[schema] {
+			rest ^= version
+			if were[schema] != are[schema] {
 				schemas = append(schemas, schema)
 			}
 		}

@@ -45,7 +45,8 @@ func TestAmongNamesakesOfFunctionsAndTypesEachChangedAnswerIsDoubted(t *testing.
 	changed := 0
 	for range *migrationLooks / 3 {
 		m.migrate(m.forms[:2], func() {})
-		if changed += m.checkOneLook(m.forms, 1+m.random.IntN(2)); t.Failed() {
+		changed += m.checkOneLook(m.forms, 1+m.random.IntN(2))
+		if t.Failed() {
 			t.Fatalf("that was after\n%s", strings.Join(m.history, "\n"))
 		}
 	}

@@ -99,7 +99,8 @@ func (t *trail) complete(h *rowHistory) {
 	h.lone = h.lone || t.deleted[at].by != 0 && t.deleted[at].by == t.added[now].by
 	for left := h.updates; left > 0 && at != now && t.deleted[at].next != nil; left-- {
 		next := t.deleted[at].next
-		if at = next.At; next.Kept >= fileAt && next.Kept < fileAt+4 {
+		at = next.At
+		if next.Kept >= fileAt && next.Kept < fileAt+4 {
 			newFiles++
 		}
 	}

@@ -265,7 +265,8 @@ func TestATrailHasExactlyTheRowsThatCameAndWent(t *testing.T) {
 		for _, row := range seen {
 			if subjects := trail.passing[row.Catalog]; !lasting[row] {
 				passed++
-				if passing[row.Catalog] = true; !slices.Contains(subjects, row.Subject) && !slices.Contains(subjects, physical.Subject{}) {
+				passing[row.Catalog] = true
+				if !slices.Contains(subjects, row.Subject) && !slices.Contains(subjects, physical.Subject{}) {
 					t.Fatalf("it lacks %v, after\n%s", row, strings.Join(m.history, "\n"))
 				}
 			}

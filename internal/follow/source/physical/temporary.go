@@ -176,7 +176,10 @@ func (all *catalogWriters) read(r record, version uint16) {
 		catalog, edit := all.interest.CatalogsByFile[b.file.Number], w.edits.added(places[i], len(places)-1-i)
 		if !updates {
 			added.catalogRow, edit.Subject = readCatalogRow(catalog, data, version), subjectOf(catalog, data, version)
-		} else if edit.Updates, edit.Kept = true, b.keptBytes(); catalog != pgNamespace { // A schema can be renamed.
+		} else {
+			edit.Updates, edit.Kept = true, b.keptBytes()
+		}
+		if updates && catalog != pgNamespace { // A schema can be renamed.
 			added.catalogRow = w.replaced
 		}
 		w.added[places[i]] = added
