@@ -6,6 +6,8 @@
 
 **Fix.** While the cluster is idle, a short question waits up to 100 ms for another's session before it logs in. With a client, nothing has changed.
 
+**Measured.** Three nodes on PostgreSQL 18 then made no login in six of seven spans of 10 s, and 5.3 kB of log in each, which is 46 MB a day. In the seventh, 309 kB of other log woke the cluster.
+
 **Weighed.** Keeping a third session would take a place from nodes that start. A delay at all times would slow heartbeats behind a slow chore.
 
 **Cost.** An idle heartbeat can be 100 ms later, of the 500 that its lease allows.
