@@ -2,7 +2,11 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"log/slog"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +14,7 @@ import (
 
 	"github.com/fanlight/fanlight/internal/base/vfs"
 	"github.com/fanlight/fanlight/internal/follow/cluster/member"
+	"github.com/fanlight/fanlight/internal/follow/cluster/peer"
 	"github.com/fanlight/fanlight/internal/follow/source/setup"
 	"github.com/fanlight/fanlight/internal/format/revocation"
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
@@ -168,5 +173,40 @@ func TestAWordOverrulesOneThatTheNodeHasMissed(t *testing.T) {
 		if len(n.banned()) != 1 {
 			t.Errorf("%s has %v", n.config.PeerListen, n.revocations.List().Entries())
 		}
+	}
+}
+
+// earlierPeer stores revocations as the release before the lease had them does.
+type earlierPeer struct{}
+
+func (earlierPeer) Receive(member.Status) {}
+
+func (earlierPeer) Gone(string) {}
+
+func (earlierPeer) Serve(_ context.Context, request peer.Request, sender *peer.Sender) error {
+	if request.Kind != peer.Revocations {
+		return errors.ErrUnsupported
+	}
+	_, err := io.WriteString(sender, "null")
+	return err
+}
+
+func TestAnEarlierReleaseConfirmsNoRevocationThatItCannotRead(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	n := f.nodes[0]
+	f.converge(n)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	earlier, err := peer.New(listener, n.config.Secret, "", earlierPeer{}, slog.New(slog.DiscardHandler))
+	check(t, err)
+	earlier.Start()
+	defer earlier.Close()
+	pass := func(claim string) error {
+		return n.pass(t.Context(), listener.Addr().String(), revocation.Entry{Target: revocation.Target{Claim: claim, Value: "7"}}).err
+	}
+	eventually(t, "it confirms a name with dots", func() bool { return pass("app.org") == nil })
+	if pass("/app/org") == nil {
+		t.Error("it confirms a pointer")
 	}
 }

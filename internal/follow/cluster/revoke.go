@@ -3,8 +3,10 @@ package cluster
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fanlight/fanlight/internal/base/wait"
@@ -114,6 +116,9 @@ func (c *Cluster) pass(ctx context.Context, address string, entry revocation.Ent
 	}
 	if c.exchange(ctx, address, peer.Request{Kind: peer.Revoke}, entry, &r) != nil {
 		r.err = c.exchange(ctx, address, peer.Request{Kind: peer.Revocations}, entries, new([]revocation.Entry))
+		if r.err == nil && !entry.Undone && strings.HasPrefix(entry.Claim, "/") {
+			r.err = errors.New("an earlier release reads no JSON pointer")
+		}
 		_ = wait.Sleep(ctx, askAgainAfter)
 	}
 	return r

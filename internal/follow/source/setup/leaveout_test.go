@@ -498,3 +498,41 @@ func TestNoSettingComesBackFromAStagingCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreRevealsNothingThatIsNowListedUnderAnotherName(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	db := server.NewDatabase(t)
+	pgtest.Exec(t, db, "CREATE TABLE users (id int, ssn text, phone text); CREATE TABLE cards (); CREATE TABLE logs ()")
+	install(t, db, Options{LeaveOut: []string{"public.users.ssn", "public.users.phone", "public.cards", "public.logs"}})
+	dump := server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", "--exclude-schema=auth", db))
+	pgtest.Exec(t, db, "ALTER TABLE users RENAME ssn TO tax_id; ALTER TABLE cards RENAME TO wallets")
+	install(t, db, Options{LeaveOut: []string{"public.users.tax_id", "public.wallets"}})
+	server.Run(t, "pg_restore", "--clean", "--if-exists", "--dbname="+db, dump)
+	for range 2 {
+		if got, want := leftOut(t, db)+", "+leftOutColumns(t, db), "cards, users.ssn"; got != want {
+			t.Errorf("left out %s, want %s", got, want)
+		}
+		pgtest.Exec(t, db, keepOptions)
+	}
+}
+
+func TestNoReaderThatHoldsAllColumnsRunsWhileOneIsLeftOut(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t).URL()
+	pgtest.Exec(t, db, "CREATE TABLE users (id int, ssn text)")
+	mayRun := func(pattern string) bool {
+		install(t, db, Options{LeaveOut: []string{pattern}})
+		_, err := pgtest.Connect(t, db).Exec(t.Context(), "SELECT fanlight.check_release()")
+		return err == nil
+	}
+	if !mayRun("public.users") || mayRun("public.users.ssn") {
+		t.Error("an earlier release is refused for a table, or taken for a column")
+	}
+	pgtest.Exec(t, db, `UPDATE pg_proc SET prosrc = regexp_replace(prosrc, '-- Edition \d+', '-- Edition 2') WHERE proname = 'mark_restart_point'`)
+	for range 2 {
+		if !mayRun("public.users.ssn") {
+			t.Error("a rolling upgrade would stop the release that leaves columns out")
+		}
+	}
+}

@@ -33,7 +33,7 @@ func listOwn() string {
 		"function options_on_login", "function may_await_standby", "function may_be_committing",
 		"function left_out_by", "function remembered_tables",
 	}
-	for _, option := range []string{"admitted", "engine", "home", "left_out", "origin", "record", "roles", "settings", "slots", "tables", "uncapped"} {
+	for _, option := range []string{"admitted", "editions", "engine", "home", "left_out", "origin", "record", "roles", "settings", "slots", "tables", "uncapped"} {
 		own = append(own, "function option_"+option)
 	}
 	for _, match := range created.FindAllStringSubmatch(creation(), -1) {

@@ -21,6 +21,6 @@ BEGIN
     RAISE object_not_in_prerequisite_state USING MESSAGE =
       'a later release has prepared this database: to go back, stop the nodes, run that release''s fanlight setup --undo, and give this one all options again';
   END IF;
-  PERFORM set_config('fanlight.upgrading', concat(found_edition < EDITION), true);
+  PERFORM set_config('fanlight.upgrading', concat(found_edition < EDITION), true), set_config('fanlight.found_edition', concat(found_edition), true);
 -- include check-owners
 END $$;

@@ -45,7 +45,11 @@ BEGIN
   FROM fanlight.present_record() present,
     unnest(ARRAY[present -> 'tables', present -> 'aliases', fanlight.read_record((fanlight.kept('record'::text))[1]) -> 'aliases',
       jsonb_in(textout((fanlight.kept('tables'::text))[1]))]) list,
-    jsonb_to_recordset(list) t (pattern text, schema name, name name, field name, id int8, number int2, system text);
+    jsonb_to_recordset(list) t (pattern text, schema name, name name, field name, id int8, number int2, system text)
+  UNION SELECT later.pattern, dumped.* FROM -- The dump's name for what has since been listed under another.
+    jsonb_to_recordset(fanlight.present_record() -> 'tables') later (pattern text, id int8, number int2, system text)
+    JOIN jsonb_to_recordset(jsonb_in(textout((fanlight.kept('tables'::text))[1]))) dumped (schema name, name name, field name, id int8, number int2, system text)
+    ON (later.id, coalesce(later.number, 0), later.system) = (dumped.id, coalesce(dumped.number, 0), dumped.system);
 END $$;
 
 -- The tables that a census lacks, with each pattern for tables that they may have fitted since.

@@ -6,6 +6,10 @@ SELECT fanlight.set_option('origin', ARRAY[fanlight.here(), concat(fanlight.numb
 WHERE to_regclass('fanlight.control') IS NULL AND NOT EXISTS (SELECT FROM fanlight.publications)
   AND current_setting('fanlight.replaced_setup', true) IS DISTINCT FROM 'on';
 
+-- The earlier editions that a setup has found here, whose nodes may still run.
+SELECT fanlight.set_option('editions', ARRAY(SELECT DISTINCT found FROM unnest(array_append(fanlight.kept('editions'::text), current_setting('fanlight.found_edition', true))) found
+  WHERE found NOT IN ('', 'EDITION') ORDER BY found));
+
 -- What nodes remember. A later one has a higher number.
 CREATE OR REPLACE FUNCTION fanlight.options_to_remember() RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN

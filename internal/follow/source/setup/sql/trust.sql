@@ -15,10 +15,13 @@ BEGIN
   END IF;
 END $$;
 
--- Nodes of earlier releases call this.
+-- Nodes of earlier releases call this. Before edition 2 they would serve a column that is left out, and the call does not tell whose it is.
 CREATE OR REPLACE FUNCTION fanlight.check_release() RETURNS void LANGUAGE plpgsql STABLE AS $$
 BEGIN
   PERFORM fanlight.check_edition(EDITION);
+  IF '2' <> ALL (fanlight.kept('editions'::text)) AND fanlight.left_out_columns() <> '[]' THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = 'fanlight setup leaves out columns, which this node''s release would serve: upgrade it';
+  END IF;
 END $$;
 
 CREATE OR REPLACE FUNCTION fanlight.check_strangers() RETURNS void
