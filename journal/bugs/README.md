@@ -346,10 +346,13 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [join-alias-row](join-alias-row.md): The whole row of a join's alias
 - [jwks-start](jwks-start.md): A node could not restart while its key server was down
 - [keeper-dropped-column-stays-on-disk](keeper-dropped-column-stays-on-disk.md): A dropped column's values stayed on the nodes' disks
+- [keeper-going-back-serves-left-out-column](keeper-going-back-serves-left-out-column.md): A node of 0.3.0 served a left-out column
 - [keeper-left-out-returns](keeper-left-out-returns.md): Left-out tables and columns were served after a restore or `pg_upgrade`
 - [keeper-naming-issuer-lifts-revocation](keeper-naming-issuer-lifts-revocation.md): Giving the issuer its name lifted revocations
 - [keeper-new-secret-lifts-revocations](keeper-new-secret-lifts-revocations.md): A node that could not open the lease's revocations served without them
+- [keeper-old-node-ignores-pointer](keeper-old-node-ignores-pointer.md): An earlier release confirmed a revocation that it could not read
 - [keeper-rejecting-cut-confirms-revocation](keeper-rejecting-cut-confirms-revocation.md): `revoke` succeeded behind a firewall that rejects
+- [keeper-restore-before-rename-serves-left-out](keeper-restore-before-rename-serves-left-out.md): A restore served a column that both the dump and the present options left out
 - [key-rotation](key-rotation.md): A new key's tokens were turned away while it was being fetched
 - [known-1](known-1.md): Updates fail after a key is dropped, and an index build then costs a copy of all tables
 - [known-10](known-10.md): A dump from under an earlier release does not restore with `--clean`

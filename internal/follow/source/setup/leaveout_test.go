@@ -510,7 +510,7 @@ func TestARestoreRevealsNothingThatIsNowListedUnderAnotherName(t *testing.T) {
 	install(t, db, Options{LeaveOut: []string{"public.users.tax_id", "public.wallets"}})
 	server.Run(t, "pg_restore", "--clean", "--if-exists", "--dbname="+db, dump)
 	for range 2 {
-		if got, want := leftOut(t, db)+", "+leftOutColumns(t, db), "cards, users.ssn"; got != want {
+		if got, want := leftOut(t, db)+", "+leftOutColumns(t, db), "cards wallets, users.ssn"; got != want {
 			t.Errorf("left out %s, want %s", got, want)
 		}
 		pgtest.Exec(t, db, keepOptions)
