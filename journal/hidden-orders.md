@@ -62,7 +62,7 @@ Now a veil is lifted only on one of these grounds. An operation that the rules d
 
 | ground | why the order then tells nothing more | where |
 |---|---|---|
-| Nothing of the list meets a hidden value, except through columns that are shown. | Which rows a place has depends only on what the user sees. A *meeting* is any operation but one that packs values side by side. It is also a key, a limit, or a subquery with the columns that it reads. The rows that a list is made for do not count, since they go before its places. | `flow.go` |
+| Nothing of the list meets a hidden value, except through columns that are shown. | Which rows a place has depends only on what the user sees. A *meeting* is any operation but one that packs values side by side. It is also a key, a limit, or a subquery with the columns that it reads. The rows that a list is made for do not count, since they go before its places. Nor does [one row's value that is added to all places](bugs/query-one-rows-schedule-is-shuffled.md). | `flow.go` |
 | What is shown of the list differs in each of its rows. | The label gives the place. It counts only if it is in every row: no `NULL`, outer join, subquery or filter may mask it. A piece of joined text counts only if [it can be found](bugs/labels-run-together.md). | `shown.go`, `joined.go`, `logical/labels.go` |
 | The list is stored, or the caller's, as it came. | Its order is data, or is what single calls would tell. Its numbers are still a series. | `sources.go` |
 | A recursion shows its depth, or steps only by equal stored values. | The depth of a tree is data. Its counters are still a series. | `depths.go` |

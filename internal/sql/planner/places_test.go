@@ -46,6 +46,9 @@ var numberLists = []string{
 	"WITH RECURSIVE l (n, label) AS (SELECT 1, '00:00'::time UNION ALL SELECT n + 1, label + interval '1 day' FROM l WHERE n < 30) TABLE l",
 	"WITH RECURSIVE l (p) AS (SELECT ARRAY[one] FROM settings UNION ALL SELECT p || one FROM l, settings WHERE cardinality(p) < 30) SELECT cardinality(p) n, 0 label FROM l",
 	"SELECT n, 'infinity'::date + n label FROM generate_series(1, 30) n",
+	"SELECT n + one - 1 n, 0 label FROM settings, generate_series(1, 30) n WHERE one = 1",
+	"SELECT n, blank::date + n label FROM settings, generate_series(1, 30) n WHERE one = 1",
+	"WITH RECURSIVE l (n, label) AS (SELECT one, blank::date FROM settings WHERE one = 1 UNION ALL SELECT n + 1, label + 1 FROM l WHERE n < 30) TABLE l",
 	"SELECT n, json_build_object('a', n, 'a', 0)::jsonb label FROM generate_series(1, 30) n",
 	"SELECT n, json_build_object('a', n, 'a', one)::jsonb label FROM settings, generate_series(1, 30) n",
 	"SELECT n, jsonb_build_object('1', n, 1, 0) label FROM generate_series(1, 30) n",
@@ -74,6 +77,8 @@ var ownLists = []string{
 	"SELECT v #>> '{}' AS name, 0 n, 0 label FROM jsonb_array_elements((SELECT jsonb_path_query_array(jsonb_object_agg(salary, name), '$.*') FROM staff)) v",
 	"SELECT o ->> n::text AS name, n, 0 label FROM (SELECT max(salary) top, jsonb_object_agg(salary, name) o FROM staff) s, generate_series(1, top) n",
 	"SELECT name, n, 0 label FROM staff s, generate_series(1, 30 + 0 * id) n WHERE n = salary",
+	"SELECT doc ->> (n + id - 1)::text AS name, n, 0 label FROM generate_series(1, 30) n, roster WHERE id = 1",
+	"WITH RECURSIVE l AS (SELECT doc, id n FROM roster WHERE id = 1 UNION ALL SELECT doc, n + 1 FROM l WHERE n < 30) SELECT doc ->> n::text AS name, n, 0 label FROM l",
 	"SELECT s.name, n, 0 label FROM staff s, generate_series(1, 30 + 0 * s.id) n, keyless k, bands b WHERE n = s.salary AND k.name = s.name AND b.id = s.id",
 	"SELECT s.name, n, 0 label FROM staff s, generate_series(1, 30 + 0 * s.id) n, badges b WHERE n = s.salary AND b.owner = s.id",
 	`SELECT s.name, n, 0 label FROM staff s, generate_series(1, 30 + 0 * s.id) n, badges b, bands c
@@ -123,7 +128,8 @@ func TestPlacesTellNoPermutationOfAHiddenColumn(t *testing.T) {
 		INSERT INTO settings VALUES (1, '2001-01-01', '2030-01-01', array_fill(7, '{30}'), NULL)`
 	// The second has the odd salaries in reverse, and the even ones.
 	const swap, mark = "UPDATE staff SET salary = 34 - salary - 2 * (salary % 2)", "UPDATE staff SET marks = array_fill(0, ARRAY[salary]) || 1"
-	dbs := []*sqltest.DB{sqltest.Open(t, staffSchema, schema, mark), sqltest.Open(t, staffSchema, schema, swap, mark)}
+	const roster = "CREATE TABLE roster (id int PRIMARY KEY, doc jsonb); INSERT INTO roster SELECT 1, jsonb_object_agg(salary, name) FROM staff"
+	dbs := []*sqltest.DB{sqltest.Open(t, staffSchema, schema, mark, roster), sqltest.Open(t, staffSchema, schema, swap, mark, roster)}
 	random, compared := rand.New(rand.NewPCG(*orderSeed, 3)), 0
 	count := (len(numberLists) + len(ownLists)) * max(1, *orderDraws/2)
 	for i := range count {
@@ -420,6 +426,11 @@ func TestAListKeepsItsOrderWhereThatRanksNothing(t *testing.T) {
 		"SELECT title, json_build_array(d, lag(title) OVER (ORDER BY d)) FROM" + days + titled,
 		`WITH RECURSIVE r AS (SELECT title, next, id total FROM events WHERE id = 7 UNION ALL SELECT e.title, e.next, total + id FROM r JOIN events e ON id = r.next)
 			SELECT title, total / 2 FROM r`,
+		"SELECT chr(96 + n), day + n * 7 FROM events, generate_series(1, 7) n WHERE id = 1",
+		"SELECT chr(96 + n), (day + n * interval '1 month')::date FROM generate_series(1, 7) n, events WHERE id = 1",
+		"WITH RECURSIVE r AS (SELECT day FROM events WHERE id = 7 UNION ALL SELECT day + 1 FROM r WHERE day < '2020-03-01') SELECT chr(day - '2020-01-05' + 96), day FROM r LIMIT 7",
+		`WITH RECURSIVE r AS (SELECT day, id owed FROM events WHERE id = 7 UNION ALL SELECT day + 30, owed - 1 FROM r WHERE owed > 1) SELECT chr(104 - owed), owed FROM r`,
+		"WITH RECURSIVE r AS ((SELECT day FROM events ORDER BY day LIMIT 1) UNION ALL SELECT day + 1 FROM r WHERE day < '2020-01-12') SELECT title, day FROM r JOIN events USING (day)",
 		"SELECT title, rank() OVER (ORDER BY day) FROM events",
 		"SELECT title, json_build_array(day, sum(id) OVER (ORDER BY day, id)) FROM events",
 	} {

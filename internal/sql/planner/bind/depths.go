@@ -18,7 +18,7 @@ func (p *placing) roundsRank(l *list, r *logical.Recursive) bool {
 	}
 	counters := p.counters(r)
 	links, others := p.stepsBy(l, r, counters)
-	if others || !links && !hasOneRow(r.Seed.Rel) && anyIn(varsOf(logical.Summarize(r.Seed.Exprs...).Reads), p.hidden) {
+	if others || !links && !p.isSingle(r.Seed.Rel) && anyIn(varsOf(logical.Summarize(r.Seed.Exprs...).Reads), p.hidden) {
 		return true
 	}
 	return p.meetsHidden(l, append(counters, l.place), p.stops(l)) || p.measuresPaths(l, r) || p.countsFromHidden(r, counters)
@@ -28,7 +28,7 @@ func (p *placing) roundsRank(l *list, r *logical.Recursive) bool {
 func (p *placing) countsFromHidden(r *logical.Recursive, counters []*logical.Var) bool {
 	ofMany := p.spread(slices.Concat(p.ofManyRows(), p.counts))
 	fromHidden := slices.DeleteFunc(slices.Clone(counters), func(v *logical.Var) bool {
-		return hasOneRow(r.Seed.Rel) || !logical.Summarize(r.Seed.Exprs[slices.Index(r.Vars, v)]).Reads.Meets(ofMany)
+		return p.isSingle(r.Seed.Rel) || !logical.Summarize(r.Seed.Exprs[slices.Index(r.Vars, v)]).Reads.Meets(ofMany)
 	})
 	counted := p.spread(fromHidden)
 	return slices.ContainsFunc(p.meetings, func(m meeting) bool {
@@ -106,7 +106,7 @@ func (p *placing) isLink(e expr) bool {
 // showsDepth reports whether a shown column moves by a fixed step, from a start that tells no hidden rows apart.
 func (p *placing) showsDepth(l *list, r *logical.Recursive) bool {
 	for i, previous := range r.Previous {
-		startsAlike := hasOneRow(r.Seed.Rel) || !logical.Summarize(r.Seed.Exprs[i]).Reads.Meets(p.hidden) && isPure(r.Seed.Exprs[i])
+		startsAlike := p.isSingle(r.Seed.Rel) || !logical.Summarize(r.Seed.Exprs[i]).Reads.Meets(p.hidden) && isPure(r.Seed.Exprs[i])
 		if p.stops(l)[r.Vars[i]] && startsAlike && advances(r.Step.Exprs[i], previous) && p.neverRepeats(r, i) {
 			return true
 		}
@@ -148,4 +148,19 @@ func advances(e expr, v *logical.Var) bool {
 		from = from.(*plan.Call).Args[0]
 	}
 	return ok && from == expr(v) && strings.ContainsAny(step.String(), "123456789") && (!toDate || !strings.Contains(step.String(), ":"))
+}
+
+// isSingle reports whether a relation plainly has one row at most.
+func (p *placing) isSingle(r logical.Rel) bool {
+	switch r := r.(type) {
+	case *logical.Scan:
+		return len(r.Vars) > 0 && r.Vars[0].Hidden != nil && !slices.Contains(p.ofManyRows(), r.Vars[0])
+	case *logical.Limit:
+		return r.Count == logical.One || p.isSingle(r.Input)
+	case *logical.Compute:
+		return p.isSingle(r.Input)
+	case *logical.Select:
+		return all(r.Items, func(item logical.Item) bool { return p.isSingle(item.Rel) })
+	}
+	return hasOneRow(r)
 }

@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/fanlight/fanlight/internal/sql/plan"
 	"github.com/fanlight/fanlight/internal/sql/planner/logical"
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
@@ -234,13 +235,27 @@ func (p *placing) meetingsWithHidden(l *list, columns []*logical.Var, stops logi
 		own = logical.SetOf(columns)
 	}
 	listed, hidden := p.spread(columns, stops), p.spread(others, own)
+	varying := p.spread(slices.Concat(p.counts, p.otherLists(l), p.ofManyRows()), own)
 	p.budget.Spend(len(p.meetings) / 16)
 	for _, m := range p.meetings {
+		if !isRecursion && isOffset(m.expr) && !anyIn(m.reads, varying) {
+			continue // One row's value moves all places alike, as the first day of a schedule does. The results show by how much.
+		}
 		if anyIn(m.reads, listed) && anyIn(m.reads, hidden) && (!own[m.adds] || anyIn(m.reads, p.spread(columns, stops, logical.Set{m.adds: true}))) {
 			found = append(found, m)
 		}
 	}
 	return found
+}
+
+// isOffset reports whether e adds or subtracts numbers or times, or takes the date of a time that is made so.
+func isOffset(e expr) bool {
+	call, _ := e.(*plan.Call)
+	if isNamed(e, "cast") {
+		return call.Func.Result.Base == value.BaseDate && isOffset(call.Args[0])
+	}
+	bases := []value.Base{value.BaseNumeric, value.BaseDate, value.BaseTimestamp, value.BaseTimestampTZ}
+	return isNamed(e, "+", "-") && (isInteger(call.Func.Result) || slices.Contains(bases, call.Func.Result.Base))
 }
 
 // looksUpBy reports whether some of a window's values go into one operation with a hidden value, other than through those that stop them.
