@@ -635,6 +635,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [query-climb-runs-past-its-end](query-climb-runs-past-its-end.md): A bounded climb failed on a cycle
 - [query-definer-argument-oracle](query-definer-argument-oracle.md): A failing argument told whether a hidden row exists
 - [query-definer-order-ranks-hidden-value](query-definer-order-ranks-hidden-value.md): An order in a definer's function ranked hidden values
+- [query-execute-table-not-reached](query-execute-table-not-reached.md): An `EXECUTE` was refused if another text named its table
 - [query-guarded-statement-runs-first](query-guarded-statement-runs-first.md): A statement behind a definer's guard ran first
 - [query-half-of-definer-confirms-guess](query-half-of-definer-confirms-guess.md): An error told that half of a definer's condition holds
 - [query-handler-misses-error](query-handler-misses-error.md): A handler missed the errors of aggregates and OFFSET
@@ -643,6 +644,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [query-masked-column-shows-in-error](query-masked-column-shows-in-error.md): An error revealed a masked value
 - [query-nested-recursions-stall-planning](query-nested-recursions-stall-planning.md): Nested recursions stalled planning
 - [query-numbering-drops-subquery-order](query-numbering-drops-subquery-order.md): A view that numbered an ordered subquery lost that order
+- [query-one-rows-schedule-is-shuffled](query-one-rows-schedule-is-shuffled.md): A schedule that is made of one row was shuffled
 - [query-raised-code-taken-for-overload](query-raised-code-taken-for-overload.md): A function's own 53000 left a subscriber without an answer
 - [query-repeated-row-stalls-recursion](query-repeated-row-stalls-recursion.md): A recursion escaped the limit on time
 - [query-respelled-literal-misses-rollup-key](query-respelled-literal-misses-rollup-key.md): A `ROLLUP` key with its literal spelled in another way gave a value for NULL
