@@ -16,6 +16,8 @@ const (
 	// A step changes the clients by at most a part in stepShare, beyond those that it cannot carry at all, and the weight stays above leastWeight.
 	stepShare   = 4
 	leastWeight = 0.15
+	// A cut below leastCut is none, or the node would go on shedding each client that came by itself.
+	leastCut = 0.02
 	// A node that leaves more than maxUndone of its work undone has stalled, which says little of what it can carry.
 	maxUndone = 0.4
 	// A node that is often late cuts a part in delayShare.
@@ -84,7 +86,9 @@ func (w *weight) lift(peers []member.Load) {
 		}
 	}
 	slices.Sort(cuts)
-	w.cut = max(1-(1-w.cut)/(1-cuts[(len(cuts)-1)/referenceShare]/liftShare), 0)
+	if w.cut = 1 - (1-w.cut)/(1-cuts[(len(cuts)-1)/referenceShare]/liftShare); w.cut < leastCut {
+		w.cut = 0
+	}
 }
 
 // lower takes the part of its share that the node wants to keep.
