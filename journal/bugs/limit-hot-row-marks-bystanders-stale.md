@@ -10,6 +10,8 @@
 
 **Weighed.** Promoting overdue marks needs a search of the queue, and puts thousands of them ahead of a wide commit's users.
 
+**Our first fix had a bug,** which a tester (a model) found by reading. It also kept out a user who had come due amid a visit and was being queued at its end. That user then got no progress until a commit reached it.
+
 **Cost.** A wide commit that takes over 0.25 s gives up to a fifth of the pool's time to marks.
 
-**Test.** `TestAnIdleUsersProgressDoesNotWaitForAHotRowsWatchers`.
+**Tests.** `TestAnIdleUsersProgressDoesNotWaitForAHotRowsWatchers` and `TestAUserWhoComesDueAmidAVisitGoesOnGettingProgress`.
