@@ -58,9 +58,24 @@ Hosts take up to 0.6 cores by turns. *Robbed* adds 0.8 to 2 cores for up to a mi
 
 The model is ours and was tuned with the rules, so it shows their logic and not the peak.
 
+## At the peak
+
+Each build had one run of 510 s with the same faults. **They do not compare well:** in the second, the database's host held it to 15,400 transactions/s where it had made 19,800, and the nodes had more to spare.
+
+| | ae445cf7 | with grants |
+|---|--:|--:|
+| clients advised a second, before the first fault | about 550 | about 35 |
+| the middle weight just before the zone's loss | 0.3 | 1 |
+| overloads; refusals; resets | 165; 96,363; 7,300 | 33; 1,547; 0 |
+| p99 of the whole run | 11.2 s | 1.7 s |
+
+Five nodes on weak hosts cut their shares, a step at a time. A restarted node had its share within 20 to 35 s, and two cuts came just after the cores were back, which a rule now prevents.
+Most overloads came while 14 nodes carried all users.
+
 ## Costs
 
 - A node that lacks cores, and is not late, gives up its first clients after 30 s, where it was 12.
 - One that has cut its share asks for clients again after 2 minutes, where it was 30 s.
 - A node with a few hundred clients takes up to 3 s longer to stop.
 - Waiting starts are no part of the grant. They come after resumes, so moves can delay them.
+- Shares are less level. The tests allow the reader 0.55 cores fewer than the others, where it was 0.45, and a relieving node 30% over the mean, where it was 26%.

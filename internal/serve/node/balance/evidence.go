@@ -129,8 +129,9 @@ func (e *evidence) sinks(shedding bool) (undone float64, sinks bool) {
 	return undone, undone > 0 && e.sinking[last] > e.sinking[last-1]
 }
 
+// lacksCores is false if the outliers are the latest measures, since the cores are then back.
 func (e *evidence) lacksCores() bool {
-	return len(e.lacks) == measures && e.last.Own >= leastOwn && slices.Sorted(slices.Values(e.lacks))[outliers] > cutGap
+	return len(e.lacks) == measures && e.last.Own >= leastOwn && min(e.lacks[measures-1], slices.Sorted(slices.Values(e.lacks))[outliers]) > cutGap
 }
 
 // usualLack is zero until there are enough measures.

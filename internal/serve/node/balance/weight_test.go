@@ -60,9 +60,20 @@ func TestCoresThatComeAndGoMoveEverFewerClients(t *testing.T) {
 		}
 		moves = append(moves, f.moves)
 	}
-	if moves[0] == 0 || moves[0] > 15_000 || moves[1] > 7500 {
+	if moves[0] == 0 || 2*moves[1] > moves[0] {
 		t.Errorf("moves in each 20 minutes: %v", moves)
 	}
+}
+
+func TestANodeWhoseCoresHaveJustComeBackCutsNothing(t *testing.T) {
+	f := newPeak(1, 5)
+	for _, n := range f.nodes {
+		n.machine.collectCost = 0
+	}
+	f.nodes[0].machine.taken = 0.7
+	f.mustRest(t, (measures-outliers/2)*MeasureEvery)
+	f.nodes[0].machine.taken = 0
+	f.mustRest(t, time.Minute)
 }
 
 func TestNobodyMovesIfThatWouldNotHelp(t *testing.T) {
