@@ -448,7 +448,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [limit-restarted-node-stays-empty](limit-restarted-node-stays-empty.md): A restarted node stayed empty beside overloaded ones
 - [limit-resume-expires-in-queue](limit-resume-expires-in-queue.md): Resumes that came in time expired in the node's queue
 - [limit-rolling-restart-swamps-one-node](limit-rolling-restart-swamps-one-node.md): A rolling restart swamped the node that had just restarted
-- [limit-second-dials-take-all-files](limit-second-dials-take-all-files.md): Second dials take all open files in a storm (open)
+- [limit-second-dials-take-all-files](limit-second-dials-take-all-files.md): Second dials took all open files in a storm
 - [limit-slow-resume-brakes-node](limit-slow-resume-brakes-node.md): One slow client's resume slowed a node's log
 - [limit-starved-node-keeps-its-share](limit-starved-node-keeps-its-share.md): A starved node kept most of its users
 - [limit-starved-reader-keeps-log](limit-starved-reader-keeps-log.md): A reader that lacked cores kept the lease

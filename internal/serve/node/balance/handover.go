@@ -46,7 +46,9 @@ func (b *Balancer) judgeStop(r Reading, elapsed time.Duration, all shares, v *Ve
 		return
 	}
 	// A peer that grants nothing just now gets its part of what all grants leave over, or the last one with room would get it all.
-	takers := slices.DeleteFunc(slices.Clone(r.Peers), func(peer member.Load) bool { return !peer.Room && (!peer.Ready || peer.Full || !peer.KnowsGrant || peer.Grant > 0) })
+	takers := slices.DeleteFunc(slices.Clone(r.Peers), func(peer member.Load) bool {
+		return !peer.Room && (!peer.Ready || peer.Full || !peer.KnowsGrant || peer.Grant > 0)
+	})
 	// Clients that found no room get advice again, which must not make the last ones late.
 	perSecond := max(h.perSecond, min(all.granted(takers), briskPerSecond), float64(r.Advisable)/max(timeLeft, followTime.Seconds()/2))
 	flows := all.spread(perSecond, takers, float64(r.Advisable)/perSecond)
