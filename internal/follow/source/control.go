@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/fanlight/fanlight/internal/follow/source/decode"
 	"github.com/fanlight/fanlight/internal/follow/source/sqlstate"
@@ -147,13 +148,19 @@ func (s *Source) control(ctx context.Context, sql string, args ...any) (c Contro
 		return err
 	}
 	err = s.conns.With(ctx, use)
-	if sqlstate.Of(err) == stateIdleTooLong { // The node stalled with the session in hand, and the statement never ran.
+	if endedFirst(err) {
 		err = s.conns.With(ctx, use)
 	}
 	if errors.Is(err, pgx.ErrNoRows) {
 		return Control{}, ErrConflict
 	}
 	return c, explain("using the control row", err)
+}
+
+// endedFirst reports whether a session had ended before its statement could run, as when the node has stalled with
+// it in hand. If the check of the schema has met that end, the driver tells only of a closed connection.
+func endedFirst(err error) bool {
+	return sqlstate.Of(err) == stateIdleTooLong || errors.Is(err, pgconn.ErrConnClosed) && pgconn.SafeToRetry(err)
 }
 
 // restoreControl puts the row back if it is gone, as after a crash of the server or a script that truncates every table.

@@ -110,6 +110,7 @@ func Open(config Config) (*Connections, error) {
 		Login: pooled.ConnConfig, Places: ReaderPlaces,
 		BeforeLogin: func(ctx context.Context, login *pgx.ConnConfig) error { return c.Hosts.Aim(ctx, &login.Config) },
 		Vet:         func(ctx context.Context, conn *pgx.Conn) error { return c.Vet(ctx, conn.PgConn()) },
+		Traffic:     func(conn *pgx.Conn) uint64 { return meteredOf(conn.PgConn().Conn()).Traffic() },
 	})
 	c.Lookout = fence.NewLookout(c.Pool)
 	if config.Registerer != nil {

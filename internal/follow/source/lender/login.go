@@ -69,7 +69,8 @@ func (p *Pool) beginLogin(t *Ticket) {
 				}
 				return
 			}
-			p.open, s.usedAt, t.loggingIn = append(p.open, s), time.Now(), false
+			p.open, t.loggingIn = append(p.open, s), false
+			s.noteUse()
 			if !s.began.Before(p.outdatedAt) {
 				p.retire(p.outdatedAt)
 			}

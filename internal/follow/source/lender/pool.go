@@ -34,6 +34,8 @@ type Config struct {
 	BeforeLogin func(context.Context, *pgx.ConnConfig) error
 	// Vet, if set, comes before each loan, and fails for a session that is to be closed.
 	Vet func(context.Context, *pgx.Conn) error
+	// Traffic, if set, gives a count that grows when a session's socket is used. A loan without that is idle time to the server.
+	Traffic func(*pgx.Conn) uint64
 }
 
 // Pool holds no session while it is not used. Its methods may be called concurrently.

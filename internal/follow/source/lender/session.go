@@ -29,6 +29,8 @@ type Session struct {
 	// The pool's lock guards these.
 	purpose purpose
 	usedAt  time.Time
+	// traffic is the count as of usedAt.
+	traffic uint64
 }
 
 // Conn is the borrower's until Release.
@@ -62,9 +64,19 @@ func (s *Session) tidy(sql string) {
 
 func (s *Session) rest() {
 	s.pool.update(func() {
-		s.usedAt = time.Now()
+		s.noteUse()
 		s.pool.putBack(s)
 	})
+}
+
+func (s *Session) noteUse() {
+	before, count := s.traffic, s.pool.config.Traffic
+	if count != nil {
+		s.traffic = count(s.conn)
+	}
+	if count == nil || s.traffic != before {
+		s.usedAt = time.Now()
+	}
 }
 
 func (p *Pool) putBack(s *Session) {

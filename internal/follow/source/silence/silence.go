@@ -99,6 +99,9 @@ func (s *Socket) end(n int, err error) (int, error) {
 // Waits reports whether a read or a write is under way.
 func (s *Socket) Waits() bool { return s.begun.Load() > s.ended.Load() }
 
+// Traffic counts the reads and writes so far.
+func (s *Socket) Traffic() uint64 { return s.begun.Load() }
+
 // Release ends the watch, as for a stream that has its own.
 func (s *Socket) Release() { s.released.Store(true) }
 
