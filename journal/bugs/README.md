@@ -288,6 +288,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [flaky-early-eviction](flaky-early-eviction.md): A test's first node evicted one that was still being set up
 - [flaky-fast-machine](flaky-fast-machine.md): A fast machine finished a query that a test took for too costly
 - [flaky-full-server](flaky-full-server.md): The test of a full server could not log in itself
+- [flaky-idle-session](flaky-idle-session.md): A heartbeat failed on a session that the server had ended as idle
 - [flaky-long-read](flaky-long-read.md): A test's read outlasted the server's patience
 - [flaky-pebble-heap](flaky-pebble-heap.md): A test of memory failed in half of all runs
 - [flaky-running-sender](flaky-running-sender.md): A test could not read the state of a running sender

@@ -70,11 +70,20 @@ func TestAStandbyTakesOverOnTheSessionThatItHasPrepared(t *testing.T) {
 		return bytes.Count(text, []byte(part))
 	}
 	m.stream.Close()
-	eventually(t, "the standby to prepare", func() bool { standby.StandBy(ctx); return heard(askSlot) > 0 })
-	// That outlasts the server's limit on an idle session, and the lookout's own.
-	for began := time.Now(); time.Since(began) < 3*time.Second; standby.StandBy(ctx) {
-		time.Sleep(100 * time.Millisecond)
-	}
+	// The 3 s outlast the limits on an idle session. A standby that stalls rightly loses its own, so the test then starts again.
+	eventually(t, "the standby to prepare, and to stand by without a stall", func() bool {
+		standby.StandDown()
+		mu.Lock()
+		text = nil
+		mu.Unlock()
+		for began, last := time.Now(), time.Now(); time.Since(began) < 3*time.Second || heard(askSlot) == 0; last = time.Now() {
+			time.Sleep(100 * time.Millisecond)
+			if standby.StandBy(ctx); time.Since(last) > time.Second || time.Since(began) > patience {
+				return false
+			}
+		}
+		return true
+	})
 	m.source = standby
 	m.beat = must(standby.Seize(ctx, must(standby.Control(ctx))(t), m.beat.Term+1, "standby"))(t).Beat
 	m.stream = must(standby.Lead(ctx, Start{Generation: m.generation, Head: m.tables.Head(), Catalog: m.catalog()}))(t)
