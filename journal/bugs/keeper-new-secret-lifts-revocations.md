@@ -16,6 +16,9 @@ It neither takes the lease nor serves, and `status` names the remedy. Nodes that
 | Name the database by its system identifier | A clone has the same. The name that nodes already use ends with the server's process, and the reader seals the list again under the next. |
 | Hash the targets, with no secret | Any login could then test who is banned. |
 
+**The first fix stopped a cluster for good,** as a tester showed. It wanted that very change, and after a restore of a dump from before a change of the secret, a later word on the same user had replaced it.
+Any later change now counts on a node that has served under its present secret. On another it must not, or one call of a provider's hook would unblock it.
+
 **What remains.** If the database has also restarted since a node with the old secret ran, it looks like a clone, and the list is ignored with a warning. [That is listed](revoked-while-database-down.md).
 
 **Tests.** `TestANodeWithAnotherSecretMustHaveTheLastChange` and `TestRevocationsOutlastAllDisks`.

@@ -155,7 +155,7 @@ func (c *Cluster) readRevocationsIn(document string, database uint64) error {
 		}
 		queue.Signal(r.changed)
 	}
-	if r.Lacks() {
+	if memory := c.notes.memory.Load(); r.Lacks(func() bool { return memory.History != 0 && r.seal.HasMark(memory.Secret) }) {
 		return errLacksRevocations
 	}
 	return nil

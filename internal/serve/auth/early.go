@@ -83,11 +83,15 @@ func (v *Verifier) Widen(news []revocation.Entry) (wider []revocation.Entry) {
 	return wider
 }
 
-// leadOf gives how far an issuer's clock is ahead at least, up to clockSkew. An empty issuer is any.
-func (v *Verifier) leadOf(issuer string, tokens []earlyToken) time.Duration {
+// leadOf gives how far an issuer's clock is ahead at least, up to clockSkew. An empty name is any.
+// It is zero for a word that means several, since an entry has one time for all.
+func (v *Verifier) leadOf(name string, tokens []earlyToken) time.Duration {
+	if len(v.all) > 1 && !slices.ContainsFunc(v.all, func(i *issuer) bool { return i.name() == name }) {
+		return 0
+	}
 	byUser := map[string]time.Duration{}
 	for _, t := range tokens[max(0, len(tokens)-leadSample):] {
-		if claims := readClaims(t.mark); issuer == "" || slices.Contains(v.issuerNames(claims), issuer) {
+		if claims := readClaims(t.mark); name == "" || slices.Contains(v.issuerNames(claims), name) {
 			user := fmt.Sprint(claims["sub"])
 			byUser[user] = max(byUser[user], t.issued.Sub(t.shown))
 		}

@@ -72,6 +72,22 @@ func TestOtherUsersTokensShowThatAnUnseenOneIsOlder(t *testing.T) {
 	}
 }
 
+func TestOneIssuersLeadCountsForNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := verifierOf(t, twoIssuers(new(revocation.Register)))
+		for user := range leadWitnesses {
+			_, err := v.Verify(t.Context(), hs256(t, "private", fmt.Sprintf(`{"iss":"sso","aud":"app","sub":"%d","iat":%d}`, user, time.Now().Unix()+20)))
+			testkit.Check(t, err)
+		}
+		for issuer, widens := range map[string]bool{"sso": true, unnamedIssuer: false, "": false} {
+			wider := v.Widen([]revocation.Entry{{Target: revocation.Target{Issuer: issuer, Claim: "sub", Value: "ann"}, At: time.Now()}})
+			if (wider != nil) != widens {
+				t.Errorf("an entry for %q is widened to %v", issuer, wider)
+			}
+		}
+	})
+}
+
 func TestAnEarlyTokenThatNoNodeWasShownIsRefused(t *testing.T) {
 	var register revocation.Register
 	v := verifierOf(t, Config{Issuer: Issuer{Secrets: []string{revokingSecret}}, Revocations: &register})

@@ -129,13 +129,18 @@ func (k *Keeper) SetDatabase(database uint64) {
 
 // Lacks reports whether the lease has a list that cannot be opened, and whose last change this node has missed.
 // One that a dump or a clone has brought along does not count, since it is another cluster's.
-func (k *Keeper) Lacks() bool {
+//
+// A later change stands in for that one only on a node that has served under its present secret, as after a restore.
+// Any other may just have been given a new entry.
+func (k *Keeper) Lacks(hasServed func() bool) bool {
 	k.mu.Lock()
 	leased, database := k.leased, k.database
 	k.mu.Unlock()
 	l := labelOf(leased.text)
 	return leased.unopened && l.database == database && database != 0 &&
-		!slices.ContainsFunc(k.List().Entries(), func(e revocation.Entry) bool { return e.At.UnixNano() == l.lastChange })
+		!slices.ContainsFunc(k.List().Entries(), func(e revocation.Entry) bool {
+			return e.At.UnixNano() == l.lastChange || e.At.UnixNano() > l.lastChange && hasServed()
+		})
 }
 
 // InLease reports whether the lease was last seen with an entry.

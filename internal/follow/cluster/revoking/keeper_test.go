@@ -85,13 +85,14 @@ func TestAFetchFromBeforeAListWasDisownedBringsNothing(t *testing.T) {
 func TestANodeWithAnotherSecretMustHaveTheLastChange(t *testing.T) {
 	writer, entries := keeperWith("old"), []revocation.Entry{entryOf("ann", 1), entryOf("bob", 2)}
 	writer.Merge(entries)
+	hasServed := false
 	lacks := func(secret string, database uint64, own ...revocation.Entry) bool {
 		_, text := writer.Offer()
 		k := keeperWith(secret)
 		k.Merge(own)
 		k.SetDatabase(database)
 		_ = k.Read(text) // It fails for the new secret.
-		return k.Lacks()
+		return k.Lacks(func() bool { return hasServed })
 	}
 	for _, database := range []uint64{7, 1 << 63} { // The server restarts.
 		writer.SetDatabase(database)
@@ -100,6 +101,11 @@ func TestANodeWithAnotherSecretMustHaveTheLastChange(t *testing.T) {
 		}
 		if lacks("old", database) || lacks("new", database, entries...) || lacks("new", 8) {
 			t.Error("it waits with the secret, with all entries, or on a clone")
+		}
+	}
+	for _, hasServed = range []bool{false, true} {
+		if lacks("new", 1<<63, entryOf("bob", 3)) == hasServed || !lacks("new", 1<<63, entries[0]) {
+			t.Errorf("a later or an earlier change is misjudged, where having served is %v", hasServed)
 		}
 	}
 }

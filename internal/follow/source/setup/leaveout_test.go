@@ -431,15 +431,20 @@ func TestARestoreRevealsNothingThatWasRenamedWhileNoNodeRan(t *testing.T) {
 	server := pgtest.Start(t)
 	db := server.NewDatabase(t)
 	pgtest.Exec(t, db, `CREATE SCHEMA audit; CREATE TABLE audit.log (); CREATE TABLE audit.keys (id int PRIMARY KEY); CREATE TABLE notes ();
-		CREATE TABLE users (old int, id int, ssn text, name text); CREATE TABLE staff (id int, ssn text, name text); CREATE TABLE guests (id int PRIMARY KEY, ssn text)`)
-	install(t, db, Options{LeaveOut: []string{"audit.*", "public.users.ssn", "public.staff.ssn", "public.guests.ssn"}})
+		CREATE TABLE users (old int, id int, ssn text, name text); CREATE TABLE staff (id int, ssn text, name text); CREATE TABLE guests (id int PRIMARY KEY, ssn text);
+		CREATE TABLE members (id int, ssn text, city text); CREATE TABLE owners (id int, name text, ssn text, city text); CREATE TABLE pupils (old int, id int, ssn text)`)
+	install(t, db, Options{LeaveOut: []string{"audit.*", "public.users.ssn", "public.staff.ssn", "public.guests.ssn",
+		"public.members.ssn", "public.owners.ssn", "public.pupils.ssn"}})
 	pgtest.Exec(t, db, `ALTER TABLE audit.log SET SCHEMA public; ALTER TABLE audit.keys SET SCHEMA public; ALTER TABLE keys RENAME TO codes; CREATE TABLE jobs ();
 		ALTER TABLE users DROP old; ALTER TABLE users RENAME ssn TO tax_id; ALTER TABLE staff DROP ssn;
-		ALTER TABLE guests RENAME ssn TO tax_id; ALTER TABLE guests ADD name text; ALTER TABLE guests RENAME TO visitors`)
+		ALTER TABLE guests RENAME ssn TO tax_id; ALTER TABLE guests ADD name text; ALTER TABLE guests RENAME TO visitors;
+		ALTER TABLE members RENAME ssn TO plain; ALTER TABLE members ADD ssn bytea; ALTER TABLE pupils DROP old, ADD note text;
+		ALTER TABLE owners DROP name, ADD name jsonb; ALTER TABLE owners RENAME ssn TO tax_id`)
 	dump := server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", "--exclude-schema=auth", db))
 	server.Run(t, "pg_restore", "--clean", "--if-exists", "--dbname="+db, dump)
 	for range 2 {
-		if got, want := leftOut(t, db)+", "+leftOutColumns(t, db), "codes log, users.tax_id visitors.tax_id"; got != want {
+		if got, want := leftOut(t, db)+", "+leftOutColumns(t, db), 
+			"codes log, members.plain members.ssn owners.tax_id pupils.ssn users.tax_id visitors.tax_id"; got != want {
 			t.Errorf("left out %s, want %s", got, want)
 		}
 		pgtest.Exec(t, db, keepOptions)

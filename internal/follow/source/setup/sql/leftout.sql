@@ -75,8 +75,24 @@ BEGIN
     coalesce((SELECT attname FROM pg_attribute WHERE attrelid = table_id AND attnum > number AND NOT attisdropped ORDER BY attnum LIMIT 1), '')];
 END $$;
 
+-- The columns of a restored table that may be one which had a name, a number and two neighbours. A dump keeps their order and
+-- can only lower their numbers, so a name that stands anywhere else is a newer column's.
+CREATE OR REPLACE FUNCTION fanlight.columns_in_place(table_id oid, field name, number int2, beside name[]) RETURNS SETOF name LANGUAGE plpgsql STABLE ROWS 1 AS $$
+DECLARE
+  low int2 := CASE beside[1] WHEN '' THEN 0::int2 ELSE (SELECT attnum FROM pg_attribute WHERE attrelid = table_id AND attname = beside[1] AND attnum < number) END;
+  high int2 := (SELECT attnum FROM pg_attribute WHERE attrelid = table_id AND attname = beside[2] AND attnum > coalesce(low, 0::int2));
+  suspects name[] := ARRAY(SELECT attname FROM pg_attribute
+    WHERE attrelid = table_id AND NOT attisdropped AND attnum > coalesce(low, 0::int2) AND attnum <= number AND (high IS NULL OR attnum < high) ORDER BY attnum);
+BEGIN
+  RETURN QUERY SELECT unnest(CASE
+    WHEN low IS NOT NULL AND high IS NOT NULL THEN suspects
+    WHEN low IS NOT NULL THEN suspects[:1]
+    WHEN high IS NOT NULL THEN suspects[cardinality(suspects):]
+    WHEN field = ANY (suspects) THEN ARRAY[field] ELSE suspects END);
+END $$;
+
 -- What was left out, has lost its name while no node ran, and has then lost its OID in a restore. A table is then one that the census
--- lacks, and that has its name in another schema or in its key. A column is any between its neighbours, since a dump keeps their order.
+-- lacks, and that has its name in another schema or in its key. A column is any that stands in its place.
 CREATE OR REPLACE FUNCTION fanlight.restored_under_other_names(census jsonb) RETURNS TABLE (pattern text, id oid, field name)
 LANGUAGE plpgsql STABLE STRICT SET enable_nestloop = on AS $$
 BEGIN
@@ -93,10 +109,7 @@ BEGIN
   ), homes AS MATERIALIZED (
     SELECT n.*, coalesce(namesake, s.oid) AS home FROM noted n LEFT JOIN strangers s ON namesake IS NULL AND key_name = concat(n.name, '_pkey')::name)
   SELECT h.pattern, home, h.field FROM homes h WHERE namesake IS NULL AND home IS NOT NULL
-  UNION SELECT h.pattern, home, unnest(ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = home AND attnum <= number
-    AND attnum > coalesce((SELECT attnum FROM pg_attribute WHERE attrelid = home AND attname = beside[1]), 0)
-    AND attnum < coalesce((SELECT attnum FROM pg_attribute WHERE attrelid = home AND attname = beside[2]), 32767)))
-  FROM homes h WHERE beside IS NOT NULL AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = home AND attname = h.field);
+  UNION SELECT h.pattern, home, fanlight.columns_in_place(home, h.field, number, beside) FROM homes h WHERE home IS NOT NULL AND beside IS NOT NULL;
 END $$;
 
 -- All that each pattern names or has named, with its descendants: tables, or with `of_columns` their columns.
