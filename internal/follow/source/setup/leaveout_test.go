@@ -443,7 +443,7 @@ func TestARestoreRevealsNothingThatWasRenamedWhileNoNodeRan(t *testing.T) {
 	dump := server.WriteFile(t, "dump", server.Run(t, "pg_dump", "--format=custom", "--exclude-schema=auth", db))
 	server.Run(t, "pg_restore", "--clean", "--if-exists", "--dbname="+db, dump)
 	for range 2 {
-		if got, want := leftOut(t, db)+", "+leftOutColumns(t, db), 
+		if got, want := leftOut(t, db)+", "+leftOutColumns(t, db),
 			"codes log, members.plain members.ssn owners.tax_id pupils.ssn users.tax_id visitors.tax_id"; got != want {
 			t.Errorf("left out %s, want %s", got, want)
 		}
