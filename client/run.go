@@ -65,7 +65,7 @@ func (c *Client) run(ctx context.Context) {
 		} else if next == nil {
 			c.nodes.failed(n, err, s != nil && s.serving, time.Now())
 		}
-		c.report(Event{Kind: EventDisconnected, URL: n.url, Err: err})
+		c.report(Event{Kind: EventDisconnected, URL: n.url, Err: err, Answered: s != nil && s.answered})
 	}
 }
 

@@ -118,6 +118,8 @@ type Event struct {
 
 	URL string
 	Err error
+	// Answered comes with EventDisconnected. It says that a node was at URL, even if that never served the client.
+	Answered bool
 	// Timing comes with EventConnected.
 	Timing Timing
 }

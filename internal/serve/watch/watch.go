@@ -105,7 +105,7 @@ func Run(ctx context.Context, config client.Config, query client.Query, view Vie
 
 func (w *watcher) handle(e *client.Event) {
 	reported, _ := errors.AsType[*client.Error](e.Err)
-	w.answered = w.answered || reported != nil || e.Kind == client.EventConnected
+	w.answered = w.answered || reported != nil || e.Answered || e.Kind == client.EventConnected
 	if w.remote != nil {
 		w.remote.position = e.Position
 	}

@@ -6,9 +6,13 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/gobwas/ws"
+
 	"github.com/fanlight/fanlight/client"
+	"github.com/fanlight/fanlight/internal/format/protocol"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
@@ -112,6 +116,25 @@ func TestASlowNodeIsAwaitedBesideADeadOne(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*connectLimit)
 	defer cancel()
 	gt.Check(t, Run(ctx, client.Config{URLs: urls, Token: "x"}, client.Query{SQL: "q"}, NewJSON(io.Discard)))
+}
+
+func TestANodeThatAnswersAndNeverServesIsAwaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dial := func(context.Context, string, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			go func() {
+				if _, err := ws.Upgrade(far); err == nil {
+					go func() { _, _ = io.Copy(io.Discard, far) }()
+					_ = protocol.WriteBatch(far, protocol.AppendPong(make([]byte, protocol.Headroom), time.Hour, 0))
+				}
+			}()
+			return near, nil
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 6*connectLimit)
+		defer cancel()
+		gt.Check(t, Run(ctx, client.Config{URLs: []string{"ws://a"}, Token: "x", Dial: dial}, client.Query{SQL: "q"}, NewJSON(io.Discard)))
+		time.Sleep(time.Minute)
+	})
 }
 
 func TestInterruptIsNoError(t *testing.T) {
