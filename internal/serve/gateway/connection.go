@@ -136,6 +136,8 @@ func (c *connection) serve(ctx context.Context, err error) {
 }
 
 func (c *connection) serveRequest(ctx context.Context) error {
+	c.socket.amidRequest = true
+	defer func() { c.socket.amidRequest = false; c.socket.arrived.Store(0) }()
 	return c.input.next(c.gateway.config.Limits.requestBytes(), func(request protocol.Request, err error) error {
 		return c.handle(ctx, &request, err)
 	})

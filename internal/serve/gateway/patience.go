@@ -3,6 +3,8 @@ package gateway
 import (
 	"syscall"
 	"time"
+
+	"github.com/fanlight/fanlight/internal/format/protocol"
 )
 
 // A client says nothing while it waits for a pong, and that waits behind all earlier output. So
@@ -11,7 +13,10 @@ import (
 // busyOutputBytes is more than progress records add up to between two looks.
 const busyOutputBytes = 16 << 10
 
-// patience lets a read deadline move on for as long as the client takes output.
+// steadyInputBytes is what a long request must bring in each protocol.SilenceLimit. That is about 2 kbit/s.
+const steadyInputBytes = 16 << 10
+
+// patience lets a read deadline move on for as long as the client takes output, or sends a long request.
 type patience struct {
 	allowed bool
 	// limit is the latest deadline, or zero for none.
@@ -41,6 +46,13 @@ func (s *socket) extendForOutput() bool {
 	progress := s.written - untaken - p.taken
 	p.taken += progress
 	return (progress > busyOutputBytes || progress > 0 && untaken > busyOutputBytes) && s.deadlineIn(s.gateway.config.Limits.Stall) == nil
+}
+
+// extendForInput reports whether it has moved a deadline that has passed.
+func (s *socket) extendForInput() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.patience.allowed && !passed(s.patience.limit) && s.arrived.Swap(0) >= steadyInputBytes && s.deadlineIn(protocol.SilenceLimit) == nil
 }
 
 // progress gives how much the client has taken, and whether it can take more.
