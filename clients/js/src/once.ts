@@ -101,7 +101,7 @@ async function decide<Db extends PoolConnection>(
       `INSERT INTO applied_writes (key, refusal) VALUES ($1, $2) ON CONFLICT DO NOTHING RETURNING refusal, ${began}`,
       [key, refusal ? JSON.stringify(refusal) : null],
     );
-    if (added.rows[0]) await lend(db, apply);
+    if (added.rows[0] && !(await lend(db, apply))) throw new RefusedWrite("the server rolled the write back");
     const outcome =
       added.rows[0] ?? (await db.query("SELECT refusal FROM applied_writes WHERE key = $1", [key])).rows[0]!;
     const last = (await db.query(`SELECT receipt, ${began} FROM (${receiptSql}) made`)).rows[0]!;

@@ -123,6 +123,25 @@ test("a ROLLBACK undoes its whole transaction, whatever the write calls its save
   assert.equal(await arrivals(10), 0);
 });
 
+test("a ROLLBACK or COMMIT with no BEGIN decides the write, and hides no error", async () => {
+  const run = async (statements: string[], error?: Error) => {
+    const { refusal } = await applyOnce(pool, newWrite(), async (db) => {
+      for (const text of statements) await db.query(text);
+      if (error) throw error;
+    });
+    return [refusal?.message, await arrivals(12)];
+  };
+  assert.deepEqual(await run([insert(12), "ROLLBACK"], new RefusedWrite("closed")), ["closed", 0]);
+  assert.deepEqual(await run([insert(12), "ROLLBACK"]), ["the server rolled the write back", 0]);
+  assert.deepEqual(await run(["BEGIN", insert(12), "COMMIT", "ROLLBACK"]), [undefined, 1]);
+  assert.deepEqual(await run([`${insert(12)}; COMMIT`]), [undefined, 2]);
+  await applyOnce(pool, newWrite(), async (db) => {
+    await db.query(`BEGIN; ${insert(12)}; ${insert(-1)}; COMMIT`).catch(() => db.query("ROLLBACK"));
+    await db.query(insert(12));
+  });
+  assert.equal(await arrivals(12), 3);
+});
+
 test("a transaction that the write leaves open or prepares commits nothing", async () => {
   for (const text of [`BEGIN; ${insert(11)}; BEGIN; ROLLBACK`, `${insert(11)}; PREPARE TRANSACTION 'a'`]) {
     await assert.rejects(
