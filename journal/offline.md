@@ -118,6 +118,6 @@ without compression, and the nodes have [`--compress`](../docs/operations/securi
 ## Rare cases, as of 0.4.0
 
 - Once a step has patched 16 MiB of results, the rest are sent whole.
-- The four sets of claims and URLs that were saved last keep their rows. A save erases what its user saved from the same cluster under other URLs.
+- The four sets of claims and URLs that were saved last keep their rows. A save erases what its user saved from the same cluster under other URLs, or [over a day ago under other claims](bugs/saved-rows-under-earlier-claims.md).
 - A query of `client.keep` is lost if the last save came from a tab that never had it, or amid its migration. At a limit it goes last, with the event `unsaved`.
 - If a save fails, the one before it is erased too. A connection waits at most 3 seconds for the saved rows.

@@ -286,3 +286,19 @@ test("a client that gives up erases rows whose user was not saved", async (t) =>
   await pass(10);
   assert.ok(!has("boiler"));
 });
+
+for (const [user, hours, stays] of [
+  ["ann", 25, false],
+  ["bob", 25, true],
+  ["ann", 1, true], // This is the known bug saved-rows-under-earlier-claims.
+] as const) {
+  test(`rows under other claims go when their own user saves a day later: ${user}, ${hours} h`, async (t) => {
+    const { launch, connect, pass, has, sleep } = await device(t);
+    sleep(hours * 3_600_000);
+    await launch(tokenOf(user, { sid: "next" }));
+    const node = await connect();
+    node.step(reset(node.ids[0]!, ["2", "roof"]));
+    await pass(100);
+    assert.deepEqual([has("roof"), has("boiler")], [true, stays]);
+  });
+}

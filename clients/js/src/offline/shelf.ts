@@ -32,6 +32,8 @@ export interface Pin extends Statement {
 const format = 1;
 /** How many security contexts keep their rows. Those saved longest ago go. */
 const maxOwners = 4;
+/** How long a user's rows stay under claims that are no longer used. Nothing would take a revoked row out of them. */
+const maxUnusedMs = 86_400_000;
 
 /** The last work that each store has yet to finish. A sign-out must come after the saves before it, and before the next load. */
 const queues = new WeakMap<Store, Promise<unknown>>();
@@ -411,6 +413,8 @@ export class Shelf {
         its.user !== userOf(spared, this.cluster) &&
         (lineOf(BigInt(its.place[0])) === lineOf(history) || its.urls?.some((url) => this.#urls.includes(url)));
       if (moved || owner === ownerOf(spared)) await this.#erase(owner);
+      else if (its?.user === userOf(spared, this.cluster) && Date.now() - its.at > maxUnusedMs)
+        await this.#eraseRows(owner);
       else dated.push({ owner, at: its?.at ?? 0 });
     }
     for (const { owner } of dated.sort((a, b) => b.at - a.at).slice(maxOwners - 1)) await this.#erase(owner);
