@@ -20,7 +20,7 @@
 **What is left.** Nodes remember receipts for `--history`. A device that stays away for longer after such a failover hears `unknown`, and takes the write for done. That is [listed](known-outbox-after-failover.md).
 The fix to try is in the node: a receipt from past a timeline's fork and before its promotion is absent at any age.
 
-**What failed.** Our first version asked only at the start of an attempt. One that was already waiting for a node then passed the lost writes.
+**What failed.** Our first version asked only at the start of an attempt. One that was already waiting for a node then passed the lost writes. Later, [the last write could answer wrongly](again-last-write-vouches-for-lost-one.md), and [a copy held the question up](again-reconnect-amid-copy-stops-outbox.md).
 
 **Cost.** One more question on each connection, for a minute after a write. If nodes have forgotten that write, the next one waits up to 2 s for their answer.
 

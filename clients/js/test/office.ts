@@ -7,7 +7,7 @@ import { offlineStorage, type Store } from "../src/offline/index.js";
 import { type Attempt, createClient, type OutboxOptions, type WriteAnswer } from "../src/outbox/index.js";
 import { absent, committed, readyFlag, receiptsFlag, unknown } from "../src/records.js";
 import { keyPrefix } from "../src/writekey.js";
-import { FakeSocket, fakeWorld, reset, tokenOf } from "./fake.js";
+import { FakeSocket, fakeWorld, reset, stale, tokenOf } from "./fake.js";
 
 export const notes = sql<{ id: bigint; title: string }>`SELECT id, title FROM notes`;
 export const total = sql<{ id: bigint; title: string }>`SELECT count(*) AS id, '' AS title FROM notes`;
@@ -38,6 +38,8 @@ export class Database {
   replicated = 0;
   /** So many are in this history's first copy. */
   copied = 0;
+  /** A table's copy holds `total` up. */
+  copying = false;
   #receipts = 0;
 
   /** Does what `applyOnce` does. */
@@ -101,10 +103,11 @@ class Served extends FakeSocket {
     const due = this.ids.filter((id) => this.#sent.get(id) !== texts.join());
     for (const id of due) this.#sent.set(id, texts.join());
     const rows = (id: number) => (this.#counts.has(id) ? [[`${texts.length}`, ""]] : texts.map((text) => ["1", text]));
-    this.stepTo(db.position, ...due.map((id) => reset(id, ...rows(id))));
+    const item = (id: number) => (db.copying && this.#counts.has(id) ? stale(id) : reset(id, ...rows(id)));
+    this.stepTo(db.position, ...due.map(item));
     for (const { id, receipt } of this.inquiries.splice(0)) {
       const at = db.commits.slice(0, db.replicated).findIndex((commit) => commit.receipt === receipt);
-      this.find(id, at < 0 ? absent : at < db.copied ? unknown : committed, 1);
+      this.find(id, at < 0 ? absent : at < db.copied ? unknown : committed, db.copying ? db.position : 1);
     }
   }
 }

@@ -196,6 +196,41 @@ test("confirmed writes are sent again if a failover loses them and keeps the his
   assert.deepEqual([world.db.notesOf(ann), waiting()], [["a", "b", "c", "d"], []]);
 });
 
+test("a write that commits after such a failover does not answer for one that was lost", async (t) => {
+  const world = office(t);
+  const first = world.tab(ann);
+  await first.client.write("add", "a");
+  await world.pass(1000);
+  world.proxy = (apply) => {
+    Object.assign(world, { nodesUp: false, proxy: (apply: () => unknown) => apply() });
+    world.db.failOver(1, { copies: false });
+    return new Promise((resolve) => setTimeout(resolve, 200)).then(apply);
+  };
+  await first.client.write("add", "b");
+  await world.pass(500);
+  world.nodesUp = true;
+  for (let ms = 0; ms < 10_000 && first.waiting().length > 0; ms += 50) await world.pass(50);
+  first.kill();
+  world.tab(ann);
+  await world.pass(10_000);
+  assert.deepEqual(world.db.notesOf(ann).sort(), ["a", "b"]);
+});
+
+test("writes go on after a new connection, while a table's copy holds a result up", async (t) => {
+  const world = office(t);
+  const { client } = world.tab(ann);
+  const count = client.subscribe(total);
+  await world.pass(500);
+  world.db.copying = true;
+  for (const text of ["a", "b"]) {
+    await client.write("add", text);
+    await world.pass(2000);
+    world.sockets.at(-1)!.onclose();
+    await world.pass(1000);
+  }
+  assert.deepEqual([count.result.state, world.db.notesOf(ann)], ["stale", ["a", "b"]]);
+});
+
 test("a new connection sends no confirmed write again that the database has, or that nodes have forgotten", async (t) => {
   const world = office(t);
   const { client } = world.tab(ann);

@@ -44,6 +44,8 @@ public class Outbox internal constructor(
     /** The others. A failover can lose a write and keep the history's name, so each link is asked about them. */
     private val doubted = MutableStateFlow(emptyList<Entry>())
 
+    internal val doubts get() = doubted.value.isNotEmpty()
+
     /** Clients that were closed just before may still be saving writes. */
     private val predecessors = ArrayList(lastSaves)
 

@@ -55,7 +55,7 @@ internal class Sender(private val client: Client, private val writes: Map<String
         client.outbox.awaitTurn()
         client.tokens.ensure()
         // The step that ended its wait may have made earlier writes due again.
-        while (!client.outbox.isFirst(entry)) client.outbox.first.first { it == entry }
+        awaitFirst(entry)
         val token = client.tokens.current
         check(client.outbox.owns(Claims(token), entry)) { "the client has no token of the write's user" }
         val run = checkNotNull(writes[entry.write.name]) { "the client has no write named \"${entry.write.name}\"" }
@@ -76,7 +76,17 @@ internal class Sender(private val client: Client, private val writes: Map<String
         }
         require('.' in receipt) { "the answer has no receipt, and a position does not tell what became of the write" }
         withTimeout(RECEIPT_LIMIT_MS) { client.waits.await(receipt, pastMigrations = false) }
+        // It may have committed after a failover. Once confirmed, it would answer for earlier ones that were lost.
+        while (client.outbox.doubts || !client.outbox.isFirst(entry)) {
+            client.outbox.awaitTurn()
+            awaitFirst(entry)
+            withTimeout(RECEIPT_LIMIT_MS) { client.waits.await(receipt, pastMigrations = false) }
+        }
         return answer
+    }
+
+    private suspend fun awaitFirst(entry: Entry) {
+        while (!client.outbox.isFirst(entry)) client.outbox.first.first { it == entry }
     }
 
     private companion object {

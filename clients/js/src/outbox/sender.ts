@@ -136,25 +136,7 @@ export class Sender {
     client.use();
     const prepared = client.connection.tokens.ensure().then(() => client.results.keeper?.restored);
     await within(prepared, signal, receiptLimitMs, () => "no token came in time");
-    // A failover may have lost a write that was confirmed just before. That one must go again first.
-    const { doubted } = this;
-    let lost: Entry[] | undefined;
-    if (doubted[0] || (client.results.freshness.isStale && entries.of(this.writer).some(isKept))) {
-      // A failover loses the end of the log, so the last answers for all.
-      const asked = client.wait(doubted.at(-1)?.confirmed?.receipt ?? "0/0", signal).catch((error: WriteError) => {
-        if (!error.outcome) throw error;
-        if (error.outcome === "lost") lost = doubted;
-      });
-      await within(asked, signal, receiptLimitMs, () => "no node has answered in time");
-    }
-    await client.results.keeper?.look();
-    if (signal.aborted) return;
-    const entry = await entries.edit(async () => {
-      await this.markDueAgain(lost);
-      for (const { key } of doubted) this.vouched.add(key);
-      // Another connection may have come meanwhile.
-      return this.doubted[0] ? undefined : this.#takeFirst();
-    });
+    const entry = await this.#awaitTurn(signal);
     if (!entry || signal.aborted) return;
     this.#attempt!.key = entry.key;
 
@@ -166,13 +148,11 @@ export class Sender {
       }),
     );
     this.#timeouts = 0;
-    if (receipt) {
-      // A migration that holds up some results does not hold up the next write.
-      const seen = new Promise<boolean>((resolve, reject) => {
-        client.wait(receipt, signal, () => resolve(false)).then(() => resolve(true), reject);
-      });
-      const shows = await within(seen, signal, receiptLimitMs, () => "no node has confirmed the write in time");
-      if (shows && !refusal) owner.arrived(entry.key);
+    while (receipt) {
+      if ((await this.#see(receipt, signal)) && !refusal) owner.arrived(entry.key);
+      // It may have committed after a failover. Once confirmed, it would answer for earlier ones that were lost.
+      if (!this.doubted[0]) break;
+      await this.#awaitTurn(signal);
     }
     const confirmed = { stand: this.#stand, at: Date.now(), receipt };
     this.vouched.add(entry.key);
@@ -182,6 +162,36 @@ export class Sender {
       if (refusal) await entries.markAnyway(saved, { refusal, confirmed: undefined });
       else await entries.mark(saved, { confirmed }).catch(() => entries.remove(entry.id, "confirmed"));
     });
+  }
+
+  /** Gives the first write. A failover may have lost one that was confirmed just before, and that must go again. */
+  async #awaitTurn(signal: AbortSignal): Promise<Entry | undefined> {
+    const { entries, doubted } = this;
+    const { results } = this.owner.client;
+    let lost: Entry[] | undefined;
+    if (doubted[0] || (results.freshness.isStale && entries.of(this.writer).some(isKept))) {
+      // A failover loses the end of the log, so the last answers for all.
+      await this.#see(doubted.at(-1)?.confirmed?.receipt ?? "0/0", signal).catch((error: WriteError) => {
+        if (!error.outcome) throw error;
+        if (error.outcome === "lost") lost = doubted;
+      });
+    }
+    await results.keeper?.look();
+    if (signal.aborted) return;
+    return entries.edit(async () => {
+      await this.markDueAgain(lost);
+      for (const { key } of doubted) this.vouched.add(key);
+      // Another connection may have come meanwhile.
+      return this.doubted[0] ? undefined : this.#takeFirst();
+    });
+  }
+
+  /** Tells whether all results have a write. A migration that holds up some does not hold up the next write. */
+  #see(receipt: string, signal: AbortSignal): Promise<boolean> {
+    const seen = new Promise<boolean>((resolve, reject) => {
+      this.owner.client.wait(receipt, signal, () => resolve(false)).then(() => resolve(true), reject);
+    });
+    return within(seen, signal, receiptLimitMs, () => "no node has confirmed the write in time");
   }
 
   /** A sign-out, or a start with no signal, would take them for done. */
