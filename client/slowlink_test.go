@@ -3,10 +3,12 @@ package client_test
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -17,6 +19,7 @@ import (
 
 	"github.com/fanlight/fanlight/client"
 	"github.com/fanlight/fanlight/internal/format/protocol"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/serve/encode"
 	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
 )
@@ -177,4 +180,48 @@ func TestAClientWhoseCallbackIsBusyDoesNotFallSilent(t *testing.T) {
 		c.Close()
 		time.Sleep(time.Minute)
 	})
+}
+
+// A node can leave out the rows that a subscribe says have arrived.
+func TestAResultThatWasCutOffGoesOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		subscribes := make(chan protocol.Request, 100)
+		dial := func(context.Context, string, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			go playBreakingNode(far, subscribes)
+			return near, nil
+		}
+		c, err := client.New(client.Config{URLs: []string{"ws://a"}, Token: "token", Dial: dial})
+		gt.Check(t, err)
+		c.Subscribe(client.Query{SQL: "q"})
+		<-subscribes
+		var wrong error
+		if again := <-subscribes; again.Summary == nil {
+			wrong = errors.New("the client asks for the whole result again")
+		}
+		c.Close()
+		time.Sleep(time.Minute)
+		testkit.KnownBug(t, "known-result-never-arrives", wrong)
+	})
+}
+
+// playBreakingNode sends half of a first result, and hangs up.
+func playBreakingNode(conn net.Conn, subscribes chan<- protocol.Request) {
+	defer conn.Close()
+	if _, err := ws.Upgrade(conn); err != nil {
+		return
+	}
+	for message, err := wsutil.ReadClientBinary(conn); err == nil; message, err = wsutil.ReadClientBinary(conn) {
+		switch request, _ := protocol.ParseRequest(message); request.Kind {
+		case protocol.RequestPing:
+			_ = protocol.WriteBatch(conn, protocol.AppendPong(make([]byte, protocol.Headroom), clock, protocol.Ready|protocol.Continues))
+		case protocol.RequestSubscribe:
+			subscribes <- request
+			half := new(encode.Encoder).AppendProgress([]byte{1}, gt.History, 1, 0, clock)
+			half = append(half, byte(protocol.RecordStep), 0, 0, 0, byte(protocol.ItemReset), byte(request.ID))
+			half = append(half, "\x07initial\x01C\x01\x05title\x04text\x64"+strings.Repeat("\x01\x02x", 50)...)
+			_ = wsutil.WriteServerBinary(conn, half)
+			return
+		}
+	}
 }

@@ -20,7 +20,7 @@ That 1 MB now arrives after 4 connections, which carried 1,045 and 1,096 KiB in 
 
 **The cost.** Patches and SHA-256 moved into the main bundle, from 20.9 to 22.2 kB with gzip. Loading them on demand was rejected, since the link is failing just then.
 
-**What is left.** If most pieces change between two connections, and those alone are too much for one, the result still never arrives. The Go client has no patches, and starts over.
+**What is left.** If most pieces change between two connections, and those alone are too much for one, the result still never arrives. The Go and Kotlin clients have no patches, and [start over](bugs/known-result-never-arrives.md).
 
 ## `client.keep`
 

@@ -8,7 +8,7 @@
 |---|---|
 | `d::date` beside `sum(…) OVER (ORDER BY d)`, if the series' ends are stored or `now()` | Such [labels](../hidden-orders.md#places) are judged in each run, by the sign of a row's place, which a window's key does not have. |
 | `to_char(d, 'YYYY-MM')`, where a recursion makes the months | A recursion's labels are not computed. |
-| `day + n * interval '1 month'`, or a recursion that steps by a stored number of days | The label reads a hidden column. |
+| `day + n * interval '1 month'` for several hidden rows, or a recursion that steps by a stored number of days | The label reads a hidden column. [One row's schedule](query-one-rows-schedule-is-shuffled.md) keeps its order. |
 
 `ARRAY(SELECT max(…) …)` over a calendar, with no label at all, is shuffled too. That is by design, since the same shape can rank a hidden column. It is the one most likely to surprise, because a sparkline's order is its meaning.
 

@@ -10,8 +10,8 @@
 
 **Weighed.** Taking every program without a `window` for a server would stop those that use the refs in Node.js.
 
-**What is left.** Code that reads the result before the render cannot be told from such a program, and connects.
+**What is left.** Code that reads the result before the render cannot be told from such a program, and connects. To end its subscription once the render begins would not help, since a client's connection outlasts its subscriptions.
 
 **Cost.** Such a program subscribes at its first read.
 
-**Test.** "a store of Vue that is made outside a component…" in `clients/js/test/server-render.test.ts`.
+**Test.** "a store of Vue that is made outside a component…" in `clients/js/test/server-render.test.ts`. The next one there shows what is left.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAResumesRowsCountAsRowsAndNotAsInput`, for the account. No test of the suite resumes a stream of this size.
+**Test.** `TestAResumesRowsCountAsRowsAndNotAsInput`, for the account. `TestRowsThatFitOneByOneFitInOneReset` expects the rest to fail. No test of the suite resumes a stream of this size.

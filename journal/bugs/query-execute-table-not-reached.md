@@ -12,4 +12,7 @@
 
 **Cost.** A table that such a literal names by chance is held whole, to no effect on who may read it.
 
-**Test.** `TestATableIsHeldThatAnyLiteralOfABuiltTextNames`.
+**What is left.** A table is not published if only a literal in a view, a policy or a default names it. The publication is worked out in the database, from the texts of functions and from `pg_depend`, which has no literals.
+`pg_get_expr` would give them, but it locks the table, and to search each view's tree for constants would slow every look at the catalogs. Neither was tried.
+
+**Tests.** `TestATableIsHeldThatAnyLiteralOfABuiltTextNames`. `TestATableIsWantedThatAPolicyNamesForAnExecute` is expected to fail.

@@ -32,6 +32,17 @@ for (const rendered of [true, false]) {
   });
 }
 
+test("known bug link-vue-store-connects-on-server: a store that is read before the render connects", async (t) => {
+  const client = fakeClient();
+  t.after(() => client.close());
+  const app = createSSRApp({ render: () => store.state.value }).use(fanlight, client);
+  const store: { state: { value: string } } = app.runWithContext(() => useLiveQuery(jobs));
+  assert.equal(store.state.value, "loading");
+  await sleep(1);
+  await renderToString(app);
+  assert.equal(client.connection.running, true);
+});
+
 for (const [name, source] of [
   ["its own", "const jobs = $derived(make());</script>{#if await wait()}{$jobs.state}{/if}"],
   ["a shared", "await wait();</script>{$shared.state}"],

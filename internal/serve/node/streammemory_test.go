@@ -52,6 +52,13 @@ func TestAResumesRowsCountAsRowsAndNotAsInput(t *testing.T) {
 	}
 }
 
+func TestRowsThatFitOneByOneFitInOneReset(t *testing.T) {
+	const part = 100 << 10
+	stream := streamOf(gateway.NewBudget(new(memory.Node), memory.Streams, 20*part, 0))
+	_, err := io.ReadAll(stream.meter(strings.NewReader(strings.Repeat("x", 10*part))))
+	testkit.KnownBug(t, "native-large-stream-never-resumes", err)
+}
+
 func TestAStreamIsChargedForItsCellsAsTheyAreDecoded(t *testing.T) {
 	const rows, columns = 100, 1000
 	batch := binary.AppendUvarint([]byte{byte(protocol.RecordStep), 0, 0, 0, byte(protocol.ItemReset), 1, 0, 0}, columns)

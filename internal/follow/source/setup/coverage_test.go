@@ -1,10 +1,12 @@
 package setup
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"github.com/fanlight/fanlight/internal/lab/pgtest"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 )
 
 // Each case has the tables a and b, which are not granted.
@@ -54,6 +56,21 @@ func TestOnlyWhatClientsCanReachIsWanted(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+}
+
+func TestATableIsWantedThatAPolicyNamesForAnExecute(t *testing.T) {
+	t.Parallel()
+	_, db := pgtest.Start(t).NewOwnedDatabase(t)
+	install(t, db, Options{})
+	pgtest.Exec(t, db, `CREATE TABLE teams (n int); CREATE TABLE docs (n int); GRANT SELECT ON docs TO anon;
+		CREATE FUNCTION first_in(t text) RETURNS int STABLE SECURITY DEFINER LANGUAGE plpgsql
+			AS $$ DECLARE x int; BEGIN EXECUTE format('SELECT n FROM %I', t) INTO x; RETURN x; END $$;
+		ALTER TABLE docs ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON docs USING (n = first_in('teams'))`)
+	var refused error
+	if why := queryText(t, pgtest.Connect(t, db), "SELECT coalesce(max(refusal), '') FROM fanlight.coverage WHERE id = 'teams'::regclass"); why != "" {
+		refused = errors.New(why)
+	}
+	testkit.KnownBug(t, "query-execute-table-not-reached", refused)
 }
 
 func TestRefusalsGiveTheirReason(t *testing.T) {
