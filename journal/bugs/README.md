@@ -26,6 +26,8 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [admin-status-blames-tls](admin-status-blames-tls.md): `status` blamed TLS for a server that was shutting down
 - [admin-upgrade-ignores-accepted-math](admin-upgrade-ignores-accepted-math.md): An upgraded node trusts a catalog that 0.3.0 has stripped
 - [admin-upgraded-node-strands-the-rest](admin-upgraded-node-strands-the-rest.md): An upgraded node stranded the nodes that came up later
+- [again-last-write-vouches-for-lost-one](again-last-write-vouches-for-lost-one.md): A write that was under way answered for one that a failover had lost
+- [again-reconnect-amid-copy-stops-outbox](again-reconnect-amid-copy-stops-outbox.md): After a new connection, the outbox waited for another table's copy
 - [all-fetch](all-fetch.md): One lost disk starts a new history, just after the other nodes have fetched (open)
 - [app-database-vacuum-full-resets](app-database-vacuum-full-resets.md): VACUUM FULL of the database reset readers
 - [app-owner-search-path-refuses-all](app-owner-search-path-refuses-all.md): `setup` and `check` pass, and nodes refuse every query
@@ -419,6 +421,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [known-left-out-column](known-left-out-column.md): A renamed left-out column is held again after a first copy
 - [known-outbox-after-failover](known-outbox-after-failover.md): A confirmed write that a failover lost was gone with no word
 - [known-preload-zone](known-preload-zone.md): A preload with a `Date` could have other rows than the live query
+- [known-result-never-arrives](known-result-never-arrives.md): In Go and Kotlin, a large result may never arrive over a breaking link (open)
 - [known-revocation-forgotten](known-revocation-forgotten.md): Revocations were lost with all disks
 - [known-revocation-late](known-revocation-late.md): Rows went out after a revocation, and an early token signed in again
 - [known-role-limit-stall](known-role-limit-stall.md): The reader stalled when its role's limit refused it
@@ -459,7 +462,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [link-go-clock-step-calls-write-lost](link-go-clock-step-calls-write-lost.md): In Go, a step of the wall clock called a committed write lost
 - [link-go-tenant-switch-keeps-rows](link-go-tenant-switch-keeps-rows.md): In Go, another tenant's token left the last one's rows during an outage
 - [link-proxy-slow-link-never-live](link-proxy-slow-link-never-live.md): Behind a proxy, a large result on a slow link reloaded for ever
-- [link-slow-uplink-never-subscribes](link-slow-uplink-never-subscribes.md): A query that takes over a minute to send never loads (open)
+- [link-slow-uplink-never-subscribes](link-slow-uplink-never-subscribes.md): A query that took over a minute to send never loaded
 - [link-svelte-async-render-connects](link-svelte-async-render-connects.md): A render of Svelte that awaited opened a connection on the server
 - [link-svelte-derived-sees-half-transaction](link-svelte-derived-sees-half-transaction.md): Svelte's `derived` saw half of a transaction
 - [link-svelte-pages-start-again](link-svelte-pages-start-again.md): An endless list in Svelte dropped back to its first page
@@ -759,6 +762,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [rollup-alias-meets-quoted-value](rollup-alias-meets-quoted-value.md): A quoted value that equalled a literal of a `ROLLUP` key gave other rows
 - [same-node-name](same-node-name.md): A node with the reader's name waited without a word
 - [saved-rows-of-another-database](saved-rows-of-another-database.md): Saved rows showed under another cluster
+- [saved-rows-under-earlier-claims](saved-rows-under-earlier-claims.md): A revoked row stays in rows that were saved under earlier claims (open)
 - [saved-rows-under-earlier-urls](saved-rows-under-earlier-urls.md): Revoked rows stayed saved under an earlier list of URLs
 - [scalar-name](scalar-name.md): A scalar subquery with * had no name
 - [screen](screen.md): Seventeen faults of the demo and the dashboard
@@ -857,6 +861,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [standin-volatile](standin-volatile.md): On the stand-in, a volatile function missed its statement's rows
 - [standin-waits](standin-waits.md): On the stand-in, a statement that met another transaction gave a wrong answer
 - [starved-runner-panics](starved-runner-panics.md): A starved node crashed as it started a subscription that had waited
+- [stray-rollback-repeats-write](stray-rollback-repeats-write.md): A `ROLLBACK` with no `BEGIN` had its write sent again and again
 - [stress-1](stress-1.md): One commit for many users took a node out of memory
 - [stress-10](stress-10.md): Overload that outlasted the history reset clients that never left
 - [stress-11](stress-11.md): Nodes kept dying in a log whose table was gone
@@ -944,6 +949,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [wal-temporary-table-hides-passing-type](wal-temporary-table-hides-passing-type.md): A temporary table's dead rows hid a type that came and went
 - [wal-temporary-tables-leak-memory](wal-temporary-tables-leak-memory.md): Each temporary table stayed in the reader's memory
 - [watch-gives-up-beside-dead-node](watch-gives-up-beside-dead-node.md): `watch` gave up on a slow node because another was dead
+- [watch-gives-up-on-node-that-answers](watch-gives-up-on-node-that-answers.md): `fanlight watch` gave up on a node that had answered
 - [whole-claims](whole-claims.md): Computing with the whole claims made each refresh a reset
 - [windows-1](windows-1.md): A function's `SET` clause opened a table to the user's other queries
 - [windows-10](windows-10.md): A unique index that is finer than `=` was taken to mean one row
