@@ -175,6 +175,7 @@ An entry starts with its title, and then a line such as `Topic: The cluster`. `g
 - [peak-on-many-machines](peak-on-many-machines.md): The peak and its faults on many machines
 - [peers](peers.md): Comparing with Zero and with polling
 - [plan-audit](plan-audit.md): A check of each finished plan
+- [probing-for-flaky-tests](probing-for-flaky-tests.md): Probing for tests that fail by chance
 - [testers-after-d8a877a4](testers-after-d8a877a4.md): What new testers found in the work after d8a877a4, and in its fixes
 - [tests-that-assumed-one-log](tests-that-assumed-one-log.md): Tests that assumed one log
 - [where-the-time-goes](where-the-time-goes.md): Where the time goes at the peak
