@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/fanlight/fanlight/internal/format/receipt"
 	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/live/delivery"
+	"github.com/fanlight/fanlight/internal/serve/gateway"
 	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
 	"github.com/fanlight/fanlight/internal/sql/sqlerr"
 )
@@ -258,6 +260,37 @@ func TestAConfirmedWriteIsSentAgainIfTheNextNodeLacksIt(t *testing.T) {
 	offline.do(command{Do: "disconnect"})
 	offline.do(command{Do: "setToken", Token: ann.Token})
 	offline.awaitWrites("[lost, later] and 0 held")
+}
+
+func TestAWriteThatWasUnderWayDoesNotAnswerForOneThatWasLost(t *testing.T) {
+	t.Parallel()
+	var failedOver atomic.Bool
+	late := receipt.Receipt{ID: receipt.ID{2}, After: 0x8, UnixMillis: 1}
+	d := &device{t, gt.Start(t, func(config *gateway.Config) {
+		config.FindReceipt = func(r receipt.Receipt, _ lsn.History, _ lsn.Position) receipt.Finding {
+			if failedOver.Load() && r.ID != late.ID {
+				return receipt.Finding{Outcome: receipt.Absent}
+			}
+			return committedAt(0x20)
+		}
+	}), newFolder(t)}
+	s := d.signIn()
+	session := d.node.Session()
+	keepFlushing(t, session, 0x20)
+	s.write("lost")
+	s.expect(asks, "write lost")
+	s.do(command{Do: "answer", Receipt: aWrite.Receipt})
+	s.write("late")
+	s.expect(asks, "write late")
+
+	failedOver.Store(true)
+	session.Sink.Refuse(&delivery.Refusal{Message: "leaving", RetryAfter: time.Millisecond})
+	session = d.node.Session()
+	s.do(command{Do: "answer", Receipt: late.String()})
+	s.awaitWrites("[late] and 0 held")
+	keepFlushing(t, session, 0x20)
+	s.expect(asks, "write lost")
+	s.awaitWrites("[lost, late] and 0 held")
 }
 
 func TestTheNextClientHasTheLastWritesOfAClosedOne(t *testing.T) {

@@ -18,3 +18,9 @@ func (g *Gateway) TakeAllPlaces() {
 	defer g.gate.mu.Unlock()
 	g.gate.free = 0
 }
+
+// Arrived is how much of a request the gateway's one connection has read since its deadline last passed.
+func (g *Gateway) Arrived() int { return int(g.openConnections()[0].socket.arrived.Load()) }
+
+// PassDeadline ends the time that this connection has for its request.
+func (g *Gateway) PassDeadline() error { return g.openConnections()[0].expectInput(0) }

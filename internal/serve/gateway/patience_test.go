@@ -11,6 +11,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/fanlight/fanlight/internal/format/protocol"
+	"github.com/fanlight/fanlight/internal/lab/testkit"
 	"github.com/fanlight/fanlight/internal/live/delivery"
 	"github.com/fanlight/fanlight/internal/serve/gateway"
 	gt "github.com/fanlight/fanlight/internal/serve/gateway/gatewaytest"
@@ -68,4 +69,32 @@ func TestANodeSpeaksWhileAResumeArrivesSlowly(t *testing.T) {
 	if got := n.Session().Options.Resume.Subscriptions; len(got) != 1 {
 		t.Errorf("got %+v", got)
 	}
+}
+
+func TestARequestOutlastsItsDeadlineOnlyWhileItArrivesSteadily(t *testing.T) {
+	t.Parallel()
+	const part = 20 << 10
+	n := gt.Start(t)
+	p, session := signIn(t, n, gt.Token(t, "ann"))
+	var rest []byte
+	write := func(bytes int) {
+		_, err := p.conn.Write(rest[:bytes])
+		gt.Check(t, err)
+		rest = rest[bytes:]
+	}
+	beginLate := func(id uint32) {
+		request := protocol.Request{Kind: protocol.RequestSubscribe, ID: id, SQL: strings.Repeat("x", 2*part)}
+		rest = ws.MustCompileFrame(ws.MaskFrame(ws.NewBinaryFrame(request.Append(nil))))
+		write(part)
+		testkit.Eventually(t, "a part to be read", func() bool { return n.Gateway.Arrived() > part*9/10 })
+		gt.Check(t, n.Gateway.PassDeadline())
+		testkit.Eventually(t, "a look at the request", func() bool { return n.Gateway.Arrived() < part/2 })
+	}
+	beginLate(1)
+	write(len(rest))
+	gt.Expect[delivery.Subscription](session)
+	testkit.Eventually(t, "the request to end", func() bool { return n.Gateway.Arrived() == 0 })
+	beginLate(2)
+	gt.Check(t, n.Gateway.PassDeadline())
+	gt.Expect[gt.Closed](session)
 }
