@@ -29,7 +29,7 @@ To hold one more is a copy of the table. A table without a key needs a copy for 
 
 The binder refuses an unheld column at the place where it checks the privilege. So a miss is a refusal by name, and never a NULL in a result. A role without the privilege still gets PostgreSQL's own error.
 A generated test has the planner judge `reach`: a query needs exactly the columns without which it is refused. 6,000 queries whose tables, aliases and columns share names all agreed, in SQL and in each kind of PL/pgSQL statement.
-A computed text for `EXECUTE` still takes all columns of each table that the body names, or [a literal that can reach it](bugs/query-execute-table-not-reached.md), and a function without its own search path takes those of all namesakes.
+A computed text for `EXECUTE` still takes all columns of each table that the body names, [but no other](bugs/query-execute-table-not-reached.md), and a function without its own search path takes those of all namesakes.
 
 The parser was feared to be too slow, and the lexer was the slow one. `BenchmarkNeeded` has 4,000 tenants with a table of one name, each with its own policy. The lexer looked each word up in all schemas, and had not done ten rounds after nine minutes.
 The trees take 0.1 s, and 0.25 s if every text is new, on three cores of a busy machine. If grants already give all columns, no text is read.

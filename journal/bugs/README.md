@@ -639,11 +639,12 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [query-climb-runs-past-its-end](query-climb-runs-past-its-end.md): A bounded climb failed on a cycle
 - [query-definer-argument-oracle](query-definer-argument-oracle.md): A failing argument told whether a hidden row exists
 - [query-definer-order-ranks-hidden-value](query-definer-order-ranks-hidden-value.md): An order in a definer's function ranked hidden values
-- [query-execute-table-not-reached](query-execute-table-not-reached.md): An `EXECUTE` was refused if another text named its table
+- [query-execute-table-not-reached](query-execute-table-not-reached.md): An `EXECUTE` is refused if another text names its table (open)
 - [query-guarded-statement-runs-first](query-guarded-statement-runs-first.md): A statement behind a definer's guard ran first
 - [query-half-of-definer-confirms-guess](query-half-of-definer-confirms-guess.md): An error told that half of a definer's condition holds
 - [query-handler-misses-error](query-handler-misses-error.md): A handler missed the errors of aggregates and OFFSET
 - [query-handler-misses-raised-class](query-handler-misses-raised-class.md): WHEN OTHERS missed an application's error of class 53
+- [query-literal-brings-whole-table](query-literal-brings-whole-table.md): A view's plain literal brought a table's hidden columns to the nodes
 - [query-loop-order-ranks-hidden-column](query-loop-order-ranks-hidden-column.md): A definer's loop ranked hidden salaries
 - [query-masked-column-shows-in-error](query-masked-column-shows-in-error.md): An error revealed a masked value
 - [query-nested-recursions-stall-planning](query-nested-recursions-stall-planning.md): Nested recursions stalled planning

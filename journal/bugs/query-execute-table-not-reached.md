@@ -1,4 +1,4 @@
-# An `EXECUTE` was refused if another text named its table
+# An `EXECUTE` is refused if another text names its table (open)
 
 **Found by** a tester of SQL (a model).
 
@@ -6,13 +6,11 @@
 
 **Cause.** Nodes hold the columns of the tables that such a function's own words name, and they folded those words to lower case.
 
-**Fix.** `reach/built.go` also takes the literals of the function's helpers and defaults, and of whatever passes it arguments, each as it is spelled.
+**Fixed** for the function's own literals, which now also count as they are spelled.
 
-**Weighed.** To take every literal of the schema would hold a table `session` for any view that compares a status with `'session'`. To take all words of a caller would hold every column of the tables that it reads.
+**Tried, and taken back.** We also took the literals of the function's helpers, defaults and callers. That [brought a table's secrets to the nodes](query-literal-brings-whole-table.md), which is worse than a refusal.
 
-**Cost.** A table that such a literal names by chance is held whole, to no effect on who may read it.
+**What is left.** A table that only such a literal names is refused. A fix must know which arguments reach the text as names and which as values, as only the planner does.
+If the literal is in a view or a policy, the table is not even published, since `pg_depend` has no literals.
 
-**What is left.** A table is not published if only a literal in a view, a policy or a default names it. The publication is worked out in the database, from the texts of functions and from `pg_depend`, which has no literals.
-`pg_get_expr` would give them, but it locks the table, and to search each view's tree for constants would slow every look at the catalogs. Neither was tried.
-
-**Tests.** `TestATableIsHeldThatAnyLiteralOfABuiltTextNames`. `TestATableIsWantedThatAPolicyNamesForAnExecute` is expected to fail.
+**Tests.** `TestATableIsHeldThatABuiltTextNames`, whose last case is expected to fail. So is `TestATableIsWantedThatAPolicyNamesForAnExecute`.

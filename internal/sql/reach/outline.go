@@ -16,7 +16,6 @@ type outline struct {
 	sureCalls []name
 	// buildsText is set if it runs a text that it computes.
 	buildsText bool
-	literals   []string
 }
 
 // name has no schema if it is looked up along a search path.
@@ -66,12 +65,7 @@ type item struct {
 // add takes any part of a tree.
 func (o *outline) add(into *uses, tree proto.Message) {
 	switch n := tree.(type) {
-	case *pg.A_Const:
-		if literal := n.GetSval().GetSval(); literal != "" {
-			o.literals = append(o.literals, literal)
-		}
-		return
-	case *pg.String, *pg.TypeName:
+	case *pg.A_Const, *pg.String, *pg.TypeName:
 		return
 	case *pg.ColumnRef:
 		into.columns = append(into.columns, referenceOf(n))

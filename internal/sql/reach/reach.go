@@ -24,10 +24,9 @@ func Needed(cat *catalog.Catalog, roles []string) Columns {
 		return w.needed
 	}
 	w.startAtFunctions(cat)
-	for first := true; first || len(w.pending) > 0; first = false {
+	w.run()
+	for w.queueGenerated(cat); len(w.pending) > 0; w.queueGenerated(cat) {
 		w.run()
-		w.readBuiltTexts()
-		w.queueGenerated(cat)
 	}
 	lastOutlines.Store(&w.outlines)
 	return w.needed
@@ -40,14 +39,12 @@ type walk struct {
 	needed   Columns
 	// relationsNamed has the tables and views, and routinesNamed the functions and the signatures of all others.
 	relationsNamed, routinesNamed index
-	// reached has those objects, the readings that have been done, and the names that a built text may have.
+	// reached has those objects, and the readings that have been done.
 	reached  map[any]bool
 	pending  []reading
 	outlines map[text]*outline
 	paths    map[string][]string
 	refused  map[*catalog.Function]bool
-	// called has the functions that each reading calls, unless no query can run it. bodies has those whose body it is.
-	called, bodies map[reading][]*catalog.Function
 }
 
 // reading is a text with what its names depend on: the table whose row it sees, or a function's search path.
@@ -83,7 +80,6 @@ func newWalk(cat *catalog.Catalog, roles []string) *walk {
 	w := &walk{
 		builtins: resolve.ReleaseOf(cat.Release), needed: None(cat), relationsNamed: index{}, routinesNamed: index{},
 		reached: map[any]bool{}, outlines: map[text]*outline{}, paths: map[string][]string{}, refused: map[*catalog.Function]bool{},
-		called: map[reading][]*catalog.Function{}, bodies: map[reading][]*catalog.Function{},
 	}
 	for _, role := range roles {
 		w.clients = append(w.clients, cat.Authority(role))
@@ -179,8 +175,12 @@ func (w *walk) reach(objects ...any) {
 		case *catalog.View:
 			w.pending = append(w.pending, reading{text: text{sql: o.Query}})
 		case *catalog.Function:
-			body := reading{text: bodyOf(o), path: pathOf(o)}
-			w.pending, w.bodies[body] = append(append(w.pending, body), defaultsOf(o)...), append(w.bodies[body], o)
+			w.pending = append(w.pending, reading{text: bodyOf(o), path: pathOf(o)})
+			for _, argument := range o.Args {
+				if argument.Default != "" {
+					w.pending = append(w.pending, reading{text: expression(argument.Default)})
+				}
+			}
 		case *catalog.Signature:
 			if o.Aggregate != nil {
 				w.reachRoutine(o.Aggregate.Step)
@@ -188,15 +188,6 @@ func (w *walk) reach(objects ...any) {
 			}
 		}
 	}
-}
-
-func defaultsOf(f *catalog.Function) (defaults []reading) {
-	for _, argument := range f.Args {
-		if argument.Default != "" {
-			defaults = append(defaults, reading{text: expression(argument.Default)})
-		}
-	}
-	return defaults
 }
 
 // pathOf is empty unless a function's body surely runs under the search path that it was given.
@@ -270,16 +261,17 @@ func (w *walk) read(r reading) {
 		s.relations[0].add(r.over, r.over.Columns, nil)
 	}
 	s.resolve(o.uses)
-	var called []*catalog.Function
 	for _, n := range o.calls {
 		s.call(n)
-		for _, routine := range s.routinesNamed.find(n, s.schemas(s.path)) {
-			if f, isOwn := routine.(*catalog.Function); isOwn {
-				called = append(called, f)
+	}
+	if o.buildsText { // Any of its words may name a table, of which it may read all. So may a whole literal, which %I keeps as it is spelled.
+		for _, word := range slices.AppendSeq(strings.Split(r.sql, "'"), (&catalog.Function{Body: r.sql}).Words()) {
+			w.reach(w.routinesNamed[name{name: word}]...)
+			if w.relationsNamed[name{name: word}] != nil {
+				w.useAll([]*relation{(&scope{walk: w}).stored(&item{table: name{name: word}})})
 			}
 		}
 	}
-	w.called[r] = called
 }
 
 // isRefused reports whether a text surely writes, as a function that signs a user in does. No query can run it, so it needs no column.

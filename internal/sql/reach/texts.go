@@ -70,7 +70,6 @@ func (o *outline) addStatement(sql string) {
 		return
 	}
 	o.columns, o.subqueries, o.calls = append(o.columns, part.columns...), append(o.subqueries, part.subqueries...), append(o.calls, part.calls...)
-	o.literals = append(o.literals, part.literals...)
 	for _, target := range node.GetSelectStmt().GetTargetList() {
 		if call := target.GetResTarget().GetVal().GetFuncCall(); call != nil {
 			o.sureCalls = append(o.sureCalls, nameOf(call))

@@ -29,7 +29,7 @@ export class UnsentWritesError extends Error {
   override name = "UnsentWritesError";
 
   constructor(readonly count: number) {
-    super(`signed out, but the outbox has unsent writes: ${count}`);
+    super(`signed out, but the outbox still has ${count === 1 ? "a write" : `${count} writes`}`);
   }
 }
 
@@ -42,7 +42,7 @@ export class OutboxClient<Args = Record<string, unknown>> extends Client {
     const writes = options.writes as Writes;
     if (!storage) throw new TypeError("no storage: want offlineStorage()");
     if (!writes || Object.values(writes).some((write) => typeof write?.run !== "function")) {
-      throw new TypeError("a write has no function run");
+      throw new TypeError("writes is not valid: want a function run under each name");
     }
     if (writerClaims && !Array.isArray(writerClaims)) throw new TypeError("writerClaims is not a list of names");
     if (!(writeTimeoutMs >= 1 && writeTimeoutMs <= 3_600_000)) {
