@@ -10,10 +10,10 @@
 |---|---|
 | Compare transaction IDs | They give the order of first writes, and not of commits. |
 | A row without the column shows that later ones lack it too | That leaves the first rows unplaced, and says nothing if no write came between the changes. |
-| Log the positions for the next reader | After a failover they could be another history's. A new reader copies, as before. |
+| Log the positions for the next reader | After a failover they could be another history's. A new reader searches the log itself. |
 
 **Cost.** Such a look asks one more question, and waits up to a second for the witness.
 
-**What remains** is [listed](record-two-changes-copy-table.md): both changes in one transaction with writes, and a reader without a witness.
+**What remains** is [listed](record-two-changes-copy-table.md): both changes in one transaction with writes, and a reader without the physical log.
 
 **Tests.** `TestAColumnThatIsDroppedAndAddedAgainInOneLookNeedsNoCopy`, and `TestARowIsPlacedRightlyOrNotAtAll`, which now also says of some columns whether a row has them.

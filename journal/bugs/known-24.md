@@ -33,4 +33,6 @@ No forbidden row is shown. So the third assumption now says that. Pinning three 
 So an edit, a reload, a write, the old file and another reload can leave all that one plain reload leaves. A reader must treat both alike, and so either miss the first or reset everyone for the second.
 A last search for a witness found none. The sender reports no changed setting while it streams, and `pg_settings` forgets a value's file once it is reset. The physical log has only the settings that take a restart, and `full_page_writes`.
 
+Most of what the recorder counted under this name was [another bug](reload-counts-unreadable-namesake.md). `TestOtherHarmlessChangesDisturbNobody` is expected to fail for what is left.
+
 **Test.** `TestADoubtOfTheServersSettingsSparesARelationWithoutNamesakes`, `TestAnUnwatchedReloadConcernsThoseWhomAnotherSettingFails`, `TestAWriteThatNoReaderAttendedBeforeARestartConcernsEveryone` and `TestAWriteThatNoReaderAttendedBeforeAPromotionConcernsEveryone`.

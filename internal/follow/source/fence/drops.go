@@ -9,11 +9,12 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/fanlight/fanlight/internal/base/lsn"
+	"github.com/fanlight/fanlight/internal/follow/source/physical"
 	"github.com/fanlight/fanlight/internal/sql/catalog"
 )
 
 // If one look finds a column dropped and another added under its name, a row in between has the same fields whichever it had.
-// But a drop locks its table, so the commits before its own have the column, and those after it do not. The witness has its position.
+// But a drop locks its table, so the commits before its own have the column, and those after it do not. The physical log has its position.
 
 // dropWait is how long a look waits for the witness to get there. Without it the table is copied.
 const dropWait = time.Second
@@ -43,10 +44,10 @@ func (a *account) unplacedDrops() (drops []drop) {
 	return drops
 }
 
-// findDrops follows a look. A drop that it does not find costs only a copy, so it never fails.
-func (f *Fence) findDrops(ctx context.Context, conn *pgx.Conn) {
+// findDrops follows a look, and takes what that has retraced, or nil. A drop that it does not find costs only a copy, so it never fails.
+func (f *Fence) findDrops(ctx context.Context, conn *pgx.Conn, retraced *physical.LastChanges) {
 	drops := f.account.unplacedDrops()
-	if drops == nil || f.witness == nil {
+	if drops == nil || f.witness == nil && retraced == nil {
 		return
 	}
 	var tables []uint32
@@ -58,15 +59,22 @@ func (f *Fence) findDrops(ctx context.Context, conn *pgx.Conn) {
 	if conn.QueryRow(ctx, dropsSQL, tables, columns).Scan(&droppers) != nil {
 		return
 	}
-	f.awaitWitness(ctx, f.account.catalog.Stamp.Changed, dropWait, func() bool {
-		history, _ := f.gate.History()
+	place := func(endOf func(transaction uint32) lsn.Position) (all bool) {
 		for i, dropper := range droppers {
 			if dropper != nil {
-				drops[i].at = history.EndOf(*dropper)
+				drops[i].at = endOf(*dropper)
 			}
 		}
 		return !slices.ContainsFunc(drops, func(d drop) bool { return d.at == 0 })
-	})
+	}
+	if retraced != nil {
+		place(retraced.EndOf)
+	} else {
+		f.awaitWitness(ctx, f.account.catalog.Stamp.Changed, dropWait, func() bool {
+			history, _ := f.gate.History()
+			return place(history.EndOf)
+		})
+	}
 	f.account.drops = append(f.account.drops, drops...)
 }
 

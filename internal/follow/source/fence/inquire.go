@@ -348,6 +348,6 @@ func (f *Fence) learn(ctx context.Context, found *finding, first bool) error {
 		f.pace.Reserve()
 		f.nudger.wantEntry()
 	}
-	f.findDrops(ctx, conn)
+	f.findDrops(ctx, conn, found.retraced)
 	return nil
 }

@@ -141,6 +141,18 @@ func TestANewPartitionIsCopiedOnlyIfItIsWrittenBeforeItIsPublished(t *testing.T)
 	}
 }
 
+func TestANewReaderCopiesNoEmptyPartitionThatAwaitedPublication(t *testing.T) {
+	r := parallelRig(t)
+	r.exec("CREATE TABLE a PARTITION OF visits FOR VALUES IN (1); CREATE TABLE b PARTITION OF visits FOR VALUES IN (2)")
+	r.findings()
+	r.account.log(nil)
+	r.exec("ALTER PUBLICATION fanlight ADD TABLE a")
+	r.start(r.account.logged)
+	check(t, r.nothingFound())
+	r.exec("INSERT INTO visits VALUES (1), (2)")
+	check(t, r.onlyFound("+b"))
+}
+
 func TestBoundsAreReadWhereNodesCanCompareThem(t *testing.T) {
 	r := parallelRig(t)
 	for i, c := range [][3]string{

@@ -131,3 +131,40 @@ func TestANewReaderDoubtsNoCommitThatTheLastHadCleared(t *testing.T) {
 	}
 	testkit.KnownBug(t, "record-reset-reaches-back", err)
 }
+
+// Each case has a bug, and the steps after which a query is in doubt for nothing.
+func TestOtherHarmlessChangesDisturbNobody(t *testing.T) {
+	r := parallelRig(t)
+	show := func(bug, query string, steps func()) {
+		t.Run(bug, func(t *testing.T) {
+			r.settle()
+			steps()
+			var wrong error
+			if r.doubted(query) != nil {
+				wrong = fmt.Errorf("%s is in doubt", query)
+			}
+			testkit.KnownBug(t, bug, wrong)
+		})
+	}
+	show("known-64", "SELECT shown(1)", func() { r.exec("CREATE FUNCTION early.shown(int) RETURNS bool RETURN true") })
+	show("withheld-log-resets", "SELECT id FROM teams", func() {
+		r.exec("GRANT staff TO barred", "REVOKE staff FROM barred", "BEGIN; GRANT auditor TO authenticated")
+		r.tick()
+		r.exec("ROLLBACK")
+	})
+	show("operator-vacuum-full-copies-table", "SELECT id FROM teams", func() {
+		r.execTicking([]string{"ALTER TABLE teams ADD n int DEFAULT 3", "", "VACUUM FULL teams, pg_attribute"})
+	})
+	show("known-62", "SELECT id FROM teams", func() {
+		r.execTicking([]string{"GRANT INSERT ON teams TO barred", ""})
+		r.failOver(r.account.catalog, 0)
+	})
+	show("known-24", "SELECT id FROM diary", func() {
+		r.failOver(r.account.catalog, afterAll)
+		r.tick()
+		write := writeNow()
+		write.CommitMicros = r.account.catalog.Stamp.LoadedMicros - 1
+		r.account.attendedMicros = write.CommitMicros - blindlyUnwatchedAfter.Microseconds()
+		r.account.judgeReload(write)
+	})
+}

@@ -282,3 +282,23 @@ func TestATrailHasExactlyTheRowsThatCameAndWent(t *testing.T) {
 		t.Errorf("only %d trails were followed, with %d rows that came and went", followed, passed)
 	}
 }
+
+func TestANewReaderKnowsWhichCommitsHadAColumnThatWasDroppedAndAddedAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pgtest.Start(t, "autovacuum=off", "synchronous_commit=on"), true)
+	head := r.flushed()
+	r.exec("INSERT INTO teams VALUES (1)")
+	withOld := r.flushed()
+	r.exec("ALTER TABLE teams DROP code")
+	without := r.flushed()
+	r.exec("ALTER TABLE teams ADD code code")
+	r.retraceFrom(r.account.catalog, head)
+	r.tick()
+	teams := r.account.catalog.TableNamed("public", "teams").ID
+	for _, at := range []lsn.Position{withOld, without} {
+		r.account.placeDrops(at)
+		if has, known := r.account.catalog.Stamp.Rows[teams].Has[1]; !known || has != (at == withOld) {
+			t.Errorf("the commit at %s has the old column: %v, known: %v", at, has, known)
+		}
+	}
+}

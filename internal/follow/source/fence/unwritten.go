@@ -58,7 +58,7 @@ func (f *finding) readUnwritten(ctx context.Context, conn *pgx.Conn, after *cata
 	}
 	for _, t := range after.Tables {
 		old := before[t.ID]
-		if old != nil && awaitsPublication(f.before, old) {
+		if old != nil && (awaitsPublication(f.before, old) || isHiddenUnpublished(f.before, old)) {
 			ask(t.ID)
 		}
 		if old != nil && t.Partitioned {
@@ -116,6 +116,15 @@ func (a *account) unpublishedIn(cat *catalog.Catalog) map[catalog.TableID]time.T
 	return tables
 }
 
+// isHiddenUnpublished reports whether a table awaits publication in a catalog that hidingUnpublished gave.
+func isHiddenUnpublished(cat *catalog.Catalog, t *catalog.Table) bool {
+	_, hides := cat.Stamp.Versions[awaitedVersion]
+	return hides && followed(t) && t.Publication == "" && t.Copying == 0 && cat.Stamp.Rows[t.ID] == nil
+}
+
+// awaitedVersion is in no database, so the next reader's first look finds a change.
+const awaitedVersion = kindPublication + " awaited"
+
 // hidingUnpublished gives a catalog to log, by whose stamp the next reader takes those tables for new. One of
 // an earlier release would otherwise neither ask about them nor mark them.
 func (a *account) hidingUnpublished(cat *catalog.Catalog) *catalog.Catalog {
@@ -124,7 +133,7 @@ func (a *account) hidingUnpublished(cat *catalog.Catalog) *catalog.Catalog {
 	}
 	hiding, stamp := *cat, *cat.Stamp
 	stamp.Versions, stamp.Rows = maps.Clone(stamp.Versions), maps.Clone(stamp.Rows)
-	stamp.Versions[kindPublication+" awaited"] = 1
+	stamp.Versions[awaitedVersion] = 1
 	for id := range a.unpublished {
 		delete(stamp.Rows, id)
 	}

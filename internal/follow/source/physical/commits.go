@@ -62,6 +62,14 @@ type LastChanges struct {
 	All []Change
 }
 
+// EndOf gives the position of a transaction's change, or zero if none is listed.
+func (l *LastChanges) EndOf(transaction uint32) lsn.Position {
+	if i := slices.IndexFunc(l.All, func(c Change) bool { return c.Transaction == transaction }); i >= 0 {
+		return l.All[i].End
+	}
+	return 0
+}
+
 // Lender runs something on a new connection, which that uses up.
 type Lender func(context.Context, func(context.Context, *pgconn.PgConn) error) error
 
