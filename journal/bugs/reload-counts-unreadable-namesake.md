@@ -6,7 +6,7 @@ The recorder makes tables of the same names in another schema, with no grant. Su
 **Cause.** The doubt of [a reload](../reloads.md) lists each name that two relations have, since another search path could lead to the other one. It did not ask who may read that.
 
 **Fix.** It also lists, for each such name, the roles that may read more than one of those relations. For anyone else another path could only fail the query, which never counted.
-A plan records each role that it acts as, so a definer's owner counts too. An earlier release ignores the list.
+A plan records the role that reads each name, which may be a definer's owner. The first version took any role of the plan, so one definer's function in a policy brought the reset back. An earlier release ignores the list.
 
 **Why it misses no change.** The name still counts for everyone if any part of it is in doubt, since it may then have had other grants. So it does where a use takes no privilege, as `%TYPE` does, or a handler catches the failure.
 A sequence's grants are not described, so it counts as readable.

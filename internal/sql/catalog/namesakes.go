@@ -111,12 +111,13 @@ func (f *ServerFiles) concernsAll(name string) bool {
 	return !narrow && f.hasNamesake(name)
 }
 
-// mayLeadElsewhere reports whether another search path may have given a name to another relation that some reads could use.
-func (d *Doubt) mayLeadElsewhere(name string, r *Reads) bool {
+// mayLeadElsewhere reports whether another search path may have given a name to another relation that one of its readers could use.
+func (d *Doubt) mayLeadElsewhere(name string, readers []string) bool {
 	parts, doubted := d.Parts[name], slices.Contains(d.Names, name)
 	if !d.Only.hasNamesake(name) { // One may have come and gone.
 		return doubted && (len(parts) == 0 || slices.ContainsFunc(parts, func(p Part) bool { return p == Part{Schema: p.Schema} }))
 	}
 	// What is in doubt may have had other grants.
-	return doubted || r.withoutPrivilege[name] || d.Only.concernsAll(name) || slices.ContainsFunc(d.Only.Readers[name], func(role string) bool { return r.roles[role] })
+	return doubted || slices.Contains(readers, "") || d.Only.concernsAll(name) ||
+		slices.ContainsFunc(d.Only.Readers[name], func(role string) bool { return role == Public || slices.Contains(readers, role) })
 }

@@ -23,9 +23,8 @@ type Reads struct {
 	anyRole bool
 	// These are what the server's own files bear on. See ServerFiles.
 	serverSetting, zones bool
-	onServersPath        set
-	// withoutPrivilege has those of onServersPath that are used in a way which takes none.
-	withoutPrivilege set
+	// onServersPath has, by a relation's name, the roles that read it. The empty one is for a use that takes no privilege.
+	onServersPath map[string][]string
 }
 
 type set map[string]bool
@@ -64,7 +63,7 @@ func (c *Catalog) Recording() (view *Catalog, reads *Reads) {
 	recording := *c
 	recording.reads = &Reads{
 		names: set{}, roles: set{Public: true}, places: map[Place]bool{}, objects: map[Place]bool{},
-		unplaced: set{}, namesakes: set{}, columns: set{}, wholeRows: set{}, onServersPath: set{}, withoutPrivilege: set{},
+		unplaced: set{}, namesakes: set{}, columns: set{}, wholeRows: set{}, onServersPath: map[string][]string{},
 	}
 	return &recording, recording.reads
 }

@@ -54,8 +54,8 @@ func (d *Doubt) touchesAsOneOfAll(r *Reads) bool {
 	case !d.Only.Settings:
 		return false
 	}
-	for name := range r.onServersPath {
-		if d.mayLeadElsewhere(name, r) {
+	for name, readers := range r.onServersPath {
+		if d.mayLeadElsewhere(name, readers) {
 			return true
 		}
 	}
@@ -77,10 +77,10 @@ func (c *Catalog) NoteZones() {
 }
 
 // NoteServersPath records that a relation is looked for along a search path that the server's configuration may set.
-// reads is set if that use fails without the privilege to read it, as that of its row type does not.
-func (c *Catalog) NoteServersPath(name string, reads bool) {
-	if c.reads != nil {
-		c.reads.onServersPath[name], c.reads.withoutPrivilege[name] = true, c.reads.withoutPrivilege[name] || !reads
+// reader is the role that must be allowed to read it. It is empty for a use that takes no privilege, as of its row type.
+func (c *Catalog) NoteServersPath(name, reader string) {
+	if c.reads != nil && !slices.Contains(c.reads.onServersPath[name], reader) {
+		c.reads.onServersPath[name] = append(c.reads.onServersPath[name], reader)
 	}
 }
 

@@ -10,7 +10,7 @@ func TestADoubtOfTheServersSettingsSparesARelationWithoutNamesakes(t *testing.T)
 	earlier := &Doubt{Reason: ReasonSettings, Everyone: true, Only: &ServerFiles{Settings: true, Namesakes: []string{"notes"}}}
 	alone := &Catalog{Tables: []*Table{notes("public", "")}}
 	view, reads := alone.Recording()
-	view.NoteServersPath("notes", true)
+	view.NoteServersPath("notes", "clerk")
 	view.TableNamed("public", "notes")
 	reload := DoubtOfServerSettings(alone)
 	beside := func(p Part) *Doubt { return reload.Join(DoubtOfParts(map[string][]Part{"notes": {p}})) }

@@ -44,6 +44,7 @@ const namesakesSchema = `CREATE SCHEMA decoy; GRANT USAGE ON SCHEMA decoy TO PUB
 	CREATE FUNCTION as_keeper() RETURNS text LANGUAGE plpgsql STABLE SECURITY DEFINER AS 'BEGIN RETURN (SELECT n FROM by_owner); END';
 	ALTER FUNCTION as_keeper OWNER TO keeper;
 	CREATE FUNCTION as_root() RETURNS text LANGUAGE plpgsql STABLE SECURITY DEFINER AS 'BEGIN RETURN (SELECT n FROM hidden); END';
+	CREATE FUNCTION as_root_pinned() RETURNS int LANGUAGE sql STABLE SECURITY DEFINER SET search_path = public AS 'TABLE hidden';
 	CREATE FUNCTION typed() RETURNS text LANGUAGE plpgsql STABLE AS 'DECLARE n by_type.n%TYPE := 1.5; BEGIN RETURN n; END'`
 
 var otherSettings = []string{
@@ -78,7 +79,7 @@ func TestAReloadConcernsJustThoseWhomAnotherSettingGivesOtherRows(t *testing.T) 
 	for item := range strings.SplitSeq(`id; body = 'cats'; label = 'x'; nick = 'ann'; max(id); max(body); (SELECT count(*) FROM guarded); lower(body); upper(body); id + 2; id * 2;
 		id::text; at IS NULL; at::date - (at AT TIME ZONE 'UTC')::date; utc_day(at) - utc_day(at); utc_day(at)::text; span::text; ratio::text; raw::text;
 		(TABLE twin); (TABLE public.twin); (TABLE of_twin); loose(); pinned(); same(1); public.same(1); wide(1); wide(1::int8); body(notes);
-		(TABLE hidden); (TABLE by_column); (TABLE by_group); (TABLE by_owner); public.as_keeper(); public.as_root();
+		(TABLE hidden); (TABLE by_column); (TABLE by_group); (TABLE by_owner); public.as_keeper(); public.as_root(); (TABLE hidden) + public.as_root_pinned();
 		uuid(md5(body)); 1.5::amount; 1.5::lone; 1.5::int2; 1.5::smallint; lower('É' COLLATE "C"); lower('É' COLLATE "POSIX");
 		('{NULL}'::text[])[1]; id = NULL; 'a\b'; to_tsvector(body)::text; body % 'cat'; public.try_claim(); public.try_call(); public.try_read();
 		public.unreached(id) + public.try_operator(); half_styled(at); (SELECT a[1] FROM json_to_record('{"a": "{NULL}"}') r (a text[]))`, ";") {

@@ -15,14 +15,14 @@ import (
 	"github.com/fanlight/fanlight/internal/sql/value"
 )
 
-// lookup finds the table or the view that a name stands for. reads is set if its rows are to be read.
-func (s *scope) lookup(name *pg.RangeVar, reads bool) (*catalog.Table, *catalog.View) {
+// lookup finds the table or the view that a name stands for. reader is the role that is to read its rows, if any.
+func (s *scope) lookup(name *pg.RangeVar, reader string) (*catalog.Table, *catalog.View) {
 	refuseIf(name.GetCatalogname() != "", "a name that includes a database")
 	if name.GetSchemaname() == "" {
 		s.catalog.NoteSearch(name.GetRelname())
 	}
 	if s.followsServer(name.GetSchemaname()) {
-		s.catalog.NoteServersPath(name.GetRelname(), reads)
+		s.catalog.NoteServersPath(name.GetRelname(), reader)
 		s.noteFailure("search_path")
 	}
 	for _, schema := range s.schemas(name.GetSchemaname()) {
@@ -48,7 +48,7 @@ func (s *scope) rangeVar(name *pg.RangeVar) source {
 	if c := s.cteNamed(name); c != nil {
 		return derived(s.readCTE(c, name), &entry{name: name.GetRelname()}, name.GetAlias())
 	}
-	table, view := s.lookup(name, true)
+	table, view := s.lookup(name, s.reader.Name)
 	if view != nil {
 		return derived(s.view(view), &entry{name: view.Name, schema: view.Schema, rowType: view.Schema + "." + view.Name}, name.GetAlias())
 	}

@@ -225,7 +225,7 @@ func (in *interpreter) declared(name string) operand {
 func (s *scope) rowOf(schema, name string) operand {
 	var relation catalog.Object
 	var columns []*catalog.Column
-	if table, view := s.lookup(&pg.RangeVar{Schemaname: schema, Relname: name}, false); table != nil {
+	if table, view := s.lookup(&pg.RangeVar{Schemaname: schema, Relname: name}, ""); table != nil {
 		s.catalog.NoteWholeRow(table.Name)
 		relation, columns = table.Object, table.Columns
 	} else {

@@ -48,7 +48,7 @@ func (s *scope) write(node *pg.Node) (*logical.Step, []*column) {
 }
 
 func (s *scope) writer(action plan.Action, name *pg.RangeVar) *writer {
-	t, _ := s.lookup(name, false)
+	t, _ := s.lookup(name, "")
 	refuseIf(t == nil, "writing to a view")
 	w := &writer{scope: s, table: t, alias: name.GetAlias()}
 	scan := s.newScan(t)
