@@ -480,6 +480,7 @@ Each entry has one bug's cause, and what was tried. [Known issues](../../docs/kn
 - [live-refused](live-refused.md): `/live` never answered a query that its node refused
 - [load-cascade-misses-migration](load-cascade-misses-migration.md): On the stand-in, a cascade that waited for a migration went by the old keys
 - [load-create-table-as-takes-no-snapshot](load-create-table-as-takes-no-snapshot.md): On the stand-in, copying and then emptying a table lost a row
+- [load-empty-partition-meets-takeover](load-empty-partition-meets-takeover.md): One empty partition reset its parent's readers if the reader changed just after
 - [load-silent-connection-stalls-cluster](load-silent-connection-stalls-cluster.md): One silent connection stops all results
 - [load-silent-connection-stalls-first-copy](load-silent-connection-stalls-first-copy.md): One silent connection stops the first copy
 - [load-silent-connection-stops-slot](load-silent-connection-stops-slot.md): One silent connection stops the slot

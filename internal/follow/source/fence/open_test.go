@@ -132,7 +132,7 @@ func TestANewReaderDoubtsNoCommitThatTheLastHadCleared(t *testing.T) {
 	testkit.KnownBug(t, "record-reset-reaches-back", err)
 }
 
-// Each case has a bug, and the steps after which a query is in doubt for nothing.
+// Each case has a bug, and the steps after which a query is in doubt for nothing. This fence has no physical log.
 func TestOtherHarmlessChangesDisturbNobody(t *testing.T) {
 	r := parallelRig(t)
 	show := func(bug, query string, steps func()) {
@@ -151,6 +151,20 @@ func TestOtherHarmlessChangesDisturbNobody(t *testing.T) {
 		r.exec("GRANT staff TO barred", "REVOKE staff FROM barred", "BEGIN; GRANT auditor TO authenticated")
 		r.tick()
 		r.exec("ROLLBACK")
+	})
+	show("withheld-log-resets", "SELECT yr FROM visits", func() {
+		r.exec("CREATE TABLE a PARTITION OF visits FOR VALUES IN (1)", "CREATE TABLE b PARTITION OF visits FOR VALUES IN (2)",
+			"BEGIN; CREATE TABLE c PARTITION OF visits FOR VALUES IN (3)")
+		r.tick()
+		r.exec("ROLLBACK")
+	})
+	show("withheld-log-resets", "SELECT id FROM diary", func() {
+		r.exec("GRANT INSERT ON diary TO barred; GRANT INSERT ON diary TO auditor")
+		r.start(r.account.catalog)
+	})
+	show("withheld-log-resets", "SELECT id FROM recent", func() {
+		r.execTicking([]string{"CREATE TABLE early.recent ()", "", "DROP TABLE early.recent"})
+		r.start(r.account.catalog)
 	})
 	show("operator-vacuum-full-copies-table", "SELECT id FROM teams", func() {
 		r.execTicking([]string{"ALTER TABLE teams ADD n int DEFAULT 3", "", "VACUUM FULL teams, pg_attribute"})
