@@ -8,6 +8,8 @@
 
 **Fix.** Such a spelling is refused with `0A000`, as [others](../planner.md#keys-of-groups-that-cannot-be-matched) are.
 
+The same tester then found two more forms, which are refused too. One is two *keys* that differ only in a literal's spelling, which PostgreSQL takes for one. The other is a literal under a cast, as in `coalesce(at, date '…')`, which binding leaves unfolded.
+
 **Weighed.** Taking it for the key is right for literals. But binding also makes `n + (1 + 1)` equal to `n + 2`, which PostgreSQL may compute, so that trades one wrong answer for another.
 
 **Cost.** A query that groups by a column and by an expression of it in only some sets must spell that expression alike.

@@ -72,13 +72,61 @@ func (k phraseCheck) checkComputed(p *phrase) {
 		if key.target == nil || k.inEverySet(key) {
 			continue
 		}
-		if written := key.target.phrase; written != nil && written != p && written.named() == nil && len(k.reads(p)) > 0 && k.same(p, written) && k.keyFor(p.expr) == nil {
+		if written := key.target.phrase; written != nil && written != p && written.named() == nil && len(k.reads(p)) > 0 && k.mayBeSame(p, written) && k.keyFor(p.expr) == nil {
 			refuseRespelledKey()
 		}
 	}
 	for _, part := range p.parts {
 		k.checkComputed(part)
 	}
+}
+
+// checkTwins looks for two spellings of one key. PostgreSQL may take them for one, which changes what each set has.
+func (k phraseCheck) checkTwins() {
+	if len(k.sets) == 1 {
+		return
+	}
+	var keys []*phrase
+	for _, p := range k.keyPhrases {
+		if p == nil || p.named() != nil || p.level != k.calls || !k.isWrittenAsKey(p) || len(k.reads(p)) == 0 {
+			continue
+		}
+		if slices.ContainsFunc(keys, func(key *phrase) bool { return k.form(key.node, true) == k.form(p.node, true) }) {
+			continue
+		}
+		if slices.ContainsFunc(keys, func(key *phrase) bool { return k.mayBeSame(p, key) }) {
+			refuseRespelledKey()
+		}
+		keys = append(keys, p)
+	}
+}
+
+// mayBeSame also matches phrases that are equal once their literals have been cast.
+func (k phraseCheck) mayBeSame(a, b *phrase) bool {
+	return k.same(a, b) || a.typ == b.typ && k.sharesColumn(a, b) && k.budget.Equal(withCastsDone(k.unfolded(a.expr)), withCastsDone(k.unfolded(b.expr))) &&
+		len(a.marked(true))+len(b.marked(true)) == 0
+}
+
+func withCastsDone(e expr) expr {
+	return logical.Replace(e, func(e expr) expr {
+		if v, ok := castLiteral(e); ok {
+			return &plan.Const{Value: v}
+		}
+		return nil
+	})
+}
+
+// castLiteral gives the value of a constant under any number of casts.
+func castLiteral(e expr) (value.Value, bool) {
+	call, _ := e.(*plan.Call)
+	if !isNamed(e, "cast", "explicit cast") || len(call.Args) != 1 {
+		return logical.Constant(e)
+	}
+	v, ok := castLiteral(call.Args[0])
+	if !ok {
+		return v, false
+	}
+	return fixed(&plan.Call{Func: call.Func, Args: []expr{&plan.Const{Value: v}}})
 }
 
 // unlessDoubtful runs the search for keys. If that finds an ungrouped column where PostgreSQL may not, the query is refused.

@@ -48,6 +48,7 @@ func (g *grouping) checkPhrases() {
 		}
 		check.checkComputed(p)
 	}
+	check.checkTwins()
 }
 
 // ungrouped gives the name of such a column in p, or "". In a subquery, only a column or a row can be a key.

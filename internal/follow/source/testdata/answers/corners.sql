@@ -61,6 +61,11 @@ INSERT INTO t VALUES (1, 2, '1', 'a', true, 'a', '2020-01-01', 1.5), (2, 0, 'x',
 ! write it the same ? SELECT n, count(*) OVER (PARTITION BY n IN ('2', '5')) FROM t GROUP BY n, CUBE (n IN (2, 5))
 ! write it the same ? SELECT word, NOT word = ANY ('{1, x}') FROM t GROUP BY word, ROLLUP (word = ANY ('{1,x}'))
 ? SELECT at, at > timestamp '2019-06-01', at > '2021-1-1' FROM t GROUP BY at, at > '2019-6-1', ROLLUP (at > '2021-1-1')
+! write it the same ? SELECT at > '2019-6-1' AS k, count(*) FROM t GROUP BY GROUPING SETS ((at > '2019-06-01'), (k, id))
+! write it the same ? SELECT word = ANY ('{1,x}'), count(*) FROM t GROUP BY CUBE (1, word = ANY ('{1, x}'))
+! write it the same ? SELECT at, coalesce(at, date '2019-06-01') FROM t GROUP BY at, ROLLUP (coalesce(at, '2019-06-01'))
+! write it the same ? SELECT id, id * '1'::numeric(4,1) FROM t GROUP BY id, ROLLUP (id * 1.0::numeric(4,1))
+? SELECT at > '2019-6-1' AS k, at > '2021-1-1', count(*) FROM t GROUP BY GROUPING SETS ((at > '2019-6-1'), (k, id), (at > '2021-1-1'))
 ? SELECT at, at > '2019-06-02' FROM t GROUP BY at, ROLLUP (at > '2019-6-1')
 ? SELECT grouping(n) FROM t WHERE grouping(n) = 0 GROUP BY n
 ! outer query ? SELECT (SELECT grouping(t.n) FROM d) FROM t GROUP BY ROLLUP (n)
