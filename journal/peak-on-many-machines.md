@@ -166,3 +166,42 @@ These were written before any machine was started.
 3. Once every wait counts as load: do users leave a starved node, come to rest, and get through a rolling restart of all 20? The first two questions' run is the one to compare with.
 
 The 20 nodes are the job. The database and the driver need 8 cores each. Clients get 14 machines of 8 cores, which is the least that has files for them. The database is seeded before the others are started.
+
+## Answers of the sixth visit
+
+There were three runs from `go build`, in three zones and with TLS, for about 200 core-hours. **None is valid, and no two met the same hosts.** No node died, and none of the first two runs' 6,408,845 audited results was wrong.
+
+The first two had the same faults in 510 s. The first was of ae445cf7. The second was of fd0a2a98, which has [grants](grants.md).
+
+| | target | before grants | with grants |
+|---|---|--:|--:|
+| seed | | 1904114530 | 1742994933 |
+| transactions/s | 20,000 | 19,793 | **15,373** |
+| cores that the database's host withheld, at most | | 0.5 | 3.7 |
+| p50; p99 with the faults, ms | | 81; 11,198 | 53; 1,701 |
+| clients advised to move in the first 100 s, a second | none | 390 | 33 |
+| overloads; refusals; resets | none | 165; 96,363; 7,300 | 48; 1,547; 0 |
+| a node is killed: its users' p99; the others' | 1; 0.2 s | lost among other troubles | 2.7; 0.16 s |
+| the reader is killed | 1; 0.5 s | 6.4; 3.1 s | 5.3; 2.7 s |
+| a node loses power | 1; 0.2 s | 5.5; 1.4 s | 6.6; 0.35 s |
+| a zone of six is killed | 5; 1 s | **123**; 7.8 s | 8.8; 1.6 s |
+| a node loses two cores | back in 10 s | 8,000 users left in 20 s | 6,000 left within 20 s |
+| a restarted node's share | | a zone's had a third after 30 s | reached in 20 to 30 s |
+
+1. **The peak did not hold before grants.** Hosts withheld two cores from one node, and up to four from client machines. Moves and second dials then cost two to four times the workload's own resumes, which took the spare cores, which cut the shares and moved more. After the zone's loss, full nodes shut users out until they were past the history.
+2. **The second run is better in nearly every row, but had a quarter less load.** So it shows that moves rest and that nobody is reset at that rate. It does not show what grants gain at the full one.
+3. **A rolling restart of all 20 ran for the first time,** one node every 45 s, at fd0a2a98 with seed 1018399846. A node needed 16 to 53 s to catch up, and two needed 102 and 179, of which one had lost over two cores to its host. The lease moved twice.
+
+| seconds of that run | transactions/s | the median second's p99, of the median client process | resets |
+|---|--:|--:|--:|
+| 0 to 140 | 14,100 | 0.12 s | 0 |
+| 140 to 380 | 18,400 | 1.3 s | 0 |
+| 380 to 560 | 18,700 | 0.9 s | about 400 |
+| 620 to the end | 21,200 | 1.4 s | about 23,500 |
+
+The whole run had a p99 of 11 s, 54,939 refusals and 23,942 resets, all `expired`. Twelve client machines had a p99 of 2.2 to 3.2 s. The other two had 28 and 47 s, while their hosts withheld 1.8 and 4.3 of their 8 cores, and the resets came in those times.
+So those users were probably later than the history, which we did not trace. We had no spare client machine to put in their place.
+
+**What stands in the way at the full rate** is that the median node has 0.5 to 0.8 idle cores with 15,000 users. A collection marks for about 2 s there, and many of them make their node over 2 s late. All nodes collect within a few seconds of each other.
+
+**What we got wrong.** We compared two builds on two sets of hosts again, to hold no machines while the design was built. Half of the nodes on each build would not do here, since moves involve both. The next comparison should restart one set of machines.
