@@ -43,3 +43,17 @@ The same comparison was made again at 50168650, which has all the fixes.
 
 All six were valid, with nothing wrong, reset or refused. On quiet hosts the new code took 2 to 4% more CPU, and its p99 was 1 to 2.5 ms longer. So it was slower in all six pairs, which is unlikely by chance.
 The first pair was the worst again, so give the database a rest after its seeding.
+
+## With grants, and the trail of the catalogs
+
+| | d8a877a4 | a69ac6a0 |
+|---|---|---|
+| **p99, ms** | 44, 12.7, 17.4 | **84, 17.2, 29.7** |
+| p50, ms | 3.5, 3.2, 3.2 | 3.3, 3.0, 3.0 |
+| p99.9, ms | 148, 104, 100 | 276, 90, 89 |
+| the large commit's last delivery, ms | 290, 131, 137 | 124, 119, 124 |
+| engine cores | 2.40, 2.24, 2.27 | 2.31, 2.18, 2.18 |
+| CPU-seconds that the host withheld | 61, 2, 1 | 4, 1, 1 |
+| results audited | 410,548 | 519,749 |
+
+All six were valid, with nothing wrong, reset, refused or stale. **The p99 is now longer in nine pairs of nine,** while the median, the cores and the large commit's last delivery are no worse. So the cost lies in about one delivery of a hundred, and we have not found which.

@@ -59,3 +59,38 @@ They found 19 bugs, of which about 13 were made by the fixes. All but one rollba
 - 400 revocations at once on three shared cores made bystanders stale, which d8a877a4 did not. A hundred did not.
 - A node of d8a877a4 ignores a revocation whose claim is a JSON pointer.
 - `applyOnce` throws on an escaped literal of 20 MB. An outbox client that nothing uses does not send a lost write again.
+
+## The second testers
+
+| Part | Code | Minutes | Finds |
+|---|---|---|---|
+| The core under overload, with the recorder | ae445cf7 | 52 | 1 needless reset |
+| The outbox across failovers | ae445cf7 | 30 | 5: three losses, a wrong order and a hang |
+| Revocations, and what is left out | ae445cf7 | 48 | 8: four of revocations, and four of data that must not be held |
+| The fixes of SQL and the fence | up to 6cdd0356 | 11 and 17 | 6, all of SQL, of which three came from fixes |
+| The other fixes | up to 4c75e48c | about 26 | 8, all in the fixes |
+
+Their bugs are named `load-`, `device-`, `keeper-`, `query-` and `again-`. The chart was only read.
+
+- **A tester who could only read found the worst bug of the fixes.** A user who came due amid a visit was never queued again. Its author had run the engine's tests, and not the fault tests, which showed it at once.
+- **"The last answers for all" was a proof with a hole.** Two of the eight finds were in one fix of the outbox, whose author had seen the case and called it narrow.
+- **No reset was missed** in over 1,000 rounds of changes that were made and undone, amid kills, takeovers and 36 switchovers.
+
+The recorder ran on ae445cf7, with the same load as above. It has not run on the later fixes of resets. No row was wrong.
+
+| Seed | Flags | Violations |
+|---|---|---|
+| 427982325 | `-zones -owner -standby listed`, T. Starved, and ended early. | D2-roles-again 1,727, D2a 2,876, D2b 55, D2n 133, D7 29, F4x 12, G1-slow 3, P4 1, P5 141, U3x 293 |
+| 457753030 | `-nodes 4 -standby one`, T, all 64 faults | D2a 3,289, D2b 44, D2g 36, D2n 125, D7 36, D7x 57, F1h 1, P5 1,289, U3x 334 |
+| 82592066 | `-stand-in -zones` | F1h 1 |
+| 384828 | `-owner`, T, 16 faults | D2a 24, U3x 72 |
+
+Their leads, which nobody has repeated:
+
+- Starved nodes of 170 MiB twice left subscriptions without a current result, a minute after the writes. Starved nodes also held nine connections with no partition.
+- Two migrations of columns, 0.3 s apart, had a table copied while nodes were up.
+- Unread columns reach the disks for up to 15 minutes if nodes of 0.3.0 are replaced, and not upgraded.
+- `setup --leave-out` of a column stops a running cluster of 0.3.0, and says that the database is ready.
+- By reading, `adopt()` or a second tab may still let a later write answer for a lost one. A write that is due again leaves the outbox with no word after a day.
+- `p.fn` for a function of a parameter gives `42703`, where PostgreSQL answers.
+- Not run: the fixes for distant readers, the count of WAL senders, and moves under overload.
