@@ -56,7 +56,7 @@ They found 19 bugs, of which about 13 were made by the fixes. All but one rollba
 - `SELECT unnest.fn FROM unnest(…)` in a definer's function was newly refused: [mended](bugs/unaliased-function-hides-call.md).
 - A left-out column's `DEFAULT` and its partitions' bounds reached the nodes' disks: [mended](bugs/left-out-default-reaches-disks.md).
 - With 1,500 tenants whose functions lack a `search_path`, a migration held updates for 8 to 11 s, against 4 to 8. That is one noisy run.
-- 400 revocations at once on three shared cores made bystanders stale, which d8a877a4 did not. A hundred did not.
+- 400 revocations at once on three shared cores made bystanders stale, which d8a877a4 did not. A hundred did not. In a later trial with 600 users, 400 marked nobody in three runs, and 2,000 marked nearly all for a second in one of two. Each command shakes hands with every peer and polls the member, and nothing bounds how many are at work.
 - A node of d8a877a4 ignores a revocation whose claim is a JSON pointer.
 - `applyOnce` throws on an escaped literal of 20 MB. An outbox client that nothing uses does not send a lost write again.
 

@@ -5,7 +5,7 @@
 // The scripts need Python, cores of their own and up to six minutes each, and some miss their bug now and then. So
 // they run only on request:
 //
-//	go test ./e2e/open -timeout 0 -bugs limit-hot-row
+//	go test ./e2e/open -timeout 0 -bugs limit-collections
 package open
 
 import (
