@@ -219,6 +219,17 @@ func TestDevLeavesAnotherClustersSetupAlone(t *testing.T) {
 	}
 }
 
+func TestDevStartsAgainAfterARevocation(t *testing.T) {
+	db := pgtest.Start(t).URL()
+	fanlight(t, "setup", "--db", db).exits(t, 0)
+	for range 2 {
+		dev, cluster := startDev(t, "--db", db, "--empty", "--nodes", "1")
+		untilItPasses(t, "revoke", "--admin", cluster.Nodes[0].Admin, "--claim", "sub=ann")
+		check(t, dev.Process.Signal(syscall.SIGINT))
+		dev.exits(t, 0)
+	}
+}
+
 // The database also has an auth.jwt() that fails without a token.
 func TestDevTakesTheURLsThatSetupDoes(t *testing.T) {
 	socket := pgtest.SocketDir(t)

@@ -150,7 +150,7 @@ func classify(err error) error {
 		return classified{err, member.ErrReopen}
 	case errors.Is(err, source.ErrStalled):
 		return classified{err, member.ErrStalled}
-	case errors.Is(err, source.ErrUnprepared):
+	case errors.Is(err, source.ErrUnprepared), errors.Is(err, errLacksRevocations):
 		return classified{err, member.ErrRefused}
 	case absent(err):
 		return classified{err, member.ErrAbsent}

@@ -145,6 +145,7 @@ var errLacksRevocations = errors.New("it has revocations that this node lacks, s
 	"give that one as --alternate-cluster-secret, or drop them by running fanlight setup with --undo and then again")
 
 // readRevocationsIn fails for a node that would serve revoked tokens, which so neither takes the lease nor counts as informed.
+// One that is starting stops.
 func (c *Cluster) readRevocationsIn(document string, database uint64) error {
 	r := &c.revocations
 	r.SetDatabase(database)

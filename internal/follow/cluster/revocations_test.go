@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -118,12 +117,11 @@ func TestRevocationsOutlastAllDisks(t *testing.T) {
 			former := n.config.Secret
 			n.disk, n.config.Secret = vfs.NewMemory(), "the next"
 			n.start()
-			eventually(t, "it says that it lacks them", func() bool { return strings.Contains(fmt.Sprint(n.Status()), "--alternate-cluster-secret") })
-			if n.Ready() {
-				t.Error("it is ready without the list")
+			eventually(t, "it stops, or serves without the list", func() bool { return n.ctx.Err() != nil || n.Ready() })
+			if n.cancel(); !errors.Is(n.Wait(), errLacksRevocations) {
+				t.Errorf("it ended with %v", n.Wait())
 			}
-			n.stop()
-			n.config.AlternateSecret = former
+			n.Cluster, n.config.AlternateSecret = nil, former
 			if f.converge(n); len(n.banned()) != len(many)+1 {
 				t.Errorf("it is ready with %d revocations", len(n.banned()))
 			}
