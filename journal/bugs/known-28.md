@@ -30,7 +30,8 @@ and the unchecked value is too long for the result. In a select list it gives `2
 
 A third run had 200 seeds of each test on 18 (from 3100000) and on 15 (from 3500000), at 44c5b365: 194,535 queries. No answer differed. Three seeds had refusals that the generator does not expect:
 an array of a domain over an array (3100086), and `54001` for nested helpers (3500086, 3500112). At 7fca3075, 60 more on 18 (from 3200000) and 30 on 15 (from 3600000) made 43,697 queries.
-In 3200002 both sides failed, PostgreSQL with `P0002` from a body whose argument breaks its domain, and Fanlight with `23514`. That seed passed when it was run alone, and the cause is not known.
+In 3200002 both sides failed, PostgreSQL with `P0002` from a body whose argument breaks its domain, and Fanlight with `23514`. It had seemed to pass alone, but with `-steps 30` it differs every time. The call is an argument of `generate_series`.
+By reading, PostgreSQL runs it to estimate that function's rows, and an estimate skips the domain's check, as in 2500060. Neither side can give a row.
 
 **Test.** `domain-results.sql` and `icu.sql` in `TestAnswersOnPostgres`, `TestAFailingConstantComesBeforeADenial` and `TestTheFirstErrorIsPostgreSQLs`.
 
