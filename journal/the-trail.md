@@ -61,6 +61,19 @@ After a promotion it failed unless it began in the file of the fork, since a sen
 
 A look that suspects something makes one more query, and may wait for a flush. The witness keeps about 48 bytes for each edit of the last 256 changes. Other looks are as they were.
 
+## Measured
+
+The recorder ran once before and once after this and the fixes beside it, with `-clients 12 -light 40 -rate 100 -herd 0 -nodes 3` and all 62 faults on four cores. The seeds were fresh, so the runs drew other migrations.
+Neither had a wrong row, and neither held. It has not run with a standby or an owner's login.
+
+| violation | before, seed 460629012 | after, seed 302827272 | what is left |
+|---|--:|--:|---|
+| D2a | 162 | 0 | [A namesake](bugs/reload-counts-unreadable-namesake.md) had caused those. |
+| D2b | 35 | 9 | [A cut-off reader's clients](bugs/promises-2.md) meet the next reader's copy. |
+| D2g | 0 | 44 | [A dropped partition](bugs/promises-8.md), which the recorder makes on purpose. |
+| U3x | 244 | 231 | [One more column](bugs/one-more-column-copies-table.md). |
+| F1h | 1 | 1 | [Half of the nodes are lost](bugs/half-lost.md). |
+
 ## Tests
 
 `TestATrailHasExactlyTheRowsThatCameAndWent` compares it with what PostgreSQL shows after each of some random migrations, with savepoints and checkpoints. `TestWithThePhysicalLogEachChangedAnswerIsStillDoubted` asks PostgreSQL
