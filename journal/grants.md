@@ -60,14 +60,7 @@ The model is ours and was tuned with the rules, so it shows their logic and not 
 
 ## At the peak
 
-Each build had one run of 510 s with the same faults. **They do not compare well:** in the second, the database's host held it to 15,400 transactions/s where it had made 19,800, and the nodes had more to spare.
-
-| | ae445cf7 | with grants |
-|---|--:|--:|
-| clients advised a second, before the first fault | about 550 | about 35 |
-| the middle weight just before the zone's loss | 0.3 | 1 |
-| overloads; refusals; resets | 165; 96,363; 7,300 | 33; 1,547; 0 |
-| p99 of the whole run | 11.2 s | 1.7 s |
+[Each build had one run](peak-on-many-machines.md#answers-of-the-sixth-visit) with the same faults, but not at the same rate. Just before the zone's loss, the middle weight was 0.3 without grants and 1 with them.
 
 Five nodes on weak hosts cut their shares, a step at a time. A restarted node had its share within 20 to 35 s, and two cuts came just after the cores were back, which a rule now prevents.
 Most overloads came while 14 nodes carried all users.

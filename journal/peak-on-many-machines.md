@@ -169,7 +169,7 @@ The 20 nodes are the job. The database and the driver need 8 cores each. Clients
 
 ## Answers of the sixth visit
 
-There were three runs from `go build`, in three zones and with TLS, for about 200 core-hours. **None is valid, and no two met the same hosts.** No node died, and none of the first two runs' 6,408,845 audited results was wrong.
+There were three runs from `go build`, in three zones and with TLS, for about 200 core-hours. **None is valid, and no two met the same hosts.** No node died, and none of 11,946,768 audited results was wrong.
 
 The first two had the same faults in 510 s. The first was of ae445cf7. The second was of fd0a2a98, which has [grants](grants.md).
 

@@ -76,7 +76,7 @@ Their bugs are named `load-`, `device-`, `keeper-`, `query-` and `again-`. The c
 - **"The last answers for all" was a proof with a hole.** Two of the eight finds were in one fix of the outbox, whose author had seen the case and called it narrow.
 - **No reset was missed** in over 1,000 rounds of changes that were made and undone, amid kills, takeovers and 36 switchovers.
 
-The recorder ran on ae445cf7, with the same load as above. It has not run on the later fixes of resets. No row was wrong.
+The recorder ran on ae445cf7, with the same load as above. No row was wrong. [The trail's](the-trail.md) author ran it once more on that fix, with no standby.
 
 | Seed | Flags | Violations |
 |---|---|---|
