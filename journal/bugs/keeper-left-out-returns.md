@@ -14,8 +14,11 @@ A name now counts only where the old column or neighbour could stand.
 **Weighed.** The column's number shifts in a dump if an earlier one was dropped. All names of each table would be a megabyte to parse at 4,000 tenants.
 An alias for each dropped partition would make a publication a day.
 
-**Cost.** If such a column was dropped instead, a new or renamed one in its place stays out, until the pattern is taken away once. If it was renamed and has no neighbour left, all earlier columns stay out, and a key among them has its table refused.
+**Cost.** If such a column was dropped instead, a new or renamed one in its place stays out, until the pattern is taken away once. If it was renamed and its left neighbour has gone, all earlier columns stay out, and a key among them has its table refused.
 
-**What remains** is [listed](known-32.md): a table that is renamed and restored while no node runs, and has no key that bears its name.
+The right neighbour alone had been trusted too, and a new column under its name then revealed the renamed one.
+So can a new left neighbour still, if earlier drops have left a gap for it: `TestANewNeighbourRevealsNoRenamedColumn` is expected to fail. Noting the rank among live columns is the fix to try.
+
+**What else remains** is [listed](known-32.md): a table that is renamed and restored while no node runs, and has no key that bears its name.
 
 **Tests.** `TestARestoreRevealsNothingThatWasRenamedWhileNoNodeRan` and `TestADroppedPartitionThatIsRestoredByItselfStaysOut`.

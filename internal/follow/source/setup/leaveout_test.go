@@ -444,7 +444,7 @@ func TestARestoreRevealsNothingThatWasRenamedWhileNoNodeRan(t *testing.T) {
 	server.Run(t, "pg_restore", "--clean", "--if-exists", "--dbname="+db, dump)
 	for range 2 {
 		if got, want := leftOut(t, db)+", "+leftOutColumns(t, db),
-			"codes log, members.plain members.ssn owners.tax_id pupils.ssn users.tax_id visitors.tax_id"; got != want {
+			"codes log, members.plain members.ssn owners.id owners.tax_id pupils.ssn users.tax_id visitors.tax_id"; got != want {
 			t.Errorf("left out %s, want %s", got, want)
 		}
 		pgtest.Exec(t, db, keepOptions)
@@ -540,4 +540,16 @@ func TestNoReaderThatHoldsAllColumnsRunsWhileOneIsLeftOut(t *testing.T) {
 			t.Error("a rolling upgrade would stop the release that leaves columns out")
 		}
 	}
+}
+
+func TestANewNeighbourRevealsNoRenamedColumn(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t).URL()
+	pgtest.Exec(t, db, "CREATE TABLE users (id int, tax_id text, name jsonb)") // It is restored, and was (id, a, b, name, ssn).
+	install(t, db, Options{})
+	var wrong error
+	if textOf(t, db, "SELECT concat('tax_id' IN (SELECT fanlight.columns_in_place('users'::regclass, 'ssn', 5::int2, ARRAY['name', '']::name[])))") != "t" {
+		wrong = errors.New("the renamed column is published")
+	}
+	testkit.KnownBug(t, "known-32", wrong)
 }

@@ -87,8 +87,7 @@ BEGIN
   RETURN QUERY SELECT unnest(CASE
     WHEN low IS NOT NULL AND high IS NOT NULL THEN suspects
     WHEN low IS NOT NULL THEN suspects[:1]
-    WHEN high IS NOT NULL THEN suspects[cardinality(suspects):]
-    WHEN field = ANY (suspects) THEN ARRAY[field] ELSE suspects END);
+    WHEN field = ANY (suspects) AND (high IS NULL OR field = suspects[cardinality(suspects)]) THEN ARRAY[field] ELSE suspects END);
 END $$;
 
 -- What was left out, has lost its name while no node ran, and has then lost its OID in a restore. A table is then one that the census
