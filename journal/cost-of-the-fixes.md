@@ -57,3 +57,13 @@ The first pair was the worst again, so give the database a rest after its seedin
 | results audited | 410,548 | 519,749 |
 
 All six were valid, with nothing wrong, reset, refused or stale. **The p99 is now longer in nine pairs of nine,** while the median, the cores and the large commit's last delivery are no worse. So the cost lies in about one delivery of a hundred, and we have not found which.
+
+To learn whose cost it is, a69ac6a0 then ran beside a532462a, which has the work that was brought over and no fix. The hosts were busy.
+
+| | a532462a | a69ac6a0 |
+|---|---|---|
+| p99, ms | 90, 21.4, 20.3 | 67, 26.3, 44.4 |
+| engine cores | 2.03, 2.21, 2.19 | 2.25, 2.28, 2.33 |
+| CPU-seconds that the host withheld | 611, 117, 2 | 261, 77, 3 |
+
+Only the last pair had a quiet host. It suggests that both the fixes and the earlier work have a part, and one pair cannot show that.

@@ -94,3 +94,15 @@ Their leads, which nobody has repeated:
 - By reading, `adopt()` or a second tab may still let a later write answer for a lost one. A write that is due again leaves the outbox with no word after a day.
 - `p.fn` for a function of a parameter gives `42703`, where PostgreSQL answers.
 - Not run: the fixes for distant readers, the count of WAL senders, and moves under overload.
+
+### The recorder on all these fixes
+
+These runs of ac5076b2 each had only some of the faults, so their counts do not compare with those above. No row was wrong, and each violation is of a listed kind.
+
+| Seed | Flags | Faults | Violations |
+|---|---|--:|---|
+| 96443106 | `-nodes 3 -herd 0 -owner -standby listed`, T | 25 | D2b 26, U3x 48 |
+| 212861542 | `-nodes 4` | 22 | D2b 30, U3x 81 |
+| 368504957 | `-stand-in -zones` | 29 | F1h 1 |
+
+`bug-record-column-after-takeover` once reported that its cluster did not start, on busy cores, and kept no log.
